@@ -1,0 +1,64 @@
+package org.larkspur.algebra;
+
+/** The element-wise functions of two arguments. {@link #apply} defines them; vector kernels must agree with it. */
+public enum BinaryOp {
+    ADD("+"),
+    SUBTRACT("-"),
+    MULTIPLY("*"),
+    DIVIDE("/"),
+    POWER("^"),
+    MODULO("%%"),
+    INTEGER_DIVIDE("%/%"),
+    MIN("min"),
+    MAX("max"),
+    LESS("<"),
+    LESS_OR_EQUAL("<="),
+    GREATER(">"),
+    GREATER_OR_EQUAL(">="),
+    EQUAL("=="),
+    NOT_EQUAL("!="),
+    AND("&"),
+    OR("|"),
+    XOR("xor");
+
+    private final String symbol;
+
+    BinaryOp(String symbol) {
+        this.symbol = symbol;
+    }
+
+    public String symbol() {
+        return symbol;
+    }
+
+    public double apply(double x, double y) {
+        return switch (this) {
+            case ADD -> x + y;
+            case SUBTRACT -> x - y;
+            case MULTIPLY -> x * y;
+            case DIVIDE -> x / y;
+            case POWER -> y == 2 ? x * x : Math.pow(x, y);
+            case MODULO -> x - Math.floor(x / y) * y;
+            case INTEGER_DIVIDE -> Math.floor(x / y);
+            case MIN -> Math.min(x, y);
+            case MAX -> Math.max(x, y);
+            case LESS -> x < y ? 1 : 0;
+            case LESS_OR_EQUAL -> x <= y ? 1 : 0;
+            case GREATER -> x > y ? 1 : 0;
+            case GREATER_OR_EQUAL -> x >= y ? 1 : 0;
+            case EQUAL -> x == y ? 1 : 0;
+            case NOT_EQUAL -> x != y ? 1 : 0;
+            case AND -> x != 0 && y != 0 ? 1 : 0;
+            case OR -> x != 0 || y != 0 ? 1 : 0;
+            case XOR -> (x != 0) != (y != 0) ? 1 : 0;
+        };
+    }
+
+    /** Whether every result is 0 or 1. */
+    public boolean isLogical() {
+        return switch (this) {
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, POWER, MODULO, INTEGER_DIVIDE, MIN, MAX -> false;
+            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, EQUAL, NOT_EQUAL, AND, OR, XOR -> true;
+        };
+    }
+}

@@ -1,0 +1,46 @@
+package org.larkspur.algebra.catalog;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.id.DatasetName;
+
+/** The datasets of some sites, each site at one data version. */
+public final class Catalog {
+    private final SortedMap<DatasetName, FederationMap> maps = new TreeMap<>();
+
+    public Catalog(Collection<Holding> holdings) {
+        holdings.stream()
+                .collect(Collectors.groupingBy(Holding::dataset))
+                .forEach((dataset, parts) -> maps.put(dataset, new FederationMap(dataset, parts)));
+    }
+
+    public Collection<FederationMap> datasets() {
+        return Collections.unmodifiableCollection(maps.values());
+    }
+
+    /** @throws LarkspurException if there is no such dataset, or its sites disagree on its columns */
+    public FederationMap map(DatasetName dataset) {
+        FederationMap map = maps.get(dataset);
+        if (map == null) {
+            throw new LarkspurException(
+                    ErrorCode.SCRIPT_ERROR,
+                    "there is no dataset named '" + dataset + "'",
+                    "The datasets are " + maps.keySet() + ".");
+        }
+        for (Holding holding : map.holdings()) {
+            if (!holding.columns().equals(map.columns())) {
+                throw new LarkspurException(
+                        ErrorCode.SCRIPT_ERROR,
+                        "%s and %s publish '%s' with different columns"
+                                .formatted(map.sites().getFirst(), holding.site(), dataset),
+                        "Ask their owners to publish the same columns in the same order.");
+            }
+        }
+        return map;
+    }
+}

@@ -1,0 +1,63 @@
+package org.larkspur.algebra.catalog;
+
+import java.util.Comparator;
+import java.util.List;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+
+/** One dataset's row ranges, in key order. */
+public record FederationMap(DatasetName dataset, List<Holding> holdings) {
+    public FederationMap {
+        holdings = holdings.stream()
+                .sorted(Comparator.comparingDouble(Holding::meanKey).thenComparing(Holding::site))
+                .toList();
+    }
+
+    public List<String> columns() {
+        return holdings.getFirst().columns();
+    }
+
+    public int cols() {
+        return columns().size();
+    }
+
+    public long rows() {
+        return holdings.stream().mapToLong(Holding::rows).sum();
+    }
+
+    public List<SiteId> sites() {
+        return holdings.stream().map(Holding::site).toList();
+    }
+
+    /** The position, from 0, of a site's first row. */
+    public long firstRowAt(SiteId site) {
+        return holdings.stream()
+                .takeWhile(holding -> !holding.site().equals(site))
+                .mapToLong(Holding::rows)
+                .sum();
+    }
+
+    /** Whether the two datasets describe the same borrowers, wherever they are held. */
+    public boolean hasKeysOf(FederationMap other) {
+        return rows() == other.rows() && keys().equals(other.keys());
+    }
+
+    /** Whether each borrower's rows of the two datasets are at one site. */
+    public boolean liesWith(FederationMap other) {
+        if (holdings.size() != other.holdings.size()) {
+            return false;
+        }
+        for (int i = 0; i < holdings.size(); i++) {
+            Holding mine = holdings.get(i);
+            Holding theirs = other.holdings.get(i);
+            if (!mine.site().equals(theirs.site()) || !mine.keys().equals(theirs.keys())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private KeyDigest keys() {
+        return holdings.stream().map(Holding::keys).reduce(KeyDigest.EMPTY, KeyDigest::plus);
+    }
+}

@@ -1,0 +1,2 @@
+/** Which site holds which rows and columns. */
+package org.larkspur.algebra.catalog;

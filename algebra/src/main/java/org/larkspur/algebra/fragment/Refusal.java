@@ -1,0 +1,64 @@
+package org.larkspur.algebra.fragment;
+
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.id.SiteId;
+
+/** Why a site will not answer. Only the constant crosses the boundary; the words are added at the coordinator. */
+public enum Refusal implements Answer {
+    FEW_ROWS_IN_CELL(
+            ErrorCode.TOO_FEW_ROWS,
+            "a cell of this aggregate rests on too few rows",
+            "Merge rare categories, widen the cohort, or leave out sparse columns."),
+    DOMINATED_CELL(
+            ErrorCode.TOO_FEW_ROWS,
+            "one or two rows dominate a cell of this aggregate",
+            "Cap or take the logarithm of heavy-tailed columns."),
+    NARROW_FILTER(
+            ErrorCode.TOO_FEW_ROWS,
+            "a row filter takes, or leaves out, only a few rows",
+            "Choose a filter with at least 50 rows on each side, or none, at every site."),
+    NEARLY_CONSTANT(
+            ErrorCode.TOO_FEW_ROWS,
+            "a summed column is the same in all but a few rows",
+            "Merge rare categories, or leave the column out."),
+    RARE_EXTREME(
+            ErrorCode.TOO_FEW_ROWS,
+            "too few rows share this minimum or maximum",
+            "Count the rows beyond a threshold instead."),
+    DIFFERENT_KEYS(
+            ErrorCode.KEY_MISMATCH,
+            "the datasets do not have the same keys",
+            "Ask the site's owner to publish them for the same borrowers."),
+    NOT_ADMITTED(
+            ErrorCode.POLICY_DENIED,
+            "the site's policy does not admit this analyst, dataset or script",
+            "Ask the site's owner for access."),
+    VERSION_GONE(
+            ErrorCode.VERSION_UNAVAILABLE,
+            "the site no longer holds the data version that the job pinned",
+            "Submit the job again."),
+    TOO_LARGE(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the aggregate needs more memory or arithmetic than the site allows",
+            "Use fewer columns, or split the aggregate."),
+    MALFORMED(ErrorCode.INTERNAL, "the site could not run the fragment", "Report this to the consortium's operator.");
+
+    private final ErrorCode code;
+    private final String reason;
+    private final String hint;
+
+    Refusal(ErrorCode code, String reason, String hint) {
+        this.code = code;
+        this.reason = reason;
+        this.hint = hint;
+    }
+
+    public LarkspurException by(SiteId site) {
+        return new LarkspurException(code, site + " refused: " + reason, hint);
+    }
+
+    public ErrorCode code() {
+        return code;
+    }
+}

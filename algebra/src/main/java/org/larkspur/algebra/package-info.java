@@ -1,0 +1,2 @@
+/** Operators, shapes, federation maps, fragments, lineage and error codes. */
+package org.larkspur.algebra;

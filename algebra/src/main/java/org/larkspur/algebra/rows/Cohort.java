@@ -1,0 +1,42 @@
+package org.larkspur.algebra.rows;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.id.DatasetName;
+
+/**
+ * The rows that an aggregate runs over: those of {@code base} in which no filter is zero. Filters are single columns,
+ * kept in the order of their lineages so that one cohort has one name. Rows outside the cohort are never evaluated,
+ * except by the filters themselves.
+ */
+public record Cohort(DatasetName base, List<RowExpr> filters) {
+    public Cohort {
+        if (filters.stream().anyMatch(filter -> filter.cols() != 1)) {
+            throw new IllegalArgumentException("a filter has one column");
+        }
+        filters = filters.stream()
+                .distinct()
+                .sorted(Comparator.comparing(RowExpr::lineage))
+                .toList();
+    }
+
+    public static Cohort allOf(DatasetName base) {
+        return new Cohort(base, List.of());
+    }
+
+    public Cohort and(Collection<RowExpr> more) {
+        return more.isEmpty()
+                ? this
+                : new Cohort(
+                        base, Stream.concat(filters.stream(), more.stream()).toList());
+    }
+
+    public Lineage lineage() {
+        Lineage.Builder hash = Lineage.of("cohort").add(base.name());
+        filters.forEach(filter -> hash.add(filter.lineage()));
+        return hash.build();
+    }
+}

@@ -1,0 +1,215 @@
+package org.larkspur.algebra.rows;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.id.DatasetName;
+
+/**
+ * A matrix with one row for each borrower, described by the recipe that makes a row. Two are equal when their lineages
+ * are. A recipe can be thousands of steps deep, so nothing may recurse over it: use {@link #inputsFirst}.
+ */
+public final class RowExpr {
+    public static final RowExpr ONE = constant(1);
+
+    private final RowOp op;
+    private final List<RowExpr> inputs;
+    private final int cols;
+    private final Lineage lineage;
+    private final Set<DatasetName> datasets;
+
+    private RowExpr(RowOp op, List<RowExpr> inputs) {
+        this.op = op;
+        this.inputs = inputs;
+        this.cols = RowShapes.colsOf(op, inputs);
+        this.lineage = hash(op, inputs);
+        this.datasets = op instanceof RowOp.Source source ? Set.of(source.dataset()) : datasetsOf(inputs);
+    }
+
+    /** @throws IllegalArgumentException if the inputs do not fit the operator */
+    public static RowExpr of(RowOp op, List<RowExpr> inputs) {
+        return new RowExpr(op, List.copyOf(inputs));
+    }
+
+    public static RowExpr source(DatasetName dataset, int cols) {
+        return of(new RowOp.Source(dataset, cols), List.of());
+    }
+
+    public static RowExpr constant(Matrix row) {
+        return of(new RowOp.Constant(row), List.of());
+    }
+
+    public static RowExpr constant(double value) {
+        return constant(Matrix.scalar(value));
+    }
+
+    public static RowExpr concat(List<RowExpr> parts) {
+        return parts.size() == 1 ? parts.getFirst() : of(new RowOp.Concat(), parts);
+    }
+
+    public RowExpr select(int... columns) {
+        return of(new RowOp.Select(columns), List.of(this));
+    }
+
+    public RowExpr map(UnaryOp function) {
+        return of(new RowOp.Unary(function), List.of(this));
+    }
+
+    public RowExpr zip(BinaryOp function, RowExpr right) {
+        return of(new RowOp.Binary(function), List.of(this, right));
+    }
+
+    public RowExpr choose(RowExpr ifTrue, RowExpr ifFalse) {
+        return of(new RowOp.Choose(), List.of(this, ifTrue, ifFalse));
+    }
+
+    public RowExpr times(Matrix factor) {
+        return of(new RowOp.Product(factor), List.of(this));
+    }
+
+    public RowExpr fold(RowFold function) {
+        return of(new RowOp.Fold(function), List.of(this));
+    }
+
+    public RowExpr kept() {
+        return of(new RowOp.Keep(), List.of(this));
+    }
+
+    public RowExpr recalled() {
+        return of(new RowOp.Recall(lineage, cols), List.of());
+    }
+
+    /** The same operator on other inputs, or this very object if they are the ones it has. */
+    public RowExpr with(List<RowExpr> newInputs) {
+        for (int i = 0; i < inputs.size(); i++) {
+            if (inputs.get(i) != newInputs.get(i)) {
+                return of(op, newInputs);
+            }
+        }
+        return this;
+    }
+
+    public RowOp op() {
+        return op;
+    }
+
+    public List<RowExpr> inputs() {
+        return inputs;
+    }
+
+    public RowExpr input(int index) {
+        return inputs.get(index);
+    }
+
+    public int cols() {
+        return cols;
+    }
+
+    public Lineage lineage() {
+        return lineage;
+    }
+
+    /** The datasets that the recipe reads, not counting those behind a {@link RowOp.Recall}. */
+    public Set<DatasetName> datasets() {
+        return datasets;
+    }
+
+    /**
+     * Every object under the roots once, each after its inputs. A value and the {@link RowOp.Keep} around it are equal,
+     * yet both are listed. Nodes that are {@code known} are left out, with all that lies only beneath them.
+     */
+    public static List<RowExpr> inputsFirst(Collection<RowExpr> roots, Predicate<RowExpr> known) {
+        List<RowExpr> order = new ArrayList<>();
+        Map<RowExpr, Boolean> listed = new IdentityHashMap<>();
+        Deque<RowExpr> open = new ArrayDeque<>(roots);
+        while (!open.isEmpty()) {
+            RowExpr node = open.peek();
+            Boolean state = listed.get(node);
+            if (state == null && !known.test(node)) {
+                listed.put(node, false);
+                node.inputs.reversed().forEach(open::push);
+            } else {
+                open.pop();
+                if (state != null && !state) {
+                    listed.put(node, true);
+                    order.add(node);
+                }
+            }
+        }
+        return order;
+    }
+
+    public static List<RowExpr> inputsFirst(Collection<RowExpr> roots) {
+        return inputsFirst(roots, node -> false);
+    }
+
+    /** All the datasets that some of the expressions read. */
+    public static Set<DatasetName> datasetsOf(List<RowExpr> exprs) {
+        Set<DatasetName> all = Set.of();
+        for (RowExpr expr : exprs) {
+            if (expr.datasets.containsAll(all)) {
+                all = expr.datasets;
+            } else if (!all.containsAll(expr.datasets)) {
+                all = Stream.concat(all.stream(), expr.datasets.stream()).collect(Collectors.toUnmodifiableSet());
+            }
+        }
+        return all;
+    }
+
+    private static Lineage hash(RowOp op, List<RowExpr> inputs) {
+        return switch (op) {
+            case RowOp.Source source ->
+                Lineage.of("source")
+                        .add(source.dataset().name())
+                        .add(source.cols())
+                        .build();
+            case RowOp.Constant constant ->
+                Lineage.of("constant").add(constant.row().lineage()).build();
+            case RowOp.Select select -> over(inputs, Lineage.of("select").add(select.columns()));
+            case RowOp.Concat _ -> over(inputs, Lineage.of("concat"));
+            case RowOp.Unary unary ->
+                over(inputs, Lineage.of("unary").add(unary.function().name()));
+            case RowOp.Binary binary ->
+                over(inputs, Lineage.of("binary").add(binary.function().name()));
+            case RowOp.Choose _ -> over(inputs, Lineage.of("choose"));
+            case RowOp.Product product ->
+                over(inputs, Lineage.of("product").add(product.factor().lineage()));
+            case RowOp.Fold fold ->
+                over(inputs, Lineage.of("fold").add(fold.function().name()));
+            case RowOp.Keep _ -> inputs.getFirst().lineage;
+            case RowOp.Recall recall -> recall.kept();
+        };
+    }
+
+    private static Lineage over(List<RowExpr> inputs, Lineage.Builder hash) {
+        inputs.forEach(input -> hash.add(input.lineage));
+        return hash.build();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof RowExpr that && lineage.equals(that.lineage);
+    }
+
+    @Override
+    public int hashCode() {
+        return (int) lineage.a();
+    }
+
+    @Override
+    public String toString() {
+        return op.getClass().getSimpleName() + "[n x " + cols + "]";
+    }
+}

@@ -1,0 +1,41 @@
+package org.larkspur.algebra.rows;
+
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.id.DatasetName;
+
+/** One step of a {@link RowExpr}. Where an operator takes several inputs, one of a single column is repeated across. */
+public sealed interface RowOp {
+    /** A dataset's columns. No inputs. */
+    record Source(DatasetName dataset, int cols) implements RowOp {}
+
+    /** The same 1 x k values in every row. No inputs. */
+    record Constant(Matrix row) implements RowOp {}
+
+    /** Some columns of the input, counted from 0, in any order. */
+    record Select(int[] columns) implements RowOp {}
+
+    /** The inputs side by side. */
+    record Concat() implements RowOp {}
+
+    record Unary(UnaryOp function) implements RowOp {}
+
+    record Binary(BinaryOp function) implements RowOp {}
+
+    /** The second input where the first is not zero, and the third elsewhere. */
+    record Choose() implements RowOp {}
+
+    /** The input times a broadcast matrix. */
+    record Product(Matrix factor) implements RowOp {}
+
+    /** Each row's cells folded into one. */
+    record Fold(RowFold function) implements RowOp {}
+
+    /** The input, which the site is asked to hold for later steps of the attempt. It has its input's lineage. */
+    record Keep() implements RowOp {}
+
+    /** What an earlier {@link Keep} left, under the same filters. It has that value's lineage, and no inputs. */
+    record Recall(Lineage kept, int cols) implements RowOp {}
+}

@@ -1,0 +1,2 @@
+/** The larkspur command and the local cluster. */
+package org.larkspur.cli;

@@ -1,0 +1,18 @@
+package org.larkspur.coordinator.driver;
+
+import java.util.Map;
+
+/**
+ * How to run a script, as opposed to what it computes.
+ *
+ * @param tolerance the relative error that the analyst accepts
+ * @param force alternatives to take whatever they cost, by the name of the choice; for comparing plans
+ */
+public record RunOptions(double tolerance, Map<String, String> force) {
+    public static final double DEFAULT_TOLERANCE = 1e-9;
+    public static final RunOptions DEFAULT = new RunOptions(DEFAULT_TOLERANCE, Map.of());
+
+    public RunOptions {
+        force = Map.copyOf(force);
+    }
+}

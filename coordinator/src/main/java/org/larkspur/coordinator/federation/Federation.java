@@ -1,0 +1,36 @@
+package org.larkspur.coordinator.federation;
+
+import java.util.List;
+import java.util.Map;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.SiteId;
+
+/** The sites as one attempt sees them, each pinned to one data version. Used by one thread at a time. */
+public interface Federation extends AutoCloseable {
+    /** The datasets of the pinned sites, at their pinned versions. */
+    Catalog catalog();
+
+    Map<SiteId, DataVersion> versions();
+
+    /**
+     * Makes one round trip, and waits for it through restarts and outages. All answers come from one try.
+     *
+     * @return for each site that was given work, an answer to each fragment, in order
+     * @throws LarkspurException if a site stays unreachable
+     * @throws InterruptedException if the job is cancelled or the leadership lost
+     */
+    Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) throws InterruptedException;
+
+    /** Safe to call from any thread. */
+    Traffic traffic();
+
+    /** Frees the attempt's pins and intermediates, without waiting for any site. */
+    @Override
+    void close();
+
+    /** @param roundTrips counts the one that pinned the versions */
+    record Traffic(long roundTrips, long bytesFromSites, long bytesToSites) {}
+}

@@ -1,0 +1,2 @@
+/** Jobs, ledger, driver, combine and the HTTP API. */
+package org.larkspur.coordinator;

@@ -1,0 +1,2 @@
+/** Block arithmetic and careful sums. */
+package org.larkspur.kernels;

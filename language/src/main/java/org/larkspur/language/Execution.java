@@ -1,0 +1,20 @@
+package org.larkspur.language;
+
+import java.util.Collection;
+import org.larkspur.algebra.rows.RowExpr;
+
+/**
+ * One run of a script. It owns no thread and does no I/O: it goes as far as it can, then says which aggregates it is
+ * waiting for.
+ */
+public interface Execution {
+    /**
+     * Runs until the script ends or cannot usefully go on. Every demand of the previous call must have been settled.
+     *
+     * @throws LarkspurException if the script fails, or needs an aggregate that was refused
+     */
+    Progress advance();
+
+    /** The row-length values that the script may use again, as far as their broadcast values are known yet. */
+    Collection<RowExpr> liveRows();
+}

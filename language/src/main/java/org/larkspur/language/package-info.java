@@ -1,0 +1,2 @@
+/** DML text to operator DAG. */
+package org.larkspur.language;

@@ -1,0 +1,2 @@
+/** Rewrites, placement, cost, plan checks and explain. */
+package org.larkspur.planner;

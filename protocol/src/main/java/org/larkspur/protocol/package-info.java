@@ -1,0 +1,2 @@
+/** Messages and identities between nodes. */
+package org.larkspur.protocol;

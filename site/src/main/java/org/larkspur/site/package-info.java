@@ -1,0 +1,2 @@
+/** Store, scan, memory, gate and boundary log. */
+package org.larkspur.site;

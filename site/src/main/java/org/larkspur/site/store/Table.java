@@ -1,0 +1,36 @@
+package org.larkspur.site.store;
+
+import java.lang.foreign.MemorySegment;
+import org.larkspur.algebra.catalog.Holding;
+
+/** One dataset of one version, in ascending key order. Datasets with the same keys are cut into the same blocks. */
+public interface Table {
+    int BLOCK_ROWS = 1024;
+
+    Holding holding();
+
+    /**
+     * A block's cells, row after row, as little-endian doubles, mapped from the store and aligned to 64 bytes. Only the
+     * last block is short. A missing value is NaN.
+     */
+    MemorySegment block(int index);
+
+    /** Computed at import, for the site's own use: they never leave it. */
+    ColumnStatistics statistics(int column);
+
+    default long rows() {
+        return holding().rows();
+    }
+
+    default int cols() {
+        return holding().columns().size();
+    }
+
+    default int blocks() {
+        return Math.toIntExact(Math.ceilDiv(rows(), BLOCK_ROWS));
+    }
+
+    default int rowsIn(int block) {
+        return (int) Math.min(BLOCK_ROWS, rows() - (long) block * BLOCK_ROWS);
+    }
+}
