@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.planner.Explanation;
 
 /** What the job queue and the API need of the planner and the driver. Failures are {@link LarkspurException}s. */
 public interface Engine {
