@@ -1,0 +1,71 @@
+package org.larkspur.coordinator;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * One coordinator's settings, as a JSON file whose keys are these names in snake case.
+ *
+ * @param name as in its certificate
+ * @param stateDir the ledger; emptying it is a lost disk
+ * @param markDir a few bytes that tell an old or empty {@code stateDir} from a current one, so on another disk
+ * @param certificate PEM, like {@code privateKey} and {@code ca}; valid for the hosts that it is reached at
+ * @param tokensFile a line for each token: its SHA-256 in hexadecimal, a space and the analyst's name
+ * @param bindHost the interface on which the three ports are opened
+ * @param sites every site of the consortium
+ * @param coordinators all of them, this one included
+ */
+public record CoordinatorConfig(
+        String name,
+        Path stateDir,
+        Path markDir,
+        Path certificate,
+        Path privateKey,
+        Path ca,
+        Path tokensFile,
+        String bindHost,
+        int apiPort,
+        int sitePort,
+        int ledgerPort,
+        List<String> sites,
+        List<Peer> coordinators) {
+
+    private static final ObjectMapper JSON = new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .registerModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance));
+
+    /**
+     * @param api where analysts are sent when it leads
+     * @param ledger the host and port at which this coordinator reaches its ledger port; each may have its own route
+     */
+    public record Peer(String name, URI api, String ledger) {}
+
+    public CoordinatorConfig {
+        sites = List.copyOf(sites);
+        coordinators = List.copyOf(coordinators);
+        if (coordinators.stream().noneMatch(peer -> peer.name().equals(name))) {
+            throw new IllegalArgumentException("the coordinators must include " + name + " itself");
+        }
+        if (markDir.toAbsolutePath()
+                .normalize()
+                .startsWith(stateDir.toAbsolutePath().normalize())) {
+            throw new IllegalArgumentException("mark_dir must lie outside state_dir, or it would be lost with it");
+        }
+    }
+
+    public static CoordinatorConfig read(Path file) throws IOException {
+        return JSON.readValue(file.toFile(), CoordinatorConfig.class);
+    }
+
+    public void write(Path file) throws IOException {
+        JSON.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), this);
+    }
+}
