@@ -1,0 +1,191 @@
+package org.larkspur.algebra.reference;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Partial;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+
+/** Evaluates recipes and fragments cell by cell, on whole datasets in memory, with no gate. */
+public final class PlainEvaluator {
+    private PlainEvaluator() {}
+
+    /** The value in every row. A recipe that reads no dataset takes its height from any of those given. */
+    public static Matrix rows(RowExpr expr, Map<DatasetName, Matrix> data) {
+        DatasetName any = (expr.datasets().isEmpty() ? data.keySet() : expr.datasets())
+                .iterator()
+                .next();
+        return values(List.of(expr), data, data.get(any).rows()).get(expr);
+    }
+
+    /** A table of moments has zero pivots, and no cell withheld. */
+    public static Partial evaluate(Fragment fragment, Map<DatasetName, Matrix> data) {
+        return switch (fragment) {
+            case Fragment.Sums(Cohort cohort, RowExpr input) ->
+                evaluate(new Fragment.Cross(cohort, RowExpr.ONE, input), data);
+            case Fragment.KeptGramProduct product -> evaluate(product.asCross(), data);
+            case Fragment.Extremes extremes -> new Cells(extremes(extremes, data));
+            case Fragment.Cross cross -> new Cells(cross(cross, data));
+            case Fragment.Moments(Cohort cohort, RowExpr left, RowExpr right, RowExpr weight) -> {
+                RowExpr weighted = withOnes(right).zip(BinaryOp.MULTIPLY, weight);
+                yield new MomentTable(
+                        Matrix.filled(1, left.cols(), 0),
+                        Matrix.filled(1, right.cols(), 0),
+                        cross(new Fragment.Cross(cohort, withOnes(left), weighted), data));
+            }
+        };
+    }
+
+    private static RowExpr withOnes(RowExpr expr) {
+        return RowExpr.concat(List.of(expr, RowExpr.ONE));
+    }
+
+    private static Matrix cross(Fragment.Cross cross, Map<DatasetName, Matrix> data) {
+        List<Matrix> sides = operandsInCohort(cross, data);
+        Matrix left = sides.get(0);
+        Matrix right = sides.get(1);
+        return tabulate(left.cols(), right.cols(), (i, j) -> {
+            double sum = 0;
+            double lost = 0;
+            for (int row = 0; row < left.rows(); row++) {
+                double term = left.get(row, i) * right.get(row, j);
+                double next = sum + term;
+                lost += Math.abs(sum) >= Math.abs(term) ? (sum - next) + term : (term - next) + sum;
+                sum = next;
+            }
+            return Double.isFinite(sum) ? sum + lost : sum;
+        });
+    }
+
+    private static Matrix extremes(Fragment.Extremes extremes, Map<DatasetName, Matrix> data) {
+        Matrix input = operandsInCohort(extremes, data).getFirst();
+        return tabulate(1, input.cols(), (_, col) -> {
+            DoubleStream cells = IntStream.range(0, input.rows()).mapToDouble(row -> input.get(row, col));
+            return extremes.greatest()
+                    ? cells.reduce(Double.NEGATIVE_INFINITY, Math::max)
+                    : cells.reduce(Double.POSITIVE_INFINITY, Math::min);
+        });
+    }
+
+    private static List<Matrix> operandsInCohort(Fragment fragment, Map<DatasetName, Matrix> data) {
+        int height = data.get(fragment.cohort().base()).rows();
+        Map<RowExpr, Matrix> values = values(fragment.roots(), data, height);
+        List<Matrix> filters =
+                fragment.cohort().filters().stream().map(values::get).toList();
+        int[] members = IntStream.range(0, height)
+                .filter(row -> filters.stream().allMatch(filter -> filter.get(row, 0) != 0))
+                .toArray();
+        return fragment.operands().stream()
+                .map(values::get)
+                .map(all -> members.length == height
+                        ? all
+                        : tabulate(members.length, all.cols(), (row, col) -> all.get(members[row], col)))
+                .toList();
+    }
+
+    private static Map<RowExpr, Matrix> values(List<RowExpr> roots, Map<DatasetName, Matrix> data, int height) {
+        Map<RowExpr, Matrix> values = new HashMap<>();
+        for (RowExpr node : RowExpr.inputsFirst(roots)) {
+            if (!values.containsKey(node)) {
+                values.put(
+                        node,
+                        apply(node, node.inputs().stream().map(values::get).toList(), data, height));
+            }
+        }
+        return values;
+    }
+
+    private static Matrix apply(RowExpr node, List<Matrix> in, Map<DatasetName, Matrix> data, int height) {
+        int cols = node.cols();
+        return switch (node.op()) {
+            case RowOp.Source source -> Objects.requireNonNull(data.get(source.dataset()), "a dataset is missing");
+            case RowOp.Keep _ -> in.getFirst();
+            case RowOp.Recall _ -> throw new IllegalArgumentException("a recalled value has no recipe to evaluate");
+            case RowOp.Constant(Matrix values) -> tabulate(height, cols, (_, col) -> values.get(0, col));
+            case RowOp.Select(int[] columns) ->
+                tabulate(height, cols, (row, col) -> in.getFirst().get(row, columns[col]));
+            case RowOp.Concat _ -> tabulate(height, cols, (row, col) -> sideBySide(in, row, col));
+            case RowOp.Unary(UnaryOp function) ->
+                tabulate(
+                        height, cols, (row, col) -> function.apply(in.getFirst().get(row, col)));
+            case RowOp.Binary(BinaryOp function) ->
+                tabulate(
+                        height,
+                        cols,
+                        (row, col) -> function.apply(repeated(in.get(0), row, col), repeated(in.get(1), row, col)));
+            case RowOp.Choose _ ->
+                tabulate(
+                        height,
+                        cols,
+                        (row, col) -> repeated(in.get(repeated(in.get(0), row, col) != 0 ? 1 : 2), row, col));
+            case RowOp.Product(Matrix factor) ->
+                tabulate(height, cols, (row, col) -> {
+                    double sum = 0;
+                    for (int k = 0; k < factor.rows(); k++) {
+                        sum += in.getFirst().get(row, k) * factor.get(k, col);
+                    }
+                    return sum;
+                });
+            case RowOp.Fold(RowFold function) -> tabulate(height, 1, (row, _) -> fold(function, in.getFirst(), row));
+        };
+    }
+
+    private static double fold(RowFold function, Matrix input, int row) {
+        DoubleStream cells = Arrays.stream(input.values(), row * input.cols(), (row + 1) * input.cols());
+        return switch (function) {
+            case SUM -> cells.sum();
+            case PRODUCT -> cells.reduce(1, (x, y) -> x * y);
+            case MIN -> cells.reduce(Double.POSITIVE_INFINITY, Math::min);
+            case MAX -> cells.reduce(Double.NEGATIVE_INFINITY, Math::max);
+            case INDEX_OF_MIN, INDEX_OF_MAX -> {
+                double sign = function == RowFold.INDEX_OF_MAX ? 1 : -1;
+                int best = 0;
+                for (int col = 1; col < input.cols(); col++) {
+                    best = sign * input.get(row, col) >= sign * input.get(row, best) ? col : best;
+                }
+                yield best + 1;
+            }
+        };
+    }
+
+    private static double sideBySide(List<Matrix> parts, int row, int col) {
+        int part = 0;
+        int rest = col;
+        while (rest >= parts.get(part).cols()) {
+            rest -= parts.get(part++).cols();
+        }
+        return parts.get(part).get(row, rest);
+    }
+
+    private static double repeated(Matrix input, int row, int col) {
+        return input.get(row, input.cols() == 1 ? 0 : col);
+    }
+
+    private static Matrix tabulate(int rows, int cols, Cell cell) {
+        double[] values = new double[rows * cols];
+        for (int row = 0; row < rows; row++) {
+            for (int col = 0; col < cols; col++) {
+                values[row * cols + col] = cell.at(row, col);
+            }
+        }
+        return new Matrix(rows, cols, values);
+    }
+
+    private interface Cell {
+        double at(int row, int col);
+    }
+}
