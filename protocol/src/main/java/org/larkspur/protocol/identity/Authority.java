@@ -1,0 +1,126 @@
+package org.larkspur.protocol.identity;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/** The consortium's certificate authority. A running node needs only its {@link Credentials}, never this. */
+public final class Authority {
+    private static final X500Name NAME = new X500Name("CN=Larkspur consortium");
+    private static final Duration CLOCK_SKEW = Duration.ofHours(1);
+    private static final Duration VALIDITY = Duration.ofDays(825);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final X509Certificate certificate;
+    private final PrivateKey key;
+
+    private Authority(X509Certificate certificate, PrivateKey key) {
+        this.certificate = certificate;
+        this.key = key;
+    }
+
+    public static Authority create() {
+        try {
+            KeyPair keys = newKeys();
+            X509v3CertificateBuilder draft = draft(NAME, keys.getPublic(), keys.getPublic())
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+            return new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
+        } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+            throw new IllegalStateException("cannot create a certificate authority", e);
+        }
+    }
+
+    /** A site only ever dials, so its certificate is of no use to a server. */
+    public Credentials issueToSite(String name) {
+        return issue(new Identity(name, Role.SITE), List.of(), KeyPurposeId.id_kp_clientAuth);
+    }
+
+    /** @param hosts the DNS names and IP addresses, besides its own name, at which clients reach the coordinator */
+    public Credentials issueToCoordinator(String name, List<String> hosts) {
+        return issue(
+                new Identity(name, Role.COORDINATOR),
+                hosts,
+                KeyPurposeId.id_kp_clientAuth,
+                KeyPurposeId.id_kp_serverAuth);
+    }
+
+    private Credentials issue(Identity node, List<String> hosts, KeyPurposeId... purposes) {
+        X500Name subject = new X500NameBuilder()
+                .addRDN(BCStyle.OU, node.role().unit())
+                .addRDN(BCStyle.CN, node.name())
+                .build();
+        GeneralName[] names = Stream.concat(Stream.of(node.name()), hosts.stream())
+                .map(host ->
+                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new);
+        try {
+            KeyPair keys = newKeys();
+            X509v3CertificateBuilder draft = draft(subject, keys.getPublic(), certificate.getPublicKey())
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+            return new Credentials(certificate, sign(draft, key), keys.getPrivate());
+        } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+            throw new IllegalStateException("cannot issue a certificate to " + node.name(), e);
+        }
+    }
+
+    private static KeyPair newKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
+        return generator.generateKeyPair();
+    }
+
+    private static X509v3CertificateBuilder draft(X500Name subject, PublicKey subjectKey, PublicKey issuerKey)
+            throws GeneralSecurityException, IOException {
+        Instant now = Instant.now();
+        JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
+        return new JcaX509v3CertificateBuilder(
+                        NAME,
+                        new BigInteger(127, RANDOM).add(BigInteger.ONE),
+                        Date.from(now.minus(CLOCK_SKEW)),
+                        Date.from(now.plus(VALIDITY)),
+                        subject,
+                        subjectKey)
+                .addExtension(Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(subjectKey))
+                .addExtension(
+                        Extension.authorityKeyIdentifier, false, identifiers.createAuthorityKeyIdentifier(issuerKey));
+    }
+
+    private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)
+            throws GeneralSecurityException, OperatorCreationException {
+        return new JcaX509CertificateConverter()
+                .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+    }
+}

@@ -1,0 +1,70 @@
+package org.larkspur.protocol.identity;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** What a node needs to prove who it is, and to check who others are. On disk it is a folder of three PEM files. */
+public record Credentials(X509Certificate authority, X509Certificate certificate, PrivateKey key) {
+    public static final String AUTHORITY_FILE = "ca.pem";
+    public static final String CERTIFICATE_FILE = "cert.pem";
+    public static final String KEY_FILE = "key.pem";
+
+    /** The key stores below never leave memory. */
+    private static final char[] NO_PASSWORD = {};
+
+    public static Credentials load(Path folder) throws IOException {
+        X509Certificate certificate = Pem.readCertificate(folder.resolve(CERTIFICATE_FILE));
+        return new Credentials(
+                Pem.readCertificate(folder.resolve(AUTHORITY_FILE)),
+                certificate,
+                Pem.readKey(folder.resolve(KEY_FILE), certificate));
+    }
+
+    public void save(Path folder) throws IOException {
+        Files.createDirectories(folder);
+        Pem.write(folder.resolve(AUTHORITY_FILE), authority);
+        Pem.write(folder.resolve(CERTIFICATE_FILE), certificate);
+        Pem.write(folder.resolve(KEY_FILE), key);
+    }
+
+    public Identity identity() {
+        return Identity.of(certificate);
+    }
+
+    /** Presents this node's certificate, and trusts the consortium's authority alone. */
+    public SSLContext sslContext() {
+        try {
+            KeyStore own = KeyStore.getInstance("JKS");
+            own.load(null, null);
+            own.setKeyEntry("node", key, NO_PASSWORD, new X509Certificate[] {certificate});
+            KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+            keys.init(own, NO_PASSWORD);
+
+            KeyStore trusted = KeyStore.getInstance("JKS");
+            trusted.load(null, null);
+            trusted.setCertificateEntry("authority", authority);
+            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(trusted);
+
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+            return context;
+        } catch (GeneralSecurityException | IOException e) {
+            throw new IllegalStateException("the credentials of " + this + " do not make a TLS context", e);
+        }
+    }
+
+    /** Never the key. */
+    @Override
+    public String toString() {
+        return certificate.getSubjectX500Principal().getName();
+    }
+}
