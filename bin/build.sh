@@ -1,0 +1,69 @@
+# Sourced by bin/larkspur in a checkout. Each state of the sources is built once, into a folder of its own that
+# never changes afterwards, so that a rebuild cannot pull the jars from under a running node.
+
+# By content rather than by time, which a checkout or a copy does not preserve.
+source_fingerprint() (
+  cd "$root"
+  {
+    find pom.xml ./*/pom.xml ./*/src/main -type f | LC_ALL=C sort
+    find pom.xml ./*/pom.xml ./*/src/main -type f -print0 | LC_ALL=C sort -z | xargs -0 cat
+  } | cksum | tr ' ' -
+)
+
+# The lock is a link to its holder's process id: atomic everywhere, and it shows when the holder has died.
+take_build_lock() {
+  local holder
+  until ln -sn $$ "$builds/lock" 2>/dev/null; do
+    if [[ ! -w $builds ]]; then
+      echo "larkspur: the sources need a build, but $builds is not writable." >&2
+      exit 1
+    fi
+    holder=$(readlink "$builds/lock") || continue
+    if kill -0 "$holder" 2>/dev/null; then sleep 0.5; else rm -f "$builds/lock"; fi
+  done
+  trap 'rm -f "$builds/lock"' EXIT
+}
+
+remove_unused_builds() {
+  local running old
+  running=$(ps -A -ww -o args= 2>/dev/null) || return 0
+  for old in "$builds"/*/; do
+    [[ $running == *"$old"* ]] || rm -rf "$old"
+  done
+}
+
+run_maven() {
+  local staging=$builds/staging
+  if ! command -v mvn >/dev/null; then
+    echo "larkspur: the sources need a build, but Maven (mvn) is not on the PATH." >&2
+    exit 1
+  fi
+  echo "larkspur: building (the first time takes a few minutes) ..." >&2
+  remove_unused_builds
+  rm -rf "$staging"
+  if ! (cd "$root" && mvn -B -q -T 1C -Dmaven.test.skip -Dmaven.jar.forceCreation package dependency:copy-dependencies \
+    -pl cli -am -DincludeScope=runtime '-DoutputDirectory=${project.build.directory}/lib' \
+    ) >"$builds/maven.log" 2>&1 </dev/null; then
+    tail -n 40 "$builds/maven.log" >&2
+    echo "larkspur: the build failed. Maven's whole output is in $builds/maven.log." >&2
+    exit 1
+  fi
+  # One folder serves every role: each jar's manifest names the jars that it may see.
+  mkdir "$staging"
+  for jars in "$root"/{site,coordinator,cli}/target/lib; do
+    mv -f "$jars"/*.jar "$staging"
+  done
+  cp "$root"/cli/target/larkspur-cli-*.jar "$staging"
+  mv "$staging" "$1"
+}
+
+# Sets lib to the folder of jars that matches the sources.
+build_if_stale() {
+  builds=$root/.build
+  lib=$builds/$(source_fingerprint)
+  [[ -d $lib ]] || (
+    mkdir -p "$builds"
+    take_build_lock
+    [[ -d $lib ]] || run_maven "$lib"
+  )
+}

@@ -1,0 +1,33 @@
+package org.larkspur.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Where {@code bin/larkspur} found this program: a checkout or an unpacked archive. */
+public final class Installation {
+    private Installation() {}
+
+    public static Path home() {
+        return property("larkspur.home");
+    }
+
+    /** A module's jar. Its manifest names the module's dependencies and no others, so it is a whole class path. */
+    public static Path jar(String module) throws IOException {
+        try (var jars = Files.newDirectoryStream(property("larkspur.lib"), "larkspur-" + module + "-[0-9]*.jar")) {
+            return jars.iterator().next();
+        }
+    }
+
+    public static Path java() {
+        return Path.of(System.getProperty("java.home"), "bin", "java");
+    }
+
+    private static Path property(String name) {
+        String value = System.getProperty(name);
+        if (value == null) {
+            throw new CommandFailure("start this command through bin/larkspur");
+        }
+        return Path.of(value);
+    }
+}
