@@ -1,0 +1,75 @@
+package org.larkspur.site;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.site.disk.JsonFile;
+
+/**
+ * What a site's operator decides, as one JSON file. Only {@code stateDir} may be lost without harm.
+ *
+ * @param stateDir the imported data and the spill space, all of which can be rebuilt
+ * @param sourceDir the first version's {@code <dataset>.parquet} or {@code .csv} files, which must stay there
+ * @param boundaryLogCopy the boundary log's second copy, outside {@code stateDir}
+ * @param markDir what a site with an old or empty disk must still know: its fence, and what it has published
+ * @param keyDigestSecret a file of random bytes that all sites share and no coordinator holds
+ * @param siteSecret a file of random bytes that only this site holds; it keys version names and admits publications
+ * @param memoryBytes the budget for all that grows with rows
+ * @param http where health, metrics and publication are served
+ */
+public record SiteConfig(
+        String name,
+        Path stateDir,
+        Path sourceDir,
+        Path boundaryLog,
+        Path boundaryLogCopy,
+        Path markDir,
+        Path policyFile,
+        Tls tls,
+        Path keyDigestSecret,
+        Path siteSecret,
+        List<Coordinator> coordinators,
+        long memoryBytes,
+        int scanThreads,
+        Http http) {
+
+    /** PEM files. */
+    public record Tls(Path certificate, Path privateKey, Path authority) {}
+
+    /** @param name must be the name in the coordinator's certificate */
+    public record Coordinator(String name, String host, int port) {}
+
+    public record Http(String host, int port) {}
+
+    public SiteConfig {
+        coordinators = List.copyOf(coordinators);
+        if (memoryBytes <= 0 || scanThreads <= 0) {
+            throw new IllegalArgumentException("memoryBytes and scanThreads must be positive");
+        }
+        if (lies(boundaryLogCopy, stateDir) || lies(markDir, stateDir) || lies(boundaryLogCopy, boundaryLog)) {
+            throw new IllegalArgumentException(
+                    "boundaryLogCopy and markDir must lie outside stateDir, and the log's copies apart");
+        }
+    }
+
+    public static SiteConfig read(Path file) throws IOException {
+        return JsonFile.read(file, SiteConfig.class);
+    }
+
+    public void write(Path file) throws IOException {
+        JsonFile.write(file, this);
+    }
+
+    @JsonIgnore
+    public SiteId site() {
+        return new SiteId(name);
+    }
+
+    private static boolean lies(Path path, Path within) {
+        return path.toAbsolutePath()
+                .normalize()
+                .startsWith(within.toAbsolutePath().normalize());
+    }
+}

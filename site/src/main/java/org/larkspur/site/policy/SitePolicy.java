@@ -1,0 +1,49 @@
+package org.larkspur.site.policy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.disk.JsonFile;
+
+/**
+ * The owner's terms.
+ *
+ * @param threshold the fewest rows on which anything that leaves may rest
+ * @param analysts the names of those admitted, or {@code "*"} for all
+ * @param datasets the names of those that may be read, or {@code "*"} for all
+ */
+public record SitePolicy(int threshold, Set<String> analysts, Set<String> datasets) {
+    /** The consortium's promise, which no owner can weaken. */
+    public static final int LEAST_THRESHOLD = 50;
+
+    private static final String ALL = "*";
+
+    public static final SitePolicy OPEN = new SitePolicy(LEAST_THRESHOLD, Set.of(ALL), Set.of(ALL));
+
+    public SitePolicy {
+        if (threshold < LEAST_THRESHOLD) {
+            throw new IllegalArgumentException("the threshold must be at least " + LEAST_THRESHOLD);
+        }
+        analysts = Set.copyOf(analysts);
+        datasets = Set.copyOf(datasets);
+    }
+
+    public boolean admits(AnalystId analyst) {
+        return analysts.contains(ALL) || analysts.contains(analyst.name());
+    }
+
+    public boolean admits(DatasetName dataset) {
+        return datasets.contains(ALL) || datasets.contains(dataset.name());
+    }
+
+    public void write(Path file) throws IOException {
+        JsonFile.write(file, this);
+    }
+
+    /** The same threshold, with nobody admitted. */
+    SitePolicy closed() {
+        return new SitePolicy(threshold, Set.of(), Set.of());
+    }
+}

@@ -1,0 +1,2 @@
+/** What a site's owner allows. */
+package org.larkspur.site.policy;
