@@ -1,0 +1,111 @@
+package org.larkspur.cli.generate;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.cli.generate.Dataset.Column;
+
+/**
+ * All the consortium's borrowers, and who holds what about them.
+ *
+ * <p>The lenders hold {@code loans}, {@code defaults}, {@code margins} and {@code exposures}. In {@code loans}, columns
+ * 1 to 360 are dense, 361 to 372 are percentiles, 373 to 380 are codes and 381 to 400 are one-hot. The partners hold
+ * {@code bureau}, {@code telco} and {@code payroll}, of 40 dense columns each.
+ */
+public final class LoanBook {
+    /** One row for the smallest lender. */
+    public static final long FEWEST_ROWS = 100;
+
+    static final int LENDERS = 14;
+
+    private static final int[] PERCENT = {24, 16, 12, 9, 8, 6, 5, 5, 4, 3, 3, 2, 2, 1};
+    private static final List<String> FAMILIES = List.of(
+            "balance", "payment", "utilisation", "arrears", "inflow", "outflow", "enquiries", "limit", "fees", "cash");
+    private static final List<String> PARTNER_DATASETS = List.of("bureau", "telco", "payroll");
+
+    /** One site's part of a dataset. The file's i-th line holds the book's row {@code order(i)}. */
+    record Share(String site, Dataset dataset, long rows, LongUnaryOperator order) {}
+
+    private final long rows;
+    private final long seed;
+    private final long[] firstRows = new long[LENDERS + 1];
+    private final List<Dataset> lenderDatasets;
+    private final List<Dataset> partnerDatasets;
+
+    public LoanBook(long rows, long seed) {
+        if (rows < FEWEST_ROWS) {
+            throw new IllegalArgumentException("a loan book has at least " + FEWEST_ROWS + " rows");
+        }
+        this.rows = rows;
+        this.seed = seed;
+        int percent = 0;
+        for (int lender = 0; lender < LENDERS; lender++) {
+            percent += PERCENT[lender];
+            firstRows[lender + 1] = rows * percent / 100;
+        }
+        long[] sizes = IntStream.range(0, LENDERS).mapToLong(this::rowsOf).toArray();
+        SplittableRandom design = new SplittableRandom(seed).split();
+        lenderDatasets = List.of(
+                loans(design), Outcomes.defaults(sizes, design), Outcomes.margins(design), Outcomes.exposures(design));
+        partnerDatasets = PARTNER_DATASETS.stream()
+                .map(name -> new Dataset(name, DenseColumns.of(List.of(name), 40, design)))
+                .toList();
+    }
+
+    long rows() {
+        return rows;
+    }
+
+    List<Dataset> datasets() {
+        return Stream.concat(lenderDatasets.stream(), partnerDatasets.stream()).toList();
+    }
+
+    Borrower borrower(long row) {
+        int lender = 0;
+        while (row >= firstRows[lender + 1]) {
+            lender++;
+        }
+        return Borrower.at(row, lender, seed);
+    }
+
+    List<Share> shares() {
+        List<Share> shares = new ArrayList<>();
+        for (int lender = 0; lender < LENDERS; lender++) {
+            String site = String.format(Locale.ROOT, "lender-%02d", lender + 1);
+            long first = firstRows[lender];
+            for (Dataset dataset : lenderDatasets) {
+                shares.add(new Share(site, dataset, rowsOf(lender), line -> first + line));
+            }
+        }
+        for (int partner = 0; partner < partnerDatasets.size(); partner++) {
+            shares.add(new Share("partner-" + (partner + 1), partnerDatasets.get(partner), rows, scrambled(partner)));
+        }
+        return shares;
+    }
+
+    private long rowsOf(int lender) {
+        return firstRows[lender + 1] - firstRows[lender];
+    }
+
+    private Dataset loans(SplittableRandom design) {
+        List<Column> columns = new ArrayList<>(DenseColumns.of(FAMILIES, 36, design));
+        columns.addAll(CodedColumns.forCohorts());
+        columns.addAll(CodedColumns.oneHot(columns.size(), rowsOf(LENDERS - 1)));
+        return new Dataset("loans", columns);
+    }
+
+    /** Every row once, in long strides around the book: a shuffle that needs no memory. */
+    private LongUnaryOperator scrambled(int partner) {
+        BigInteger stride = BigInteger.valueOf((long) (rows * (0.382 + 0.137 * partner)));
+        while (!stride.gcd(BigInteger.valueOf(rows)).equals(BigInteger.ONE)) {
+            stride = stride.add(BigInteger.ONE);
+        }
+        long step = stride.longValue();
+        return line -> Math.multiplyExact(line + 1, step) % rows;
+    }
+}

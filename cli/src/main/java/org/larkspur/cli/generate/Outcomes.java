@@ -1,0 +1,58 @@
+package org.larkspur.cli.generate;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.larkspur.cli.generate.Dataset.Column;
+
+/** The one-column datasets: what a model predicts, and what it may weight rows by. */
+final class Outcomes {
+    private static final double DEFAULT_RATE = 0.065;
+
+    /**
+     * In a small book the smallest lenders default more often, so that a tenth of their borrowers still holds the 50
+     * defaults that the gate asks for. From 1.6 million rows up, no lender needs it.
+     */
+    private static final double FEWEST_DEFAULTS = 1_000;
+
+    private static final double HIGHEST_DEFAULT_RATE = 0.45;
+
+    private Outcomes() {}
+
+    static Dataset defaults(long[] lenderRows, SplittableRandom design) {
+        double[] risk = direction(design);
+        double[] rates = Arrays.stream(lenderRows)
+                .mapToDouble(rows -> Math.clamp(FEWEST_DEFAULTS / rows, DEFAULT_RATE, HIGHEST_DEFAULT_RATE))
+                .toArray();
+        return single("defaults", "defaulted", (borrower, noise, _) -> {
+            double standing = Borrower.percentile(0.6 * borrower.score(risk) + 0.8 * noise.nextGaussian());
+            return standing < rates[borrower.lender()] ? 1 : 0;
+        });
+    }
+
+    static Dataset margins(SplittableRandom design) {
+        double[] earning = direction(design);
+        return single(
+                "margins", "margin", (borrower, noise, _) -> 2 + borrower.score(earning) + 0.7 * noise.nextGaussian());
+    }
+
+    static Dataset exposures(SplittableRandom design) {
+        double[] size = direction(design);
+        return single(
+                "exposures",
+                "exposure",
+                (borrower, noise, _) -> Math.exp(0.2 * borrower.score(size) + 0.4 * noise.nextGaussian()));
+    }
+
+    private static Dataset single(String dataset, String column, Dataset.Recipe recipe) {
+        return new Dataset(dataset, List.of(new Column(column, recipe)));
+    }
+
+    /** Loadings of length one, so that a borrower's score on them is standard normal. */
+    private static double[] direction(SplittableRandom design) {
+        double[] loadings = new double[Borrower.FACTORS];
+        Arrays.setAll(loadings, _ -> design.nextGaussian());
+        double length = Math.sqrt(Arrays.stream(loadings).map(x -> x * x).sum());
+        return Arrays.stream(loadings).map(x -> x / length).toArray();
+    }
+}

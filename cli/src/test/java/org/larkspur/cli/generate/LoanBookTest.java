@@ -1,0 +1,90 @@
+package org.larkspur.cli.generate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.DoubleBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LoanBookTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @EnumSource
+    void theSitesFilesHoldExactlyThePooledMatricesInKeyOrder(FileFormat format) throws Exception {
+        LoanBook book = new LoanBook(1_234, 7);
+        new DataFolder(book, format).write(folder.resolve("sites"));
+        new PooledCopy(book).write(folder);
+
+        for (String dataset : List.of("loans", "telco")) {
+            ByteBuffer npy = ByteBuffer.wrap(Files.readAllBytes(folder.resolve(dataset + ".npy")));
+            DoubleBuffer pooled =
+                    npy.position(128).order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer();
+            assertThat(inKeyOrder(folder + "/sites/*/" + dataset + "." + format.extension))
+                    .isEqualTo(pooled);
+        }
+    }
+
+    @Test
+    void theSeedDecidesTheData() {
+        assertThat(loan(new LoanBook(1_000, 1), 500))
+                .isEqualTo(loan(new LoanBook(1_000, 1), 500))
+                .isNotEqualTo(loan(new LoanBook(1_000, 2), 500));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {100_000, 2_100_000})
+    void atTheSmallestLenderRareCategoriesPassTheGateAloneButNotTogether(long rows) {
+        LoanBook book = new LoanBook(rows, 1);
+        int channel = 0;
+        int collateral = 0;
+        int both = 0;
+        for (long row = rows - rows / 100; row < rows; row++) {
+            double[] loan = loan(book, row);
+            assertThat(Arrays.stream(loan, 380, 400).sum())
+                    .as("one category in each of five blocks")
+                    .isEqualTo(5);
+            channel += (int) loan[395];
+            collateral += (int) loan[399];
+            both += (int) (loan[395] * loan[399]);
+        }
+        assertThat(Math.min(channel, collateral)).isGreaterThanOrEqualTo(50);
+        assertThat(both).isBetween(1, 49);
+    }
+
+    private static double[] loan(LoanBook book, long row) {
+        Dataset loans = book.datasets().getFirst();
+        double[] values = new double[loans.width()];
+        loans.fill(book.borrower(row), values);
+        return values;
+    }
+
+    private static DoubleBuffer inKeyOrder(String files) throws SQLException {
+        DoubleBuffer values = DoubleBuffer.allocate(1_000_000);
+        try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+                ResultSet rows = duck.createStatement()
+                        .executeQuery("SELECT * EXCLUDE (key) FROM '" + files + "' ORDER BY key")) {
+            int width = rows.getMetaData().getColumnCount();
+            while (rows.next()) {
+                for (int column = 1; column <= width; column++) {
+                    values.put(rows.getDouble(column));
+                }
+            }
+        }
+        return values.flip();
+    }
+}
