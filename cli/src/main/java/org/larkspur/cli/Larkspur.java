@@ -1,5 +1,6 @@
 package org.larkspur.cli;
 
+import org.larkspur.cli.generate.GenerateCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -14,7 +15,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         usageHelpWidth = 110,
-        subcommands = {AutoComplete.GenerateCompletion.class})
+        subcommands = {GenerateCommand.class, AutoComplete.GenerateCompletion.class})
 public final class Larkspur {
     private Larkspur() {}
 
