@@ -1,0 +1,259 @@
+package org.larkspur.site.boundary;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.site.disk.Durable;
+import org.larkspur.site.disk.JsonFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts a line on disk, in both copies, for everything that is about to leave. One thread commits whatever has gathered
+ * while it waited for the disk, so the cost of a sync is shared and no caller blocks.
+ */
+public final class BoundaryLog implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BoundaryLog.class);
+    private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern(
+                    "uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
+    private static final long FILE_BYTES = 8L << 20;
+    private static final int MAX_WAITING = 16_384;
+
+    private record Entry(List<String> descriptions, byte[] message, CompletableFuture<Logged> receipt) {}
+
+    private static final Entry END = new Entry(List.of(), new byte[0], new CompletableFuture<>());
+
+    private final SiteId site;
+    private final List<LogFolder> folders;
+    private final List<LogCopy> copies = new ArrayList<>();
+    private final long fileBytes;
+    private final BlockingQueue<Entry> waiting = new ArrayBlockingQueue<>(MAX_WAITING + 1);
+    private final Thread writer;
+    private boolean closed;
+    private boolean rotating;
+    private volatile LogHead head;
+    private volatile boolean failing;
+    private volatile long commits;
+
+    /** @throws IOException if lines are lost from both copies, in which case the site must not serve */
+    public static BoundaryLog open(SiteId site, Path folder, Path secondCopy) throws IOException {
+        return new BoundaryLog(site, folder, secondCopy, FILE_BYTES, FileChannel::write);
+    }
+
+    BoundaryLog(SiteId site, Path folder, Path secondCopy, long fileBytes, LogCopy.Disk disk) throws IOException {
+        this.site = site;
+        this.folders = List.of(new LogFolder(folder), new LogFolder(secondCopy));
+        this.fileBytes = fileBytes;
+        this.head = new Reconciliation(folders.getFirst(), folders.getLast()).run();
+        for (LogFolder copy : folders) {
+            requireSealed(copy);
+        }
+        for (LogFolder copy : folders) {
+            copies.add(new LogCopy(copy, head.seq() == 0 ? 1 : copy.firstSeqs().last(), disk));
+        }
+        this.writer = Thread.ofPlatform().name("boundary-log").daemon().start(this::writeUntilClosed);
+    }
+
+    /**
+     * Writes a line for each release. Receipts come in the order of the calls, on the log's thread. One that fails,
+     * as when the disk is full, leaves no line behind and lets nothing be sent; later calls may succeed again.
+     */
+    public CompletableFuture<Logged> append(List<Release> releases) {
+        List<String> descriptions = new ArrayList<>(releases.size());
+        int length = 0;
+        for (Release release : releases) {
+            descriptions.add(Line.describe(release));
+            length = Math.addExact(length, release.payload().length);
+        }
+        ByteBuffer message = ByteBuffer.allocate(length);
+        releases.forEach(release -> message.put(release.payload()));
+        Entry entry = new Entry(descriptions, message.array(), new CompletableFuture<>());
+        synchronized (waiting) {
+            if (closed || waiting.size() >= MAX_WAITING) {
+                return CompletableFuture.failedFuture(new IOException("the boundary log is closed or overloaded"));
+            }
+            waiting.add(entry);
+        }
+        return entry.receipt();
+    }
+
+    /** The last line that is on disk in both copies. */
+    public LogHead head() {
+        return head;
+    }
+
+    /** Whether the log still has this line. If not, both copies were rolled back, and the site must not serve. */
+    public boolean holds(LogHead anchor) {
+        LogHead now = head;
+        if (anchor.seq() <= 0 || anchor.seq() >= now.seq()) {
+            return anchor.seq() == 0 || anchor.equals(now);
+        }
+        return folders.stream().anyMatch(folder -> holds(folder, anchor));
+    }
+
+    /** Whether the last attempt to write failed. */
+    public boolean failing() {
+        return failing;
+    }
+
+    /** How many groups of lines have been synced since the start. */
+    public long commits() {
+        return commits;
+    }
+
+    /** Finishes what was appended, and seals the head, so that an audit misses even the last line if it goes. */
+    @Override
+    public void close() throws IOException {
+        synchronized (waiting) {
+            if (closed) {
+                return;
+            }
+            closed = true;
+            waiting.add(END);
+        }
+        try {
+            writer.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return;
+        }
+        for (LogCopy copy : copies) {
+            copy.close();
+        }
+        for (LogFolder folder : folders) {
+            Durable.createFolder(folder.path());
+            JsonFile.write(folder.seal(), head);
+        }
+    }
+
+    private void requireSealed(LogFolder folder) throws IOException {
+        LogHead sealed;
+        try {
+            sealed = JsonFile.read(folder.seal(), LogHead.class);
+        } catch (IOException missingOrDamaged) {
+            Files.deleteIfExists(folder.seal());
+            return;
+        }
+        if (!holds(sealed)) {
+            throw new IOException("both copies of the boundary log lack line %d, which %s says was written"
+                    .formatted(sealed.seq(), folder.seal()));
+        }
+    }
+
+    private static boolean holds(LogFolder folder, LogHead anchor) {
+        try {
+            Long firstSeq = folder.firstSeqs().floor(anchor.seq());
+            if (firstSeq == null) {
+                return false;
+            }
+            List<byte[]> lines = LogFolder.split(Files.readAllBytes(folder.file(firstSeq)));
+            long index = anchor.seq() - firstSeq;
+            return index < lines.size() && Sha256.hex(lines.get((int) index)).equals(anchor.hash());
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private void writeUntilClosed() {
+        List<Entry> group = new ArrayList<>();
+        boolean last = false;
+        while (!last) {
+            try {
+                group.add(waiting.take());
+            } catch (InterruptedException e) {
+                continue; // Only END stops this thread: whatever is queued must get its answer.
+            }
+            waiting.drainTo(group);
+            last = group.getLast() == END;
+            if (last) {
+                group.removeLast();
+            }
+            if (!group.isEmpty()) {
+                commitOrFail(group);
+            }
+            group.clear();
+        }
+    }
+
+    private void commitOrFail(List<Entry> group) {
+        try {
+            commit(group);
+        } catch (IOException | RuntimeException e) {
+            if (!failing) {
+                LOG.error("Nothing can leave the site until the boundary log can be written: {}", e.toString());
+            }
+            failing = true;
+            retractQuietly();
+            group.forEach(entry -> entry.receipt().completeExceptionally(e));
+            return;
+        }
+        if (failing) {
+            LOG.info("The boundary log can be written again");
+            failing = false;
+        }
+        group.forEach(entry -> entry.receipt().complete(new Logged(entry.message())));
+    }
+
+    private void commit(List<Entry> group) throws IOException {
+        for (LogCopy copy : copies) {
+            copy.retract();
+        }
+        rotateIfDue();
+        String time = TIME.format(Instant.now());
+        ByteArrayOutputStream text = new ByteArrayOutputStream(group.size() * 1024);
+        LogHead end = head;
+        for (Entry entry : group) {
+            for (String description : entry.descriptions()) {
+                Line line = Line.after(end, time, site, description);
+                text.writeBytes(line.bytes());
+                text.write('\n');
+                end = line.head();
+            }
+        }
+        byte[] lines = text.toByteArray();
+        for (LogCopy copy : copies) {
+            copy.write(lines);
+        }
+        for (LogCopy copy : copies) {
+            copy.sync();
+        }
+        copies.forEach(LogCopy::commit);
+        head = end;
+        commits++;
+    }
+
+    /** Both copies must be cut at the same lines, so a rotation that failed halfway is finished before any write. */
+    private void rotateIfDue() throws IOException {
+        rotating |= copies.getFirst().size() >= fileBytes;
+        if (rotating) {
+            for (LogCopy copy : copies) {
+                copy.open(head.seq() + 1);
+            }
+            rotating = false;
+        }
+    }
+
+    private void retractQuietly() {
+        for (LogCopy copy : copies) {
+            try {
+                copy.retract();
+            } catch (IOException e) {
+                LOG.debug("The retraction will be tried again before the next write", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package org.larkspur.site.boundary;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.site.policy.SitePolicy;
+
+/**
+ * One thing that is about to leave the site, and will have one line in the log.
+ *
+ * @param to the receiving node
+ * @param what a constant that tells a reader which sort of message this is, such as a refusal's name
+ * @param minRows a verified lower bound on the rows behind any cell that has some
+ */
+public record Release(
+        Kind kind,
+        String to,
+        String what,
+        Optional<Purpose> purpose,
+        Optional<Lineage> fragment,
+        long cells,
+        OptionalLong minRows,
+        byte[] payload) {
+
+    public enum Kind {
+        AGGREGATE,
+        CONTROL
+    }
+
+    /** The gate has checked all this. Checking again means that no bug there can write a line that fails the audit. */
+    public Release {
+        if (minRows.isPresent() && minRows.getAsLong() < SitePolicy.LEAST_THRESHOLD) {
+            throw new IllegalArgumentException("a release rests on too few rows");
+        }
+        if (kind == Kind.CONTROL ? cells != 0 || minRows.isPresent() : purpose.isEmpty() || cells < 0) {
+            throw new IllegalArgumentException("only an aggregate has cells, and it must have a purpose");
+        }
+    }
+
+    public static Release aggregate(
+            String to, Purpose purpose, Lineage fragment, long cells, OptionalLong minRows, byte[] payload) {
+        return new Release(
+                Kind.AGGREGATE, to, "partial", Optional.of(purpose), Optional.of(fragment), cells, minRows, payload);
+    }
+
+    /** A message of the site's own, such as a heartbeat. */
+    public static Release control(String to, String what, byte[] payload) {
+        return new Release(
+                Kind.CONTROL, to, what, Optional.empty(), Optional.empty(), 0, OptionalLong.empty(), payload);
+    }
+
+    /** A message to a job that holds no cells, such as a refusal or a confirmation. */
+    public static Release control(String to, String what, Purpose purpose, Optional<Lineage> fragment, byte[] payload) {
+        return new Release(Kind.CONTROL, to, what, Optional.of(purpose), fragment, 0, OptionalLong.empty(), payload);
+    }
+}
