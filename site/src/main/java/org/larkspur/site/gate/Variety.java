@@ -1,0 +1,71 @@
+package org.larkspur.site.gate;
+
+import java.util.Arrays;
+
+/**
+ * How many of a vector's rows differ from its commonest value. That number never falls as rows are added, so counting
+ * stops once it reaches the threshold, which for most vectors takes little more than that many rows.
+ */
+public final class Variety {
+    private final int threshold;
+    private long[] values = new long[2];
+    private long[] counts = new long[2];
+    private int distinct;
+    private long rows;
+    private long commonest;
+
+    public Variety(int threshold) {
+        this.threshold = threshold;
+    }
+
+    /** Adds {@code count} cells that lie {@code stride} apart. */
+    public void add(double[] cells, int from, int stride, int count) {
+        for (int i = 0; i < count && !varied(); i++) {
+            add(cells[from + i * stride], 1);
+        }
+    }
+
+    /** Adds so many rows of one value. Both zeros are one value, and so are all NaNs. */
+    public void add(double value, long times) {
+        if (varied()) {
+            return;
+        }
+        long bits = Double.doubleToLongBits(value + 0.0);
+        int slot = 0;
+        while (slot < distinct && values[slot] != bits) {
+            slot++;
+        }
+        if (slot == distinct) {
+            if (distinct == values.length) {
+                values = Arrays.copyOf(values, 4 * distinct);
+                counts = Arrays.copyOf(counts, 4 * distinct);
+            }
+            values[distinct++] = bits;
+        }
+        counts[slot] += times;
+        rows += times;
+        commonest = Math.max(commonest, counts[slot]);
+    }
+
+    /** Adds what was counted on other rows. */
+    public void merge(Variety other) {
+        for (int slot = 0; slot < other.distinct && !varied(); slot++) {
+            add(Double.longBitsToDouble(other.values[slot]), other.counts[slot]);
+        }
+    }
+
+    /** Whether no further row could make the vector nearly constant. */
+    public boolean varied() {
+        return exceptions() >= threshold;
+    }
+
+    /** Exact while it is under the threshold. */
+    long exceptions() {
+        return rows - commonest;
+    }
+
+    /** Exact until the vector is {@link #varied}. */
+    long rows() {
+        return rows;
+    }
+}

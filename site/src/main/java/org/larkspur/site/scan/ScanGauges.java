@@ -1,0 +1,19 @@
+package org.larkspur.site.scan;
+
+/**
+ * The state of a site's scan, for its metrics and for the planner's cost model.
+ *
+ * @param passes the blocks read, in laps of their tables
+ * @param riders on board, or waiting to board
+ */
+public record ScanGauges(
+        long rowMemoryBytes,
+        long rowMemoryPeakBytes,
+        long rowMemoryBudgetBytes,
+        long spilledBytes,
+        long intermediates,
+        long scannedBytes,
+        double passes,
+        int riders,
+        double scanBytesPerSecond,
+        double flopsPerSecond) {}

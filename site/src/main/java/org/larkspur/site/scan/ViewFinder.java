@@ -1,0 +1,165 @@
+package org.larkspur.site.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+
+/** Recognises {@link ColumnView}s. Every iteration brings the same ones, so they are remembered by lineage. */
+final class ViewFinder {
+    private static final int MOST_COLUMNS_REMEMBERED = 1 << 20;
+    private static final int ENTRY_OVERHEAD = 16;
+    private static final Cache<Lineage, ColumnView> KNOWN = Caffeine.newBuilder()
+            .maximumWeight(MOST_COLUMNS_REMEMBERED)
+            .<Lineage, ColumnView>weigher((_, view) -> view.cols() + ENTRY_OVERHEAD)
+            .executor(Runnable::run)
+            .build();
+
+    private final Map<RowExpr, ColumnView> found = new IdentityHashMap<>();
+
+    private ViewFinder() {}
+
+    static Optional<ColumnView> find(RowExpr expr) {
+        return Optional.ofNullable(findAll(List.of(expr), new ArrayList<>()).get(expr));
+    }
+
+    /**
+     * The views among the roots and all that lies beneath them.
+     *
+     * @param order receives the nodes that had to be looked at, inputs first
+     */
+    static Map<RowExpr, ColumnView> findAll(List<RowExpr> roots, List<RowExpr> order) {
+        ViewFinder finder = new ViewFinder();
+        order.addAll(RowExpr.inputsFirst(roots));
+        for (RowExpr node : order) {
+            finder.visit(node);
+        }
+        return finder.found;
+    }
+
+    private void visit(RowExpr node) {
+        if (!mayBeView(node)) {
+            return;
+        }
+        boolean worthRemembering = node.cols() > 1;
+        ColumnView view = worthRemembering ? KNOWN.getIfPresent(node.lineage()) : null;
+        if (view == null) {
+            view = derive(node);
+            if (view != null && worthRemembering) {
+                KNOWN.put(node.lineage(), view);
+            }
+        }
+        if (view != null) {
+            found.put(node, view);
+        }
+    }
+
+    private boolean mayBeView(RowExpr node) {
+        if (node.op() instanceof RowOp.Product || node.op() instanceof RowOp.Recall) {
+            return false;
+        }
+        for (RowExpr input : node.inputs()) {
+            if (!found.containsKey(input)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The view, or null. All the node's inputs are views. */
+    private ColumnView derive(RowExpr node) {
+        List<ColumnView> inputs = node.inputs().stream().map(found::get).toList();
+        List<DatasetName> datasets = List.copyOf(node.datasets());
+        if (datasets.size() > 1) {
+            return null;
+        }
+        int cols = node.cols();
+        ColumnView view =
+                new ColumnView(datasets.stream().findFirst(), new int[cols], new double[cols], new double[cols]);
+        boolean affine = switch (node.op()) {
+            case RowOp.Source _ -> every(cols, col -> set(view, col, col, 0, 1));
+            case RowOp.Constant(Matrix row) -> every(cols, col -> constant(view, col, row.get(0, col)));
+            case RowOp.Select(int[] chosen) -> every(cols, col -> copy(view, col, inputs.getFirst(), chosen[col]));
+            case RowOp.Keep _ -> every(cols, col -> copy(view, col, inputs.getFirst(), col));
+            case RowOp.Concat _ -> concat(view, inputs);
+            case RowOp.Unary(UnaryOp function) -> every(cols, col -> map(view, col, function, inputs.getFirst()));
+            case RowOp.Binary(BinaryOp function) ->
+                every(cols, col -> zip(view, col, function, inputs.get(0), inputs.get(1)));
+            case RowOp.Choose _, RowOp.Product _, RowOp.Fold _, RowOp.Recall _ -> false;
+        };
+        return affine ? view : null;
+    }
+
+    private static boolean every(int cols, IntPredicate derived) {
+        return IntStream.range(0, cols).allMatch(derived);
+    }
+
+    private static boolean concat(ColumnView view, List<ColumnView> parts) {
+        int at = 0;
+        for (ColumnView part : parts) {
+            for (int col = 0; col < part.cols(); col++) {
+                copy(view, at++, part, col);
+            }
+        }
+        return true;
+    }
+
+    private static boolean map(ColumnView view, int col, UnaryOp function, ColumnView input) {
+        if (input.columns()[col] == ColumnView.CONSTANT) {
+            return constant(view, col, function.apply(input.scales()[col]));
+        }
+        return function == UnaryOp.NEGATE
+                && set(view, col, input.columns()[col], input.shifts()[col], -input.scales()[col]);
+    }
+
+    private static boolean zip(ColumnView view, int col, BinaryOp function, ColumnView left, ColumnView right) {
+        int l = left.cols() == 1 ? 0 : col;
+        int r = right.cols() == 1 ? 0 : col;
+        boolean leftConstant = left.columns()[l] == ColumnView.CONSTANT;
+        boolean rightConstant = right.columns()[r] == ColumnView.CONSTANT;
+        if (leftConstant == rightConstant) {
+            return leftConstant && constant(view, col, function.apply(left.scales()[l], right.scales()[r]));
+        }
+        double c = leftConstant ? left.scales()[l] : right.scales()[r];
+        int column = leftConstant ? right.columns()[r] : left.columns()[l];
+        double shift = leftConstant ? right.shifts()[r] : left.shifts()[l];
+        double scale = leftConstant ? right.scales()[r] : left.scales()[l];
+        return switch (function) {
+            case ADD -> set(view, col, column, shift - c / scale, scale);
+            case SUBTRACT -> set(view, col, column, shift + c / scale, leftConstant ? -scale : scale);
+            case MULTIPLY -> set(view, col, column, shift, scale * c);
+            case DIVIDE -> rightConstant && set(view, col, column, shift, scale / c);
+            default -> false;
+        };
+    }
+
+    private static boolean copy(ColumnView view, int col, ColumnView input, int from) {
+        set(view, col, input.columns()[from], input.shifts()[from], input.scales()[from]);
+        return true;
+    }
+
+    private static boolean constant(ColumnView view, int col, double value) {
+        set(view, col, ColumnView.CONSTANT, 0, value);
+        return true;
+    }
+
+    /** Returns whether the shift and the scale are tame enough to be applied in another order than the script's. */
+    private static boolean set(ColumnView view, int col, int column, double shift, double scale) {
+        view.columns()[col] = column;
+        view.shifts()[col] = shift;
+        view.scales()[col] = scale;
+        return Math.abs(shift) < 0x1p200 && Math.abs(scale) < 0x1p200 && Math.abs(scale) > 0x1p-200;
+    }
+}
