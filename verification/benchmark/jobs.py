@@ -1,0 +1,76 @@
+"""What each job computes, and in which style its analyst writes it."""
+
+from dataclasses import dataclass
+
+from .cohorts import Cohort
+
+DENSE_COLUMNS = 360
+
+
+@dataclass(frozen=True)
+class Design:
+    """The matrix that a model is fitted to."""
+
+    cohort: Cohort
+    ranges: tuple[tuple[int, int], ...]  # of columns, counted from 1, with both ends
+    standardized: bool
+    intercept: bool
+    selection: str  # removeEmpty, weights (a 0/1 factor in each sum) or zeroed (rows multiplied by it)
+
+    @property
+    def columns(self) -> list[int]:
+        """Counted from 0."""
+        return [column for first, last in self.ranges for column in range(first - 1, last)]
+
+
+@dataclass(frozen=True)
+class Style:
+    """Choices that change the text, and not the answer."""
+
+    product: str  # t(X) %*% r, a variable Xt, or t(t(r) %*% X)
+    loop: str  # while or for
+    function: bool
+    carried: bool  # a vector of row length is updated from one iteration to the next
+
+
+@dataclass(frozen=True)
+class Ridge:
+    """Solves (X'X + reg n I) beta = X' margins."""
+
+    kind = "cg"
+    design: Design
+    style: Style
+    reg: float
+
+
+@dataclass(frozen=True)
+class Pca:
+    """The k leading components of the covariance, which for a standardized design is the correlation."""
+
+    kind = "pca"
+    design: Design
+    style: Style
+    k: int
+    centring: str  # of the rows, or of the cross product afterwards
+    decomposition: str  # eigen with rev, eigen with order, or svd
+
+
+@dataclass(frozen=True)
+class Logistic:
+    """From zero: v = momentum v - step / (1 + decay i) gradient; beta += v. Nesterov takes the gradient a step ahead."""
+
+    kind = "logistic"
+    design: Design
+    style: Style
+    iterations: int
+    step: float
+    decay: float
+    reg: float
+    momentum: float
+    nesterov: bool
+    monitored: bool  # the mean loss at each gradient's point is an output too
+    signed_labels: bool
+
+
+Job = Ridge | Pca | Logistic
+KINDS = (Ridge.kind, Pca.kind, Logistic.kind)
