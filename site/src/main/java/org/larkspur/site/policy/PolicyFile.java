@@ -1,11 +1,9 @@
 package org.larkspur.site.policy;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.Optional;
+import org.larkspur.site.disk.Edition;
 import org.larkspur.site.disk.JsonFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,23 +18,21 @@ public final class PolicyFile {
     private final Path file;
     private volatile Reading last;
 
-    private record Edition(FileTime modified, long size, Object identity) {}
-
     private record Reading(Optional<Edition> edition, SitePolicy policy) {}
 
     /** @throws IOException if the file is broken from the start, which is better told at once */
     public PolicyFile(Path file) throws IOException {
         this.file = file;
-        this.last = new Reading(edition(), JsonFile.read(file, SitePolicy.class));
+        this.last = new Reading(Edition.of(file), JsonFile.read(file, SitePolicy.class));
     }
 
     public SitePolicy current() {
         Reading reading = last;
-        return reading.edition().equals(edition()) ? reading.policy() : reread();
+        return reading.edition().equals(Edition.of(file)) ? reading.policy() : reread();
     }
 
     private synchronized SitePolicy reread() {
-        Optional<Edition> edition = edition();
+        Optional<Edition> edition = Edition.of(file);
         if (!last.edition().equals(edition)) {
             try {
                 last = new Reading(edition, JsonFile.read(file, SitePolicy.class));
@@ -47,14 +43,5 @@ public final class PolicyFile {
             }
         }
         return last.policy();
-    }
-
-    private Optional<Edition> edition() {
-        try {
-            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-            return Optional.of(new Edition(attributes.lastModifiedTime(), attributes.size(), attributes.fileKey()));
-        } catch (IOException e) {
-            return Optional.empty();
-        }
     }
 }

@@ -1,0 +1,21 @@
+package org.larkspur.site.disk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Optional;
+
+/** What changes whenever a file is written or replaced. Asking costs one system call. */
+public record Edition(FileTime modified, long size, Object identity) {
+    /** Empty if the file cannot be found. */
+    public static Optional<Edition> of(Path file) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            return Optional.of(new Edition(attributes.lastModifiedTime(), attributes.size(), attributes.fileKey()));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package org.larkspur.site.source;
+
+/** What is wrong with the data that an owner wants to publish. It names files, lines and columns, but no values. */
+public final class ImportException extends Exception {
+    public ImportException(String problem) {
+        super(problem);
+    }
+
+    /** The same problem, placed in a file. */
+    public ImportException in(Object file) {
+        return new ImportException(file + ": " + getMessage());
+    }
+}

@@ -1,0 +1,58 @@
+package org.larkspur.site.source;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.larkspur.algebra.id.DatasetName;
+
+/** The {@code <dataset>.parquet} and {@code <dataset>.csv} files of a folder. */
+public final class SourceFiles {
+    private static final String PARQUET = ".parquet";
+    private static final String CSV = ".csv";
+
+    private SourceFiles() {}
+
+    /** Hidden files, and files of other kinds, are passed over. */
+    public static SortedMap<DatasetName, Path> in(Path folder) throws IOException, ImportException {
+        if (!Files.isDirectory(folder)) {
+            throw new ImportException("there is no such folder").in(folder);
+        }
+        SortedMap<DatasetName, Path> datasets = new TreeMap<>();
+        try (Stream<Path> entries = Files.list(folder.toAbsolutePath())) {
+            for (Path file : entries.filter(SourceFiles::holdsData).sorted().toList()) {
+                Path rival = datasets.put(datasetOf(file), file);
+                if (rival != null) {
+                    throw new ImportException("the same dataset is also in " + rival.getFileName()).in(file);
+                }
+            }
+        }
+        if (datasets.isEmpty()) {
+            throw new ImportException("there is no .parquet or .csv file in it").in(folder);
+        }
+        return datasets;
+    }
+
+    public static RowSource open(Path file) throws IOException, ImportException {
+        if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+            throw new ImportException("it is not a file that the site can read");
+        }
+        return file.toString().endsWith(CSV) ? new CsvSource(file) : new ParquetSource(file);
+    }
+
+    private static boolean holdsData(Path file) {
+        String name = file.getFileName().toString();
+        return !name.startsWith(".") && (name.endsWith(PARQUET) || name.endsWith(CSV));
+    }
+
+    private static DatasetName datasetOf(Path file) throws ImportException {
+        String name = file.getFileName().toString();
+        try {
+            return new DatasetName(name.substring(0, name.lastIndexOf('.')));
+        } catch (IllegalArgumentException e) {
+            throw new ImportException(e.getMessage()).in(file);
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package org.larkspur.site.store;
+
+import java.nio.file.Path;
+
+/** The files of one table while it is being written. Nothing reads them until they are moved into place. */
+record Draft(Path stem) {
+    Path table() {
+        return with(".table");
+    }
+
+    Path fingerprints() {
+        return with(".rows");
+    }
+
+    Path scratch() {
+        return with(".runs");
+    }
+
+    private Path with(String suffix) {
+        return stem.resolveSibling(stem.getFileName() + suffix);
+    }
+}

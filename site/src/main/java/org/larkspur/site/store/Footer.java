@@ -1,0 +1,115 @@
+package org.larkspur.site.store;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.larkspur.algebra.catalog.KeyDigest;
+
+/**
+ * What follows the cells in a table's file. After it come its own length and checksum.
+ *
+ * @param secretMark which secret the key digest was made under
+ * @param checksums the CRC32C of each block
+ */
+record Footer(
+        TableId id,
+        List<String> columns,
+        long rows,
+        double meanKey,
+        KeyDigest keys,
+        long secretMark,
+        List<ColumnStatistics> statistics,
+        int[] checksums) {
+    private static final int FORMAT = 1;
+    private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+
+    static int checksum(ByteBuffer bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes.duplicate());
+        return (int) crc.getValue();
+    }
+
+    ByteBuffer encode() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        DataOutputStream out = new DataOutputStream(bytes);
+        out.writeInt(FORMAT);
+        out.writeUTF(id.hex());
+        out.writeLong(rows);
+        out.writeDouble(meanKey);
+        out.writeLong(keys.high());
+        out.writeLong(keys.low());
+        out.writeLong(secretMark);
+        out.writeInt(columns.size());
+        for (int i = 0; i < columns.size(); i++) {
+            ColumnStatistics column = statistics.get(i);
+            out.writeUTF(columns.get(i));
+            out.writeDouble(column.min());
+            out.writeDouble(column.max());
+            out.writeDouble(column.mean());
+            out.writeDouble(column.deviation());
+            out.writeLong(column.nonZero());
+            out.writeLong(column.nonFinite());
+        }
+        for (int checksum : checksums) {
+            out.writeInt(checksum);
+        }
+        byte[] body = bytes.toByteArray();
+        out.writeInt(body.length);
+        out.writeInt(checksum(ByteBuffer.wrap(body)));
+        return ByteBuffer.wrap(bytes.toByteArray());
+    }
+
+    /** Empty if the file does not end in a sound footer of this format, just after the cells that it describes. */
+    static Optional<Footer> of(MemorySegment file) throws IOException {
+        long end = file.byteSize() - TRAILER_BYTES;
+        if (end < 0) {
+            return Optional.empty();
+        }
+        ByteBuffer trailer = file.asSlice(end).asByteBuffer();
+        int length = trailer.getInt();
+        if (length < Integer.BYTES || length > Math.min(end, 1 << 30)) {
+            return Optional.empty();
+        }
+        MemorySegment body = file.asSlice(end - length, length);
+        if (checksum(body.asByteBuffer()) != trailer.getInt()
+                || body.asByteBuffer().getInt() != FORMAT) {
+            return Optional.empty();
+        }
+        byte[] fields = body.asSlice(Integer.BYTES).toArray(ValueLayout.JAVA_BYTE);
+        return Optional.of(decode(new DataInputStream(new ByteArrayInputStream(fields))))
+                .filter(footer -> footer.rows * footer.rowBytes() == end - length);
+    }
+
+    long rowBytes() {
+        return (long) columns.size() * Double.BYTES;
+    }
+
+    private static Footer decode(DataInputStream in) throws IOException {
+        TableId id = new TableId(in.readUTF());
+        long rows = in.readLong();
+        double meanKey = in.readDouble();
+        KeyDigest keys = new KeyDigest(in.readLong(), in.readLong());
+        long secretMark = in.readLong();
+        List<String> columns = new ArrayList<>();
+        List<ColumnStatistics> statistics = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            columns.add(in.readUTF());
+            statistics.add(new ColumnStatistics(
+                    in.readDouble(), in.readDouble(), in.readDouble(), in.readDouble(), in.readLong(), in.readLong()));
+        }
+        int[] checksums = new int[Math.toIntExact(Math.ceilDiv(rows, Table.BLOCK_ROWS))];
+        for (int block = 0; block < checksums.length; block++) {
+            checksums[block] = in.readInt();
+        }
+        return new Footer(id, columns, rows, meanKey, keys, secretMark, statistics, checksums);
+    }
+}

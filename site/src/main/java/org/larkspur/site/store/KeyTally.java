@@ -1,0 +1,63 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
+import org.larkspur.algebra.catalog.KeyDigest;
+
+/** The two things that a site says of its keys: their mean, and the sum of their encryptions under the shared secret. */
+final class KeyTally {
+    private static final int AES_BLOCK = 16;
+
+    private final Cipher aes;
+    private KeyDigest digest = KeyDigest.EMPTY;
+    private BigInteger sum = BigInteger.ZERO;
+    private long count;
+
+    KeyTally(Secret secret) throws IOException {
+        try {
+            // Each key is one block, so this is AES as a keyed function, and not a mode of encryption.
+            aes = Cipher.getInstance("AES/ECB/NoPadding");
+            aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(secret.derive("key digest"), "AES"));
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** Tells one secret from another, so that digests made under an old one are not announced. */
+    static long markOf(Secret secret) throws IOException {
+        return ByteBuffer.wrap(secret.derive("key digest mark")).getLong();
+    }
+
+    void add(long[] keys, int length) {
+        ByteBuffer plain = ByteBuffer.allocate(length * AES_BLOCK);
+        long highHalves = 0;
+        long lowHalves = 0;
+        for (int i = 0; i < length; i++) {
+            plain.putLong(0).putLong(keys[i]);
+            highHalves += keys[i] >> Integer.SIZE;
+            lowHalves += keys[i] & 0xFFFF_FFFFL;
+        }
+        sum = sum.add(BigInteger.valueOf(highHalves).shiftLeft(Integer.SIZE)).add(BigInteger.valueOf(lowHalves));
+        count += length;
+        ByteBuffer hashes = ByteBuffer.wrap(aes.update(plain.array()));
+        while (hashes.hasRemaining()) {
+            digest = digest.plus(new KeyDigest(hashes.getLong(), hashes.getLong()));
+        }
+    }
+
+    KeyDigest digest() {
+        return digest;
+    }
+
+    double mean() {
+        return new BigDecimal(sum)
+                .divide(BigDecimal.valueOf(count), MathContext.DECIMAL128)
+                .doubleValue();
+    }
+}

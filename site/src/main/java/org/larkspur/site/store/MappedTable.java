@@ -1,0 +1,42 @@
+package org.larkspur.site.store;
+
+import java.lang.foreign.MemorySegment;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+
+/** A table's file under a dataset's name. Two versions that hold the same data share the file. */
+final class MappedTable implements Table {
+    private final Holding holding;
+    private final TableFile file;
+
+    /** The mean key and the digest are aggregates too, so a table below the threshold announces neither. */
+    MappedTable(SiteId site, DatasetName dataset, TableFile file, int threshold) {
+        Footer footer = file.footer();
+        boolean enough = footer.rows() >= threshold;
+        this.file = file;
+        this.holding = new Holding(
+                site,
+                dataset,
+                footer.columns(),
+                footer.rows(),
+                enough ? footer.meanKey() : 0,
+                enough ? footer.keys() : KeyDigest.EMPTY);
+    }
+
+    @Override
+    public Holding holding() {
+        return holding;
+    }
+
+    @Override
+    public MemorySegment block(int index) {
+        return file.block(index);
+    }
+
+    @Override
+    public ColumnStatistics statistics(int column) {
+        return file.footer().statistics().get(column);
+    }
+}

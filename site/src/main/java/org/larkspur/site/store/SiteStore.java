@@ -1,0 +1,257 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.RowSource;
+import org.larkspur.site.store.Publication.Part;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A site's versions: publishing them, pinning them, rebuilding them after a loss, and letting them go. */
+public final class SiteStore implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
+
+    private final StoreSettings settings;
+    private final Shelf shelf;
+    private final Archive archive;
+    private final Intake intake;
+    private final Versions versions = new Versions();
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    /** Held by whoever changes the disks. Pinning never takes it. */
+    private final ReentrantLock disks = new ReentrantLock();
+
+    private boolean untidy;
+    private boolean closed;
+    private volatile boolean rotten;
+
+    private interface Delivery {
+        List<Part> to(Intake intake) throws IOException, ImportException;
+    }
+
+    /** Comes back with what was last published, whatever the state disk holds. The first time, publishes the folder. */
+    public static SiteStore open(StoreSettings settings, Path firstVersion) throws IOException, ImportException {
+        return open(settings, intake -> intake.inPlace(firstVersion));
+    }
+
+    /** The same, for rows that come from a program. They cannot be rebuilt if the state disk is lost. */
+    public static SiteStore open(StoreSettings settings, Map<DatasetName, RowSource> firstVersion)
+            throws IOException, ImportException {
+        return open(settings, intake -> intake.fromMemory(firstVersion));
+    }
+
+    private static SiteStore open(StoreSettings settings, Delivery firstVersion) throws IOException, ImportException {
+        SiteStore store = new SiteStore(settings);
+        try {
+            List<Publication> recorded = store.archive.publications();
+            if (recorded.isEmpty()) {
+                store.publish(firstVersion);
+            } else {
+                store.recover(recorded);
+            }
+            return store;
+        } catch (IOException | ImportException | RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    private SiteStore(StoreSettings settings) throws IOException {
+        this.settings = settings;
+        this.shelf = new Shelf(settings.folder(), settings.keyDigestSecret());
+        this.archive = new Archive(settings.archiveFolder());
+        this.intake = new Intake(shelf, archive, settings.keyDigestSecret());
+    }
+
+    /** For what it announces. To read its blocks, pin it. */
+    public Snapshot current() {
+        return versions.current();
+    }
+
+    public Pin pinCurrent() {
+        return versions.pinCurrent();
+    }
+
+    /** Empty if the site does not hold that version. */
+    public Optional<Pin> pin(DataVersion version) {
+        return versions.pin(version);
+    }
+
+    public int versionsHeld() {
+        return versions.publications().size();
+    }
+
+    /** The listener runs on the publisher's thread, once the new version is current. */
+    public void onPublish(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** Publishes all of a folder's datasets or none. Datasets that it lacks carry over. Running jobs notice nothing. */
+    public DataVersion publish(Path folder) throws IOException, ImportException {
+        return publish(intake -> intake.retaining(folder));
+    }
+
+    public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException, ImportException {
+        return publish(intake -> intake.fromMemory(datasets));
+    }
+
+    /**
+     * False once a table has been tampered with or has failed a checksum. Whatever was computed from this store is
+     * then suspect, and it must be opened anew. Cheap enough to ask before every release.
+     */
+    public boolean intact() {
+        return !rotten && shelf.untouched();
+    }
+
+    /** Deletes the versions that nothing pins, and checks the next few bytes of the rest. Waits for no publisher. */
+    public void upkeep(long scrubBytes) {
+        if (!disks.tryLock()) {
+            return;
+        }
+        try {
+            if (!closed && intact()) {
+                untidy |= versions.retireUnpinned();
+                tidy();
+                shelf.unmapDropped();
+                rotten = !shelf.scrub(scrubBytes);
+            }
+        } finally {
+            disks.unlock();
+        }
+    }
+
+    /** Unmaps every table, so the scan must have stopped. */
+    @Override
+    public void close() {
+        disks.lock();
+        try {
+            closed = true;
+            shelf.close();
+        } finally {
+            disks.unlock();
+        }
+    }
+
+    private DataVersion publish(Delivery delivery) throws IOException, ImportException {
+        disks.lock();
+        try {
+            if (closed) {
+                throw new IOException("the site is stopping");
+            }
+            List<Publication> served = versions.publications();
+            Map<DatasetName, Part> parts = new HashMap<>();
+            Optional<Publication> last = served.stream().reduce((older, newer) -> newer);
+            last.ifPresent(publication -> publication.parts().forEach(part -> parts.put(part.dataset(), part)));
+            delivery.to(intake).forEach(part -> parts.put(part.dataset(), part));
+            Publication next = Publication.of(parts.values(), settings.siteSecret());
+            if (last.isPresent()) {
+                requireNoFewChanges(last.get(), next);
+            }
+            commit(next, Duration.ZERO);
+            listeners.forEach(Runnable::run);
+            return next.version();
+        } finally {
+            untidy = !closed;
+            tidy();
+            disks.unlock();
+        }
+    }
+
+    private void recover(List<Publication> recorded) throws IOException, ImportException {
+        Publication last = recorded.getLast();
+        Publication rebuilt = Publication.of(intake.restored(last), settings.siteSecret());
+        if (!rebuilt.version().equals(last.version())) {
+            LOG.warn("Version {} cannot be rebuilt, since its source files have changed", last.version());
+            requireNoFewChanges(last, rebuilt);
+        }
+        recorded.subList(0, recorded.size() - 1).forEach(this::recoverOld);
+        commit(rebuilt, settings.grace());
+        untidy = true;
+        tidy();
+    }
+
+    private void recoverOld(Publication old) {
+        try {
+            if (Publication.of(intake.restored(old), settings.siteSecret()).equals(old)) {
+                versions.makeCurrent(old, snapshotOf(old), settings.grace());
+            } else {
+                LOG.warn("Version {} is gone: its source files have changed", old.version());
+            }
+        } catch (IOException | ImportException e) {
+            LOG.warn("Version {} is gone: {}", old.version(), e.getMessage());
+        }
+    }
+
+    /** Otherwise the same aggregate, taken before and after, would give those few rows away. */
+    private void requireNoFewChanges(Publication last, Publication next) throws IOException, ImportException {
+        int threshold = settings.threshold().getAsInt();
+        for (Part before : last.parts()) {
+            TableId after = next.part(before.dataset()).orElseThrow().table();
+            if (after.equals(before.table())) {
+                continue;
+            }
+            long rows = Fingerprints.differingRows(
+                    archive.fingerprints(before.table()), archive.fingerprints(after), threshold);
+            if (rows > 0 && rows < threshold) {
+                throw new ImportException(
+                        "TOO_FEW_ROWS: dataset '%s' differs from its last version in %d rows; it must differ in none, or in at least %d"
+                                .formatted(before.dataset(), rows, threshold));
+            }
+        }
+    }
+
+    private void commit(Publication next, Duration grace) throws IOException {
+        Snapshot snapshot = snapshotOf(next);
+        List<Publication> all = new ArrayList<>(versions.publications());
+        Publication current = all.stream()
+                .filter(known -> known.version().equals(next.version()))
+                .findAny()
+                .orElse(next);
+        all.remove(current);
+        all.add(current);
+        archive.record(all);
+        versions.makeCurrent(current, snapshot, grace);
+        LOG.info("Serving version {}", current.version());
+    }
+
+    private Snapshot snapshotOf(Publication publication) {
+        Map<DatasetName, Table> tables = new HashMap<>();
+        for (Part part : publication.parts()) {
+            TableFile file = shelf.find(part.table()).orElseThrow();
+            int threshold = settings.threshold().getAsInt();
+            tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file, threshold));
+        }
+        return new Snapshot(publication.version(), tables);
+    }
+
+    /** The list is rewritten before the archive is cleared, so that it never names a source that is gone. */
+    private void tidy() {
+        if (!untidy) {
+            return;
+        }
+        try {
+            List<Publication> served = versions.publications();
+            List<Part> parts =
+                    served.stream().flatMap(version -> version.parts().stream()).toList();
+            shelf.keepOnly(parts.stream().map(Part::table).collect(Collectors.toSet()));
+            if (!archive.publications().equals(served)) {
+                archive.record(served);
+            }
+            archive.keepOnly(parts);
+            untidy = false;
+        } catch (IOException e) {
+            LOG.warn("Could not yet delete what no version needs: {}", e.toString());
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package org.larkspur.site.store;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.IntSupplier;
+import org.larkspur.algebra.id.SiteId;
+
+/**
+ * Where a store lives.
+ *
+ * @param folder on the state disk
+ * @param archiveFolder off the state disk
+ * @param threshold the policy's, as it stands
+ * @param grace how long all versions stay after a start, so that the jobs that had pinned them can pin them again
+ */
+public record StoreSettings(
+        SiteId site,
+        Path folder,
+        Path archiveFolder,
+        Secret keyDigestSecret,
+        Secret siteSecret,
+        IntSupplier threshold,
+        Duration grace) {}

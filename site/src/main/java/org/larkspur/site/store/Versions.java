@@ -1,0 +1,64 @@
+package org.larkspur.site.store;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import org.larkspur.algebra.id.DataVersion;
+
+/** The versions that jobs can pin, oldest first. No call waits for a disk. */
+final class Versions {
+    private final SequencedMap<DataVersion, Served> served = new LinkedHashMap<>();
+
+    private static final class Served {
+        private final Publication publication;
+        private final Snapshot snapshot;
+        private final long keptUntilNanos;
+        private int pins;
+
+        Served(Publication publication, Snapshot snapshot, Duration grace) {
+            this.publication = publication;
+            this.snapshot = snapshot;
+            this.keptUntilNanos = System.nanoTime() + grace.toNanos();
+        }
+    }
+
+    /** A version that is served already keeps its pins. */
+    synchronized void makeCurrent(Publication publication, Snapshot snapshot, Duration grace) {
+        Served known = served.get(publication.version());
+        served.putLast(publication.version(), known == null ? new Served(publication, snapshot, grace) : known);
+    }
+
+    synchronized Snapshot current() {
+        return served.lastEntry().getValue().snapshot;
+    }
+
+    synchronized List<Publication> publications() {
+        return served.values().stream().map(version -> version.publication).toList();
+    }
+
+    synchronized Pin pinCurrent() {
+        return pin(served.lastEntry().getValue());
+    }
+
+    synchronized Optional<Pin> pin(DataVersion version) {
+        return Optional.ofNullable(served.get(version)).map(this::pin);
+    }
+
+    /** @return whether any version was retired */
+    synchronized boolean retireUnpinned() {
+        Served current = served.lastEntry().getValue();
+        long now = System.nanoTime();
+        return served.values().removeIf(old -> old != current && old.pins == 0 && now - old.keptUntilNanos >= 0);
+    }
+
+    private Pin pin(Served version) {
+        version.pins++;
+        return new Pin(version.snapshot, () -> unpin(version));
+    }
+
+    private synchronized void unpin(Served version) {
+        version.pins--;
+    }
+}
