@@ -1,0 +1,69 @@
+package org.larkspur.kernels.gram;
+
+import java.util.Arrays;
+
+/**
+ * A table of cross products that several threads add to. A panel is summed in registers, a few dozen panels in a
+ * thread's {@link Share}, and the shares here with their rounding errors carried along. No plain sum is longer than a
+ * panel, so the error does not grow with the rows.
+ */
+public final class GramSum {
+    private static final int PANELS_IN_A_SHARE = 64;
+
+    private final GramShape shape;
+    private final double[] total;
+    private final double[] error;
+
+    public GramSum(GramShape shape) {
+        this.shape = shape;
+        this.total = new double[shape.length()];
+        this.error = new double[total.length];
+    }
+
+    public Share newShare() {
+        return new Share();
+    }
+
+    /** All that the shares have handed in, row-major. */
+    public synchronized double[] table() {
+        double[] sums = new double[total.length];
+        for (int i = 0; i < sums.length; i++) {
+            sums[i] = total[i] + error[i];
+        }
+        return shape.unpack(sums);
+    }
+
+    private synchronized void take(double[] sums) {
+        for (int i = 0; i < sums.length; i++) {
+            double before = total[i];
+            double after = before + sums[i];
+            double taken = after - before;
+            error[i] += (before - (after - taken)) + (sums[i] - taken);
+            total[i] = after;
+        }
+    }
+
+    /** For one thread at a time. */
+    public final class Share {
+        private final double[] sums = new double[total.length];
+        private int panels;
+
+        private Share() {}
+
+        /** Adds {@code t(left) %*% right}. */
+        public void add(Panel left, Panel right) {
+            GramKernel.add(shape, left, right, sums);
+            if (++panels == PANELS_IN_A_SHARE) {
+                handIn();
+            }
+        }
+
+        public void handIn() {
+            if (panels > 0) {
+                take(sums);
+                Arrays.fill(sums, 0);
+                panels = 0;
+            }
+        }
+    }
+}

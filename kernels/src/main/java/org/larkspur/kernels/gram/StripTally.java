@@ -1,0 +1,64 @@
+package org.larkspur.kernels.gram;
+
+
+import static jdk.incubator.vector.VectorOperators.EQ;
+import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.NE;
+import static org.larkspur.kernels.gram.Panel.LANES;
+import static org.larkspur.kernels.gram.Panel.SPECIES;
+
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
+
+/** A {@link TermTally} for each of {@link Panel#LANES} adjacent cells. */
+public final class StripTally {
+    private static final int CONTRIBUTING = 0;
+    private static final int MASS = LANES;
+    private static final int LARGEST = 2 * LANES;
+    private static final int SECOND = 3 * LANES;
+    private static final int LEADER = 4 * LANES;
+    private static final int LEAD = 5 * LANES;
+
+    private final double[] state = new double[6 * LANES];
+
+    /** Adds the terms {@code factors[k] * panel[rows[k], firstCol + lane]}, for k under {@code count}. */
+    public void add(Panel panel, int firstCol, int[] rows, double[] factors, int count) {
+        double[] cells = panel.cells;
+        int start = Panel.start(firstCol);
+        DoubleVector one = DoubleVector.broadcast(SPECIES, 1);
+        DoubleVector contributing = DoubleVector.fromArray(SPECIES, state, CONTRIBUTING);
+        DoubleVector mass = DoubleVector.fromArray(SPECIES, state, MASS);
+        DoubleVector largest = DoubleVector.fromArray(SPECIES, state, LARGEST);
+        DoubleVector second = DoubleVector.fromArray(SPECIES, state, SECOND);
+        DoubleVector leader = DoubleVector.fromArray(SPECIES, state, LEADER);
+        DoubleVector lead = DoubleVector.fromArray(SPECIES, state, LEAD);
+        for (int k = 0; k < count; k++) {
+            DoubleVector term = DoubleVector.fromArray(SPECIES, cells, start + rows[k] * Panel.STRIP)
+                    .mul(factors[k]);
+            DoubleVector magnitude = term.abs();
+            DoubleVector counts = DoubleVector.zero(SPECIES).blend(one, term.compare(NE, 0.0));
+            contributing = contributing.add(counts);
+            mass = mass.add(magnitude);
+            VectorMask<Double> record = magnitude.compare(GT, largest);
+            second = second.blend(magnitude, magnitude.compare(GT, second)).blend(largest, record);
+            largest = largest.blend(magnitude, record);
+            leader = leader.blend(term, lead.compare(EQ, 0.0));
+            lead = lead.sub(counts).blend(lead.add(counts), term.compare(EQ, leader));
+        }
+        contributing.intoArray(state, CONTRIBUTING);
+        mass.intoArray(state, MASS);
+        largest.intoArray(state, LARGEST);
+        second.intoArray(state, SECOND);
+        leader.intoArray(state, LEADER);
+        lead.intoArray(state, LEAD);
+    }
+
+    public Tally tally(int lane) {
+        long contributing = (long) state[CONTRIBUTING + lane];
+        return new Tally(
+                contributing,
+                state[MASS + lane],
+                state[LARGEST + lane] + state[SECOND + lane],
+                (contributing - (long) state[LEAD + lane]) / 2);
+    }
+}

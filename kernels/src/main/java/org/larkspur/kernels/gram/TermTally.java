@@ -1,0 +1,36 @@
+package org.larkspur.kernels.gram;
+
+
+/**
+ * Counts finite terms one at a time: the scalar twin of {@link StripTally}. Unequal pairs are found as in Boyer and
+ * Moore's majority vote, where each term either joins the leaders or pairs off with one of them.
+ */
+public final class TermTally {
+    private long contributing;
+    private double mass;
+    private double largest;
+    private double second;
+    private double leader;
+    private long lead;
+
+    public void add(double term) {
+        if (term == 0) {
+            return;
+        }
+        double magnitude = Math.abs(term);
+        contributing++;
+        mass += magnitude;
+        if (magnitude > second) {
+            second = Math.min(magnitude, largest);
+            largest = Math.max(magnitude, largest);
+        }
+        if (lead == 0) {
+            leader = term;
+        }
+        lead += term == leader ? 1 : -1;
+    }
+
+    public Tally tally() {
+        return new Tally(contributing, mass, largest + second, (contributing - lead) / 2);
+    }
+}
