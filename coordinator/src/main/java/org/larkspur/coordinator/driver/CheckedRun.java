@@ -1,0 +1,94 @@
+package org.larkspur.coordinator.driver;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.language.Rounding;
+import org.larkspur.planner.Forcing;
+import org.larkspur.planner.Plan;
+import org.larkspur.planner.PlannedRun;
+import org.larkspur.planner.Planner;
+import org.larkspur.planner.Question;
+import org.larkspur.planner.rewrite.KeepCarried;
+
+/**
+ * A script run side by side with its twins: the same script, with every sum disturbed as another order of summing might
+ * have. They share round trips, but each takes its own branches. How far the twins end from the script's own result is
+ * how far any other correct computation might.
+ */
+final class CheckedRun {
+    /** A twin of a loop at the centre costs next to nothing, while one of a loop that scans costs passes. */
+    private static final int TWINS_OF_A_SHORT_PLAN = 2;
+
+    private static final int PASSES_OF_A_SHORT_PLAN = 20;
+    private static final int MOST_ROUND_TRIPS = 20_000;
+
+    private final PlannedRun primary;
+    private final List<Twin> twins = new ArrayList<>();
+    private final Federation federation;
+    private final Combine combine;
+    private final KeepCarried keeping;
+    private final SampleSites sample;
+
+    CheckedRun(Planner planner, Forcing forcing, Federation federation, Combine combine) {
+        Plan plan = planner.plan(forcing);
+        this.federation = federation;
+        this.combine = combine;
+        this.keeping = new KeepCarried(plan.residence());
+        this.sample = new SampleSites(federation.catalog());
+        this.primary = planner.start(plan, Rounding.NONE);
+        int count = plan.estimate().passes() <= PASSES_OF_A_SHORT_PLAN ? TWINS_OF_A_SHORT_PLAN : 1;
+        for (int number = 0; number < count; number++) {
+            Noise noise = new Noise(number);
+            twins.add(new Twin(number, planner.start(plan, noise), noise));
+        }
+    }
+
+    JobResult result(double tolerance) throws InterruptedException {
+        for (int trips = 0; roundTrip(); trips++) {
+            if (trips == MOST_ROUND_TRIPS) {
+                throw new LarkspurException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the script made more than " + MOST_ROUND_TRIPS + " round trips",
+                        "Check that its loops end.");
+            }
+        }
+        return AccuracyVerdict.vouchFor(
+                primary.result(), twins.stream().map(Twin::result).toList(), tolerance);
+    }
+
+    boolean usedGram() {
+        return primary.usedGram();
+    }
+
+    /** Makes the next round trip, unless every run has ended. */
+    private boolean roundTrip() throws InterruptedException {
+        List<Question> questions = primary.questions();
+        if (questions.isEmpty()) {
+            AccuracyVerdict.requireFinite(primary.result());
+        }
+        RoundTrip trip = new RoundTrip();
+        questions.forEach(trip::ask);
+        twins.forEach(twin -> twin.ask(trip, questions, sample));
+        if (trip.isEmpty()) {
+            return false;
+        }
+        trip.make(federation, keeping, this::liveRows);
+        primary.answer(questions.stream()
+                .map(question -> combine.of(trip.answersTo(question)).reply())
+                .toList());
+        twins.forEach(twin -> twin.answer(trip, combine));
+        sample.observe(questions, trip);
+        return true;
+    }
+
+    private Collection<RowExpr> liveRows() {
+        List<RowExpr> live = new ArrayList<>(primary.liveRows());
+        twins.forEach(twin -> live.addAll(twin.liveRows()));
+        return live;
+    }
+}

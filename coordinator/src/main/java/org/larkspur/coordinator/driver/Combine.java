@@ -1,0 +1,107 @@
+package org.larkspur.coordinator.driver;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.lang.ref.WeakReference;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.planner.Reply;
+
+/** Merges the sites' partials. It is the only edge from the sites to the centre. */
+final class Combine {
+    private static final long MOST_CELLS_REMEMBERED = 8 << 20;
+
+    /** The very objects that a table was made of. Each job gets them only once its sites have confirmed them. */
+    private record Merged(List<WeakReference<MomentTable>> parts, Combined.Tabled table) {
+        boolean isOf(List<MomentTable> tables) {
+            return parts.size() == tables.size()
+                    && IntStream.range(0, parts.size())
+                            .allMatch(i -> parts.get(i).refersTo(tables.get(i)));
+        }
+    }
+
+    private final Cache<MomentTable, Merged> merged = Caffeine.newBuilder()
+            .weakKeys()
+            .maximumWeight(MOST_CELLS_REMEMBERED)
+            .<MomentTable, Merged>weigher((table, _) -> table.cells().values().length)
+            .build();
+
+    Combined of(Partials partials) {
+        Optional<LarkspurException> refusal = partials.refusal();
+        if (refusal.isPresent()) {
+            return new Combined.Exact(new Reply.Refused(refusal.get()));
+        }
+        return switch (partials.fragment()) {
+            case Fragment.Sums _, Fragment.Cross _, Fragment.KeptGramProduct _ ->
+                new Combined.Summed(Total.of(partials.cells()));
+            case Fragment.Extremes extremes ->
+                new Combined.Exact(
+                        new Reply.Value(extreme(partials.cells(), extremes.greatest() ? BinaryOp.MAX : BinaryOp.MIN)));
+            case Fragment.Moments _ -> table(partials.tables());
+        };
+    }
+
+    private static Matrix extreme(List<Matrix> parts, BinaryOp function) {
+        double[] cells = parts.getFirst().values().clone();
+        parts.forEach(part -> Arrays.setAll(cells, col -> function.apply(cells[col], part.get(0, col))));
+        return Matrix.row(cells);
+    }
+
+    private Combined table(List<MomentTable> parts) {
+        return merged.asMap()
+                .compute(
+                        parts.getFirst(),
+                        (_, known) -> known != null && known.isOf(parts)
+                                ? known
+                                : new Merged(
+                                        parts.stream().map(WeakReference::new).toList(), merge(parts)))
+                .table();
+    }
+
+    /** Each site chose its own pivots. All are moved to those of the site with the most weight. */
+    private static Combined.Tabled merge(List<MomentTable> parts) {
+        MomentTable heaviest = parts.stream()
+                .max(Comparator.comparingDouble(part -> Math.abs(weightOf(part))))
+                .orElseThrow();
+        Total total = Total.of(
+                parts.stream().map(part -> aboutPivotsOf(heaviest, part)).toList());
+        return new Combined.Tabled(heaviest.leftPivot(), heaviest.rightPivot(), total, new ConcurrentHashMap<>());
+    }
+
+    private static double weightOf(MomentTable table) {
+        return table.cells().get(table.leftPivot().cols(), table.rightPivot().cols());
+    }
+
+    /** With d the change of pivot, {@code (l + dl)(r + dr)} is {@code l r + dr l + dl (r + dr)}. */
+    private static Matrix aboutPivotsOf(MomentTable common, MomentTable part) {
+        if (part.leftPivot().equals(common.leftPivot()) && part.rightPivot().equals(common.rightPivot())) {
+            return part.cells();
+        }
+        double[] cells = part.cells().values().clone();
+        int lastRow = part.leftPivot().cols();
+        int lastCol = part.rightPivot().cols();
+        int width = lastCol + 1;
+        for (int col = 0; col < lastCol; col++) {
+            double change = part.rightPivot().get(0, col) - common.rightPivot().get(0, col);
+            for (int row = 0; change != 0 && row <= lastRow; row++) {
+                cells[row * width + col] += change * cells[row * width + lastCol];
+            }
+        }
+        for (int row = 0; row < lastRow; row++) {
+            double change = part.leftPivot().get(0, row) - common.leftPivot().get(0, row);
+            for (int col = 0; change != 0 && col <= lastCol; col++) {
+                cells[row * width + col] += change * cells[lastRow * width + col];
+            }
+        }
+        return new Matrix(lastRow + 1, width, cells);
+    }
+}

@@ -1,0 +1,48 @@
+package org.larkspur.coordinator.driver;
+
+import java.util.Map;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.language.Rounding;
+import org.larkspur.planner.Reply;
+
+/** An aggregate's value for the script, and for each of its twins. */
+sealed interface Combined {
+    Reply reply();
+
+    Reply replyToTwin(int number, Rounding rounding);
+
+    /** A refusal or an extreme, which no order of summing would change. */
+    record Exact(Reply reply) implements Combined {
+        @Override
+        public Reply replyToTwin(int number, Rounding rounding) {
+            return reply;
+        }
+    }
+
+    record Summed(Total total) implements Combined {
+        @Override
+        public Reply reply() {
+            return new Reply.Value(total.sum());
+        }
+
+        @Override
+        public Reply replyToTwin(int number, Rounding rounding) {
+            return new Reply.Value(total.disturbed(rounding));
+        }
+    }
+
+    /** Many jobs use one table, so the twins' copies of it are shared too. */
+    record Tabled(Matrix leftPivot, Matrix rightPivot, Total total, Map<Integer, Reply> forTwins) implements Combined {
+        @Override
+        public Reply reply() {
+            return new Reply.Table(new MomentTable(leftPivot, rightPivot, total.sum()));
+        }
+
+        @Override
+        public Reply replyToTwin(int number, Rounding rounding) {
+            return forTwins.computeIfAbsent(
+                    number, _ -> new Reply.Table(new MomentTable(leftPivot, rightPivot, total.disturbed(rounding))));
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package org.larkspur.coordinator.driver;
+
+import java.util.function.Consumer;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.federation.Consortium;
+import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.language.Script;
+import org.larkspur.planner.Explanation;
+import org.larkspur.planner.Forcing;
+import org.larkspur.planner.Planner;
+import org.larkspur.planner.cost.Conditions;
+
+/** Runs scripts over the consortium, and returns a result only if its accuracy can be vouched for. */
+public final class Driver implements Engine {
+    private final Consortium consortium;
+    private final Conditions conditions;
+    private final Combine combine = new Combine();
+
+    public Driver(Consortium consortium) {
+        this.consortium = consortium;
+        this.conditions = new Conditions() {
+            @Override
+            public SiteRates rates(SiteId site) {
+                return consortium.rates(site);
+            }
+
+            @Override
+            public boolean shares(Fragment.Moments moments) {
+                return consortium.shares(moments);
+            }
+        };
+    }
+
+    @Override
+    public Explanation explain(Submission submission, RunOptions options) {
+        Script script = Script.compile(submission.script());
+        return new Planner(script, submission.args(), consortium.catalog(), conditions)
+                .explain(Forcing.parse(options.force()));
+    }
+
+    @Override
+    public JobResult run(AttemptId attempt, Submission submission, RunOptions options, Consumer<Federation> onPinned)
+            throws InterruptedException {
+        Script script = Script.compile(submission.script());
+        Forcing forcing = Forcing.parse(options.force());
+        try (Federation federation =
+                consortium.open(attempt, submission, script.datasets(submission.args(), consortium.catalog()))) {
+            onPinned.accept(federation);
+            Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
+            CheckedRun run = new CheckedRun(planner, forcing, federation, combine);
+            try {
+                return run.result(options.tolerance());
+            } catch (LarkspurException failure) {
+                // X'X squares the condition number. A script that is stable as written must not fail for that.
+                if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE
+                        || !run.usedGram()
+                        || forcing.gram().isPresent()) {
+                    throw failure;
+                }
+                return new CheckedRun(planner, forcing.withoutGram(), federation, combine).result(options.tolerance());
+            }
+        }
+    }
+}

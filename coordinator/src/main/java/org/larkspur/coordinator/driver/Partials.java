@@ -1,0 +1,33 @@
+package org.larkspur.coordinator.driver;
+
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.SiteId;
+
+/** One answer from each of some sites to one fragment, all from one try of one step. */
+record Partials(Fragment fragment, List<SiteId> sites, List<Answer> answers) {
+    /** A site that refuses fails the aggregate: leaving it out would give a wrong answer. */
+    Optional<LarkspurException> refusal() {
+        for (int i = 0; i < answers.size(); i++) {
+            if (answers.get(i) instanceof Refusal refusal) {
+                return Optional.of(refusal.by(sites.get(i)));
+            }
+        }
+        return Optional.empty();
+    }
+
+    List<Matrix> cells() {
+        return answers.stream().map(answer -> ((Cells) answer).values()).toList();
+    }
+
+    List<MomentTable> tables() {
+        return answers.stream().map(MomentTable.class::cast).toList();
+    }
+}

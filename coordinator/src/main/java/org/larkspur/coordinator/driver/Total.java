@@ -1,0 +1,54 @@
+package org.larkspur.coordinator.driver;
+
+import java.util.List;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.language.Rounding;
+
+/**
+ * The sites' cells added up, always in the same order and with the rounding errors carried along.
+ *
+ * @param magnitudes for each cell, the size of what was added; zero where the sum is exact, as a count is
+ */
+record Total(Matrix sum, double[] magnitudes) {
+    private static final double LARGEST_SURE_INTEGER = 0x1p44;
+
+    static Total of(List<Matrix> parts) {
+        Matrix first = parts.getFirst();
+        double[] sums = new double[first.values().length];
+        double[] errors = new double[sums.length];
+        double[] magnitudes = new double[sums.length];
+        double[] fractions = new double[sums.length];
+        for (Matrix part : parts) {
+            double[] cells = part.values();
+            for (int i = 0; i < sums.length; i++) {
+                double next = sums[i] + cells[i];
+                double taken = next - sums[i];
+                errors[i] += (sums[i] - (next - taken)) + (cells[i] - taken);
+                sums[i] = next;
+                magnitudes[i] += Math.abs(cells[i]);
+                fractions[i] += Math.abs(cells[i] - Math.rint(cells[i]));
+            }
+        }
+        for (int i = 0; i < sums.length; i++) {
+            sums[i] += Double.isFinite(sums[i]) ? errors[i] : 0;
+            if (fractions[i] == 0 && magnitudes[i] < LARGEST_SURE_INTEGER) {
+                magnitudes[i] = 0;
+            }
+        }
+        return new Total(new Matrix(first.rows(), first.cols(), sums), magnitudes);
+    }
+
+    /** The sum as another order of adding might have given it. A symmetric sum stays symmetric. */
+    Matrix disturbed(Rounding rounding) {
+        double[] cells = sum.values().clone();
+        int cols = sum.cols();
+        for (int row = 0; row < sum.rows(); row++) {
+            for (int col = 0; col < cols; col++) {
+                int at = row * cols + col;
+                boolean mirrored = col < row && sum.rows() == cols && cells[at] == sum.get(col, row);
+                cells[at] = mirrored ? cells[col * cols + row] : rounding.disturb(cells[at], magnitudes[at]);
+            }
+        }
+        return new Matrix(sum.rows(), cols, cells);
+    }
+}

@@ -1,0 +1,53 @@
+package org.larkspur.planner;
+
+import java.util.Map;
+import java.util.Optional;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.language.Speculation;
+import org.larkspur.planner.cost.GramPlace;
+import org.larkspur.planner.rewrite.Residence;
+
+/** The alternatives that the planner has been told to take, whatever they cost. */
+public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolean naive) {
+    public static final Forcing NONE = new Forcing(Optional.empty(), Optional.empty(), false);
+
+    static final String GRAM = "gram";
+    static final String ROWS = "rows";
+    static final String PLANNER = "planner";
+
+    /** Pushes each aggregate down as it was written, in a round trip of its own, and keeps every named vector. */
+    private static final Forcing NAIVE =
+            new Forcing(Optional.of(GramPlace.SCAN), Optional.of(Residence.KEEP_ALL), true);
+
+    public static Forcing parse(Map<String, String> alternatives) {
+        Optional<GramPlace> gram = Optional.empty();
+        Optional<Residence> rows = Optional.empty();
+        boolean naive = false;
+        for (Map.Entry<String, String> forced : alternatives.entrySet()) {
+            switch (forced.getKey() + "=" + forced.getValue()) {
+                case "gram=scan" -> gram = Optional.of(GramPlace.SCAN);
+                case "gram=sites" -> gram = Optional.of(GramPlace.SITES);
+                case "gram=centre" -> gram = Optional.of(GramPlace.CENTRE);
+                case "rows=recompute" -> rows = Optional.of(Residence.RECOMPUTE);
+                case "rows=keep" -> rows = Optional.of(Residence.KEEP);
+                case "planner=naive" -> naive = true;
+                default ->
+                    throw new LarkspurException(
+                            ErrorCode.SCRIPT_ERROR,
+                            "that is not an alternative that can be forced",
+                            "The alternatives are gram=scan|sites|centre, rows=recompute|keep and planner=naive.");
+            }
+        }
+        return naive ? NAIVE : new Forcing(gram, rows, false);
+    }
+
+    /** The same, but with every aggregate taken from the rows. */
+    public Forcing withoutGram() {
+        return new Forcing(Optional.of(GramPlace.SCAN), rows, naive);
+    }
+
+    Speculation speculation() {
+        return naive ? Speculation.OFF : Speculation.ON;
+    }
+}

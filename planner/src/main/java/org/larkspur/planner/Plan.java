@@ -1,0 +1,31 @@
+package org.larkspur.planner;
+
+import java.util.List;
+import java.util.Map;
+import org.larkspur.planner.cost.CallSite;
+import org.larkspur.planner.cost.GramDecision;
+import org.larkspur.planner.cost.GramPlace;
+import org.larkspur.planner.rewrite.Residence;
+
+/** The planner's decisions for one script, its arguments and one catalog. */
+public record Plan(
+        Forcing forcing,
+        Map<CallSite, GramDecision> decisions,
+        Map<CallSite, Long> times,
+        Residence residence,
+        Explanation.Estimate estimate,
+        List<Explanation.Choice> choices) {
+    public GramDecision decisionAt(CallSite origin) {
+        return decisions.getOrDefault(
+                origin,
+                forcing.gram()
+                        .filter(_ -> !times.containsKey(origin))
+                        .map(place -> GramDecision.at(place, GramPlace.SCAN))
+                        .orElse(GramDecision.SCAN));
+    }
+
+    /** How often the rehearsal came by the call site. */
+    long timesAt(CallSite origin) {
+        return times.getOrDefault(origin, 0L);
+    }
+}

@@ -1,0 +1,63 @@
+package org.larkspur.planner;
+
+import java.util.List;
+import java.util.Locale;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.planner.rewrite.SiteGroups;
+
+/** A plan laid out for a terminal. */
+final class PlanText {
+    private static final String PRICES = "%-14s %11s %11s %11s %7s %10s %9s%n";
+
+    private PlanText() {}
+
+    static String of(Plan plan, List<Explanation.Operator> operators, boolean endedEarly) {
+        StringBuilder text = new StringBuilder(
+                "%4s  %-12s %-30s %-12s %6s  %s%n".formatted("line", "place", "operator", "shape", "times", "sites"));
+        for (Explanation.Operator operator : operators) {
+            String sites = SiteGroups.describe(
+                    operator.sites().stream().map(SiteId::new).toList());
+            String row = "%4d  %-12s %-30s %-12s %6d  %s"
+                    .formatted(
+                            operator.line(),
+                            operator.place(),
+                            operator.name(),
+                            operator.shape(),
+                            operator.times(),
+                            sites);
+            text.append(row.stripTrailing()).append('\n');
+        }
+        text.append('\n')
+                .append(PRICES.formatted("", "round trips", "from sites", "to sites", "passes", "memory", "seconds"));
+        text.append(price("this plan", plan.estimate()));
+        for (Explanation.Choice choice : plan.choices()) {
+            text.append("%nchoice '%s', line %d: %s%n".formatted(choice.name(), choice.line(), choice.subject()));
+            choice.alternatives()
+                    .forEach(alternative -> text.append(price(
+                            (alternative.chosen() ? "  * " : "    ") + alternative.name(), alternative.estimate())));
+        }
+        if (endedEarly) {
+            text.append("\nThe rest of the script depends on the data, and is planned as it runs.\n");
+        }
+        return text.toString();
+    }
+
+    private static String price(String name, Explanation.Estimate estimate) {
+        return PRICES.formatted(
+                name,
+                estimate.roundTrips(),
+                bytes(estimate.bytesFromSites()),
+                bytes(estimate.bytesToSites()),
+                estimate.passes(),
+                bytes(estimate.memoryBytes()),
+                String.format(Locale.ROOT, "%.2f", estimate.seconds()));
+    }
+
+    private static String bytes(long count) {
+        String[] units = {"B", "kB", "MB", "GB", "TB"};
+        int unit = Math.min(units.length - 1, (Long.toString(count).length() - 1) / 3);
+        return unit == 0
+                ? count + " B"
+                : String.format(Locale.ROOT, "%.1f %s", count / Math.pow(1000, unit), units[unit]);
+    }
+}

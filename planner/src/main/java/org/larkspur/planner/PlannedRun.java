@@ -1,0 +1,144 @@
+package org.larkspur.planner;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.Demand;
+import org.larkspur.language.Execution;
+import org.larkspur.language.Progress;
+import org.larkspur.language.Rounding;
+import org.larkspur.planner.cost.Conditions;
+import org.larkspur.planner.cost.CostModel;
+import org.larkspur.planner.cost.GramDecision;
+import org.larkspur.planner.cost.GramPlace;
+import org.larkspur.planner.linear.Bilinear;
+import org.larkspur.planner.rewrite.KeepGramAtSites;
+import org.larkspur.planner.rewrite.SiteGroups;
+
+/** One execution of a script under a plan, seen from outside as a series of round trips. */
+public final class PlannedRun {
+    /** Rounds that the centre answers by itself cost no round trip, so they need a limit of their own. */
+    private static final long MOST_ROUNDS = 200_000;
+
+    private final Plan plan;
+    private final Execution execution;
+    private final Rounding rounding;
+    private final Lowering lowering;
+    private final Replanning replanning;
+    private final TableShelf shelf = new TableShelf();
+    private final Deque<Route> open = new ArrayDeque<>();
+    private final List<Route> asking = new ArrayList<>();
+    private Progress.Finished finished;
+    private long rounds;
+    private boolean usedGram;
+
+    PlannedRun(Plan plan, Execution execution, Rounding rounding, SiteGroups groups, Conditions conditions) {
+        this.plan = plan;
+        this.execution = execution;
+        this.rounding = rounding;
+        this.lowering = new Lowering(groups, plan.forcing().naive());
+        this.replanning = new Replanning(plan, lowering, new CostModel(groups, conditions));
+    }
+
+    /**
+     * Runs the script until it needs the sites.
+     *
+     * @return the questions of the next round trip, or none if the script has ended
+     */
+    public List<Question> questions() {
+        while (finished == null && asking.isEmpty()) {
+            if (open.isEmpty()) {
+                advance();
+            }
+            while (!open.isEmpty() && (asking.isEmpty() || !plan.forcing().naive())) {
+                Route route = open.poll();
+                if (route.questions().isEmpty()) {
+                    route.settle(List.of()).ifPresent(open::add);
+                } else {
+                    asking.add(route);
+                }
+            }
+        }
+        return asking.stream().flatMap(route -> route.questions().stream()).toList();
+    }
+
+    /** @param replies one for each of the last questions, in order */
+    public void answer(List<Reply> replies) {
+        int first = 0;
+        for (Route route : asking) {
+            int end = first + route.questions().size();
+            route.settle(replies.subList(first, end)).ifPresent(open::add);
+            first = end;
+        }
+        asking.clear();
+    }
+
+    public Progress.Finished result() {
+        return Objects.requireNonNull(finished, "the script has not ended");
+    }
+
+    public Collection<RowExpr> liveRows() {
+        return finished == null ? execution.liveRows() : List.of();
+    }
+
+    /** Whether any aggregate came from an X'X, and so was rounded otherwise than the script would have it. */
+    public boolean usedGram() {
+        return usedGram;
+    }
+
+    private void advance() {
+        if (++rounds > MOST_ROUNDS) {
+            throw new LarkspurException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the script made more than " + MOST_ROUNDS + " rounds of aggregates",
+                    "Check that its loops end.");
+        }
+        switch (execution.advance()) {
+            case Progress.Finished end -> finished = end;
+            case Progress.Waiting(List<Demand> demands) ->
+                demands.forEach(demand -> route(lowering.lower(demand)).ifPresent(open::add));
+        }
+    }
+
+    private Optional<Route> route(Lowering.Lowered lowered) {
+        if (lowered.bilinear().isEmpty()) {
+            return atSites(lowered, GramPlace.SCAN);
+        }
+        Bilinear bilinear = lowered.bilinear().get();
+        GramDecision decision = replanning.decide(lowered, bilinear);
+        if (decision.place() != GramPlace.CENTRE) {
+            return atSites(lowered, decision.place());
+        }
+        usedGram = true;
+        TableShelf.Order order = shelf.order(bilinear.needs(), decision::tableFor);
+        List<Question> questions = order.missing().stream()
+                .map(table -> lowering.question(lowering.fragmentOf(table), lowered.origin()))
+                .toList();
+        return Optional.of(new Route.Central(
+                lowered.demand(), bilinear, order, questions, rounding, () -> atSites(lowered, decision.ifWithheld())));
+    }
+
+    private Optional<Route> atSites(Lowering.Lowered lowered, GramPlace place) {
+        if (lowered.pieces().isEmpty()) {
+            lowered.demand().refuse(lowering.crossSiteRows(lowered));
+            return Optional.empty();
+        }
+        Optional<KeepGramAtSites.Match> match = place == GramPlace.SITES ? lowered.keptGram() : Optional.empty();
+        if (match.isPresent()) {
+            usedGram = true;
+            Question question = lowering.question(match.get().fragment(), lowered.origin());
+            return Optional.of(new Route.KeptGram(lowered.demand(), match.get().transposed(), List.of(question)));
+        }
+        List<Question> questions = lowered.pieces().stream()
+                .map(piece -> lowering.question(piece.fragment(), lowered.origin()))
+                .toList();
+        return Optional.of(new Route.Scan(lowered.demand(), lowered.pieces(), questions));
+    }
+}

@@ -1,0 +1,58 @@
+package org.larkspur.planner;
+
+import java.util.List;
+import java.util.Map;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.language.Execution;
+import org.larkspur.language.Rounding;
+import org.larkspur.language.Script;
+import org.larkspur.planner.cost.Conditions;
+import org.larkspur.planner.cost.CostModel;
+import org.larkspur.planner.rewrite.SiteGroups;
+
+/**
+ * Plans one script for one catalog. It rehearses the script to learn which aggregates it will ask for and how often,
+ * prices each legal way to answer them, and starts runs that follow the cheapest.
+ */
+public final class Planner {
+    private final Script script;
+    private final Map<String, Object> args;
+    private final Catalog catalog;
+    private final Conditions conditions;
+
+    public Planner(Script script, Map<String, Object> args, Catalog catalog, Conditions conditions) {
+        this.script = script;
+        this.args = args;
+        this.catalog = catalog;
+        this.conditions = conditions;
+    }
+
+    /** @throws LarkspurException for whatever can be refused before a row is read */
+    public Plan plan(Forcing forcing) {
+        SiteGroups groups = new SiteGroups(catalog);
+        return search(rehearse(groups, forcing), groups, forcing);
+    }
+
+    public Explanation explain(Forcing forcing) {
+        SiteGroups groups = new SiteGroups(catalog);
+        DryRun dryRun = rehearse(groups, forcing);
+        Plan plan = search(dryRun, groups, forcing);
+        List<Explanation.Operator> operators = new OperatorListing(dryRun, plan, groups).operators();
+        String text = PlanText.of(plan, operators, dryRun.rehearsal().endedEarly());
+        return new Explanation(plan.estimate(), operators, plan.choices(), text);
+    }
+
+    public PlannedRun start(Plan plan, Rounding rounding) {
+        Execution execution =
+                script.start(args, catalog, rounding, plan.forcing().speculation());
+        return new PlannedRun(plan, execution, rounding, new SiteGroups(catalog), conditions);
+    }
+
+    private DryRun rehearse(SiteGroups groups, Forcing forcing) {
+        return new DryRun(script.rehearse(args, catalog, forcing.speculation()), groups, forcing);
+    }
+
+    private Plan search(DryRun dryRun, SiteGroups groups, Forcing forcing) {
+        return new PlanSearch(dryRun.forecast(), new CostModel(groups, conditions), forcing).cheapest();
+    }
+}

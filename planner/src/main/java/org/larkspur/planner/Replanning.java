@@ -1,0 +1,58 @@
+package org.larkspur.planner;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.planner.cost.CallSite;
+import org.larkspur.planner.cost.CostModel;
+import org.larkspur.planner.cost.GramDecision;
+import org.larkspur.planner.cost.GramPlace;
+import org.larkspur.planner.linear.Bilinear;
+import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.linear.TableKey;
+
+/**
+ * Revises a plan when the run outgrows its rehearsal, because a loop is longer than was guessed or lies beyond a size
+ * that was not known. Once the passes over one table's rows have cost as much as the table would, it builds the table.
+ * That is never worse than twice the best choice in hindsight.
+ */
+final class Replanning {
+    private static final GramDecision BUILD = GramDecision.at(GramPlace.CENTRE, GramPlace.SITES);
+    private static final int TABLES_WATCHED = 256;
+
+    private final Plan plan;
+    private final Lowering lowering;
+    private final CostModel costs;
+    private final Map<CallSite, Long> runs = new HashMap<>();
+    private final Map<TableKey, Double> secondsSpent = new HashMap<>();
+
+    Replanning(Plan plan, Lowering lowering, CostModel costs) {
+        this.plan = plan;
+        this.lowering = lowering;
+        this.costs = costs;
+    }
+
+    GramDecision decide(Lowering.Lowered lowered, Bilinear bilinear) {
+        CallSite origin = lowered.origin();
+        GramDecision planned = plan.decisionAt(origin);
+        if (lowered.pieces().isEmpty()) {
+            return planned.movedTo(GramPlace.CENTRE, GramPlace.SCAN);
+        }
+        boolean foreseen = runs.merge(origin, 1L, Long::sum) <= plan.timesAt(origin);
+        if (planned.place() == GramPlace.CENTRE
+                || foreseen
+                || plan.forcing().gram().isPresent()) {
+            return planned;
+        }
+        if (secondsSpent.size() > TABLES_WATCHED) {
+            secondsSpent.clear();
+        }
+        Coverage largest = bilinear.needs().stream()
+                .max(Comparator.comparingLong(Coverage::cells))
+                .orElseThrow();
+        boolean repeated = secondsSpent.containsKey(largest.key()) || (origin.rows() > 1 && origin.cols() > 1);
+        double spent = secondsSpent.merge(largest.key(), costs.seconds(lowering.scanLoads(lowered)), Double::sum);
+        return repeated && spent >= costs.seconds(List.of(costs.loadOf(BUILD.tableFor(largest)))) ? BUILD : planned;
+    }
+}

@@ -1,0 +1,81 @@
+package org.larkspur.planner;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.linear.GramTable;
+import org.larkspur.planner.linear.TableKey;
+
+/** The tables of moments that one run has at hand. Those used longest ago make room for new ones. */
+final class TableShelf {
+    private static final long MOST_CELLS = 1 << 20;
+
+    /** An empty value stands for a table that the sites refused, so that it is not asked for again. */
+    private final LinkedHashMap<TableKey, Shelved> tables = new LinkedHashMap<>(16, 0.75f, true);
+
+    private record Shelved(Coverage coverage, Optional<GramTable> table) {}
+
+    /** @param toBuild says which table to ask for where the shelf has none that meets a need */
+    Order order(List<Coverage> needs, UnaryOperator<Coverage> toBuild) {
+        Order order = new Order();
+        for (Coverage need : needs) {
+            Shelved found = find(need)
+                    .or(() -> need.key().isMargin() ? find(need.square()) : Optional.empty())
+                    .orElse(null);
+            order.found.add(found);
+            if (found == null) {
+                order.missing.add(toBuild.apply(need));
+            }
+        }
+        return order;
+    }
+
+    private Optional<Shelved> find(Coverage need) {
+        return Optional.ofNullable(tables.get(need.key())).filter(shelved -> shelved.coverage.covers(need));
+    }
+
+    private Shelved shelve(Coverage coverage, Reply reply) {
+        Shelved shelved = new Shelved(
+                coverage,
+                reply instanceof Reply.Table(MomentTable moments)
+                        ? Optional.of(new GramTable(coverage, moments))
+                        : Optional.empty());
+        tables.put(coverage.key(), shelved);
+        while (tables.size() > 1
+                && tables.values().stream()
+                                .mapToLong(held -> held.coverage.cells() + 1024)
+                                .sum()
+                        > MOST_CELLS) {
+            tables.pollFirstEntry();
+        }
+        return shelved;
+    }
+
+    /** The tables for one aggregate: those that were at hand, and those that the sites must be asked for. */
+    final class Order {
+        private final List<Shelved> found = new ArrayList<>();
+        private final List<Coverage> missing = new ArrayList<>();
+
+        List<Coverage> missing() {
+            return missing;
+        }
+
+        /** All of them in order, given a reply for each that was missing, or nothing if one was refused. */
+        Optional<List<GramTable>> fill(List<Reply> replies) {
+            int next = 0;
+            List<GramTable> all = new ArrayList<>();
+            for (Shelved shelved : found) {
+                if (shelved == null) {
+                    shelved = shelve(missing.get(next), replies.get(next));
+                    next++;
+                }
+                shelved.table.ifPresent(all::add);
+            }
+            return all.size() == found.size() ? Optional.of(all) : Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package org.larkspur.planner.cost;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.planner.Explanation;
+import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.linear.TableKey;
+import org.larkspur.planner.rewrite.Residence;
+import org.larkspur.planner.rewrite.SiteGroups;
+
+/** Prices a forecast under a set of decisions. It remembers the rates that it first saw, so that prices compare. */
+public final class CostModel {
+    private static final double CENTRAL_FLOPS_PER_SECOND = 3e9;
+    private static final int FRAMING_BYTES = 120;
+
+    private final SiteGroups groups;
+    private final Conditions conditions;
+    private final Map<FederationMap, Pace> paces = new IdentityHashMap<>();
+    private final Map<Coverage, Boolean> shared = new HashMap<>();
+
+    public CostModel(SiteGroups groups, Conditions conditions) {
+        this.groups = groups;
+        this.conditions = conditions;
+    }
+
+    /** @param batched whether the aggregates of a round share a round trip */
+    public Explanation.Estimate estimate(
+            Forecast forecast, Function<CallSite, GramDecision> decisions, Residence residence, boolean batched) {
+        Bill bill = new Bill(residence == Residence.RECOMPUTE ? 0 : forecast.columnsKept());
+        for (List<Ask> round : forecast.rounds()) {
+            for (Ask ask : round) {
+                bill.charge(
+                        ask,
+                        decisions.apply(ask.origin()),
+                        residence == Residence.RECOMPUTE ? ask.recomputed() : ask.kept());
+                if (!batched) {
+                    bill.endRound();
+                }
+            }
+            bill.endRound();
+        }
+        return bill.total();
+    }
+
+    /** The seconds of one round trip that does this work alone. */
+    public double seconds(List<Load> loads) {
+        Bill bill = new Bill(0);
+        bill.round.addAll(loads);
+        bill.endRound();
+        return bill.seconds;
+    }
+
+    public Load loadOf(Coverage table) {
+        Fragment.Moments moments =
+                (Fragment.Moments) groups.localize(table.fragment()).orElseThrow();
+        Load load = Load.ofTable(table, groups.of(moments.cohort().base()));
+        return shared.computeIfAbsent(table, _ -> conditions.shares(moments)) ? load.confirmed() : load;
+    }
+
+    private Pace paceOf(FederationMap group) {
+        return paces.computeIfAbsent(group, _ -> Pace.of(group, conditions));
+    }
+
+    private final class Bill {
+        private final int columnsKept;
+        private final Set<TableKey> atCentre = new HashSet<>();
+        private final Set<TableKey> atSites = new HashSet<>();
+        private final List<Load> round = new ArrayList<>();
+        private long roundTrips;
+        private long bytesFromSites;
+        private long bytesToSites;
+        private long passes;
+        private long mostRows;
+        private double latency;
+        private double seconds;
+
+        Bill(int columnsKept) {
+            this.columnsKept = columnsKept;
+        }
+
+        void charge(Ask ask, GramDecision decision, List<Load> scan) {
+            GramPlace place = ask.allows(decision.place()) ? decision.place() : GramPlace.SCAN;
+            switch (ask.allows(place) ? place : GramPlace.CENTRE) {
+                case SCAN -> round.addAll(scan);
+                case SITES -> {
+                    ask.needs().stream()
+                            .filter(need -> atSites.add(need.key()))
+                            .forEach(need -> round.add(loadOf(need.whole()).unsent()));
+                    scan.forEach(load -> round.add(load.withoutPass()));
+                }
+                case CENTRE -> {
+                    for (Coverage need : ask.needs()) {
+                        boolean squared =
+                                decision.sumsFromSquare() && need.key().isMargin();
+                        if (atCentre.add(squared ? need.key().square() : need.key())) {
+                            round.add(loadOf(decision.tableFor(need)));
+                        }
+                        seconds += 4 * need.cells() / CENTRAL_FLOPS_PER_SECOND;
+                    }
+                }
+            }
+        }
+
+        void endRound() {
+            if (round.isEmpty()) {
+                return;
+            }
+            double trip = 0;
+            double reading = 0;
+            for (Load load : round) {
+                Pace pace = paceOf(load.group());
+                long out = pace.sites() * (load.cellsOut() * Double.BYTES + FRAMING_BYTES);
+                long in = pace.sites() * (load.cellsIn() * Double.BYTES + FRAMING_BYTES);
+                trip = Math.max(trip, pace.roundTripSeconds());
+                if (load.columnsRead() > 0) {
+                    reading = Math.max(
+                            reading,
+                            load.columnsRead() * pace.secondsPerColumn() + columnsKept * pace.secondsPerKeptColumn());
+                }
+                seconds += load.flopsPerRow() * pace.secondsPerFlop() + (out + in) * pace.secondsPerByte();
+                bytesFromSites += out;
+                bytesToSites += in;
+                mostRows = Math.max(mostRows, pace.mostRows());
+            }
+            roundTrips++;
+            passes += reading > 0 ? 1 : 0;
+            seconds += trip + reading;
+            latency = Math.max(latency, trip);
+            round.clear();
+        }
+
+        /** Adds the round trip that pins the versions. */
+        Explanation.Estimate total() {
+            return new Explanation.Estimate(
+                    roundTrips + 1,
+                    bytesFromSites,
+                    bytesToSites,
+                    passes,
+                    mostRows * columnsKept * Double.BYTES,
+                    seconds + latency);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package org.larkspur.planner.linear;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.planner.rewrite.Factors;
+
+/** An aggregate as {@code t(left) %*% right} over a cohort, with both sides linear in their atoms. */
+public final class Bilinear {
+    /** A sum of squares that has lost more than five digits to cancellation is taken from the rows instead. */
+    private static final double WORST_CANCELLATION = 1e5;
+
+    enum Part {
+        WHOLE,
+        DIAGONAL,
+        TRACE
+    }
+
+    private record Block(Coverage needs, Line[] left, Line[] right, boolean swapped) {}
+
+    private final List<Block> blocks = new ArrayList<>();
+    private final Part part;
+    private final boolean sumOfSquares;
+    private final boolean symmetric;
+    private final int leftCols;
+    private final int rightCols;
+
+    Bilinear(Cohort cohort, LinearForm left, LinearForm right, Part part, boolean sameSides) {
+        this.part = part;
+        this.sumOfSquares = sameSides && (part != Part.WHOLE || left.cols() == 1);
+        this.symmetric = sameSides && part == Part.WHOLE;
+        this.leftCols = left.cols();
+        this.rightCols = right.cols();
+        left.terms()
+                .forEach((l, leftLines) -> right.terms().forEach((r, rightLines) -> {
+                    if (part == Part.WHOLE || overlap(leftLines, rightLines)) {
+                        blocks.add(block(cohort, l, leftLines, r, rightLines));
+                    }
+                }));
+    }
+
+    /** Whether it is a matrix of one side's columns with themselves, which the script may rely on being symmetric. */
+    public boolean isSymmetric() {
+        return symmetric;
+    }
+
+    /** The tables that it needs, one for each pair of terms. */
+    public List<Coverage> needs() {
+        return blocks.stream().map(Block::needs).toList();
+    }
+
+    /**
+     * @param tables one for each of {@link #needs}, in order
+     * @return nothing if a cell that it needs was withheld, or if too many digits cancel
+     */
+    public Optional<Matrix> evaluate(List<GramTable> tables) {
+        double[] cells = new double[part == Part.WHOLE ? leftCols * rightCols : leftCols];
+        double[] squares = new double[leftCols];
+        for (int b = 0; b < blocks.size(); b++) {
+            Block block = blocks.get(b);
+            GramTable table = tables.get(b);
+            Line[] first = block.swapped ? block.right : block.left;
+            Line[] second = block.swapped ? block.left : block.right;
+            table.contract(first, second, part != Part.WHOLE, (i, j, value) -> {
+                int whole = block.swapped ? j * rightCols + i : i * rightCols + j;
+                cells[part == Part.WHOLE ? whole : i] += value;
+            });
+            if (sumOfSquares
+                    && block.needs.key().left().equals(block.needs.key().right())) {
+                Arrays.setAll(squares, col -> squares[col] + table.squaresWithoutCancellation(first[col]));
+            }
+        }
+        for (int i = 0; i < cells.length; i++) {
+            if (!Double.isFinite(cells[i]) || (sumOfSquares && Math.abs(cells[i]) * WORST_CANCELLATION < squares[i])) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(
+                switch (part) {
+                    case WHOLE -> new Matrix(leftCols, rightCols, cells);
+                    case DIAGONAL -> Matrix.row(cells);
+                    case TRACE -> Matrix.scalar(Arrays.stream(cells).sum());
+                });
+    }
+
+    private static Block block(Cohort cohort, Term l, Line[] leftLines, Term r, Line[] rightLines) {
+        RowExpr weight = Factors.product(l.weightedBy(r.weights()).weights());
+        TableKey key = TableKey.of(cohort, l.atom(), r.atom(), weight);
+        boolean swapped = !key.left().equals(l.atom());
+        BitSet first = columnsOf(swapped ? rightLines : leftLines);
+        BitSet second = columnsOf(swapped ? leftLines : rightLines);
+        if (l.atom().equals(r.atom())) {
+            first = Coverage.union(first, second);
+            second = first;
+        }
+        return new Block(new Coverage(key, first, second), leftLines, rightLines, swapped);
+    }
+
+    /** On the diagonal, two terms that make different columns never meet, as with a lender's and a partner's. */
+    private static boolean overlap(Line[] left, Line[] right) {
+        return IntStream.range(0, left.length).anyMatch(col -> isUsed(left[col]) && isUsed(right[col]));
+    }
+
+    private static boolean isUsed(Line line) {
+        return line.index().length > 0 || line.offset() != 0;
+    }
+
+    private static BitSet columnsOf(Line[] lines) {
+        BitSet columns = new BitSet();
+        for (Line line : lines) {
+            for (int index : line.index()) {
+                columns.set(index);
+            }
+        }
+        // A table has at least one column on each side.
+        if (columns.isEmpty()) {
+            columns.set(0);
+        }
+        return columns;
+    }
+}

@@ -1,0 +1,108 @@
+package org.larkspur.planner.linear;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.MomentTable;
+
+/** The consortium's table of moments for two atoms, from which products of their linear forms are read. */
+public final class GramTable {
+    private final Coverage coverage;
+    private final double[] cells;
+    private final int width;
+    private final Axis left;
+    private final Axis right;
+    private final boolean symmetric;
+
+    public GramTable(Coverage coverage, MomentTable table) {
+        this.coverage = coverage;
+        this.cells = table.cells().values();
+        this.width = table.cells().cols();
+        this.left = Axis.of(coverage.left(), table.leftPivot());
+        this.right = Axis.of(coverage.right(), table.rightPivot());
+        this.symmetric = coverage.key().left().equals(coverage.key().right());
+    }
+
+    public Coverage coverage() {
+        return coverage;
+    }
+
+    interface CellSink {
+        void add(int first, int second, double value);
+    }
+
+    /** The weighted sum over the rows of each first line times each second line, or only of those that face. */
+    void contract(Line[] first, Line[] second, boolean diagonal, CellSink sink) {
+        if (symmetric && second.length < first.length) {
+            contract(second, first, diagonal, (j, i, value) -> sink.add(i, j, value));
+            return;
+        }
+        double[] offsets = Arrays.stream(second).mapToDouble(right::offsetOf).toArray();
+        double[] sums = new double[width];
+        for (int i = 0; i < first.length; i++) {
+            Arrays.fill(sums, 0);
+            Line line = first[i];
+            for (int e = 0; e < line.index().length; e++) {
+                addRow(left.position[line.index()[e]], line.coef()[e], sums);
+            }
+            addRow(left.ones(), left.offsetOf(line), sums);
+            for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
+                sink.add(i, j, dot(second[j], offsets[j], sums));
+            }
+        }
+    }
+
+    /** What a line's sum of squares would be if its parts did not cancel each other. */
+    double squaresWithoutCancellation(Line line) {
+        double offset = left.offsetOf(line);
+        double sum = offset * offset * Math.abs(cells[cells.length - 1]);
+        for (int e = 0; e < line.index().length; e++) {
+            int at = left.position[line.index()[e]];
+            sum += line.coef()[e] * line.coef()[e] * Math.abs(cells[at * width + at]);
+        }
+        return sum;
+    }
+
+    private void addRow(int row, double factor, double[] sums) {
+        // Skipping a zero also skips any cell of its row that was withheld.
+        if (factor != 0) {
+            int first = row * width;
+            for (int col = 0; col < sums.length; col++) {
+                sums[col] += factor * cells[first + col];
+            }
+        }
+    }
+
+    private double dot(Line line, double offset, double[] sums) {
+        double sum = 0;
+        for (int e = 0; e < line.index().length; e++) {
+            sum += line.coef()[e] * sums[right.position[line.index()[e]]];
+        }
+        return offset == 0 ? sum : sum + offset * sums[right.ones()];
+    }
+
+    /** One side of the table: where each of the atom's columns is, and the pivot that was taken off it. */
+    private record Axis(int[] position, double[] pivot) {
+        static Axis of(BitSet columns, Matrix pivot) {
+            int[] position = new int[columns.length()];
+            int[] covered = columns.stream().toArray();
+            for (int at = 0; at < covered.length; at++) {
+                position[covered[at]] = at;
+            }
+            return new Axis(position, pivot.values());
+        }
+
+        int ones() {
+            return pivot.length;
+        }
+
+        /** The line's value in a row that equals the pivots. */
+        double offsetOf(Line line) {
+            double offset = line.offset();
+            for (int e = 0; e < line.index().length; e++) {
+                offset += line.coef()[e] * (pivot[position[line.index()[e]]] - line.shift()[e]);
+            }
+            return offset;
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package org.larkspur.planner.linear;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.rewrite.Factors;
+import org.larkspur.planner.rewrite.RowMemo;
+import org.larkspur.planner.rewrite.RowTraits;
+
+/** Recognizes the aggregates that follow from tables of moments. */
+public final class HoistGram {
+    private static final LinearForm ONES = LinearForm.constant(Matrix.scalar(1));
+
+    private final RowMemo<RowTraits> traits;
+    private final LinearForms forms;
+
+    public HoistGram(RowMemo<RowTraits> traits) {
+        this.traits = traits;
+        this.forms = new LinearForms(traits);
+    }
+
+    public Optional<Bilinear> apply(Fragment fragment) {
+        return switch (fragment) {
+            case Fragment.Cross(Cohort cohort, RowExpr left, RowExpr right) ->
+                forms.of(right)
+                        .flatMap(r -> forms.of(left)
+                                .map(l -> new Bilinear(
+                                        cohort, l, r, Bilinear.Part.WHOLE, sameButForWeights(left, right))));
+            case Fragment.Sums(Cohort cohort, RowExpr input) ->
+                input.op().equals(new RowOp.Fold(RowFold.SUM))
+                        ? sums(cohort, input.input(0), Bilinear.Part.TRACE)
+                        : sums(cohort, input, Bilinear.Part.DIAGONAL);
+            case Fragment.Extremes _, Fragment.Moments _, Fragment.KeptGramProduct _ -> Optional.empty();
+        };
+    }
+
+    private static boolean sameButForWeights(RowExpr left, RowExpr right) {
+        if (left.equals(right)) {
+            return true;
+        }
+        return left.cols() > 1 && wideFactors(left).equals(wideFactors(right));
+    }
+
+    private static List<RowExpr> wideFactors(RowExpr expr) {
+        return Factors.of(expr).stream().filter(factor -> factor.cols() > 1).toList();
+    }
+
+    /** The column sums of {@code a * b} are the diagonal of {@code t(a) %*% b}. */
+    private Optional<Bilinear> sums(Cohort cohort, RowExpr summed, Bilinear.Part part) {
+        List<RowExpr> factors = new ArrayList<>(Factors.of(summed));
+        List<RowExpr> sides = factors.stream()
+                .filter(factor ->
+                        factor.cols() > 1 || traits.of(factor).fitted() || Collections.frequency(factors, factor) > 1)
+                .filter(factor -> forms.of(factor).isPresent())
+                .sorted(Comparator.comparingInt(RowExpr::cols)
+                        .thenComparing(factor -> traits.of(factor).fitted())
+                        .reversed())
+                .toList();
+        int cols = summed.cols();
+        if (sides.size() < 2) {
+            return forms.of(summed).map(form -> new Bilinear(cohort, form, ONES.widenedTo(cols), part, false));
+        }
+        factors.remove(sides.get(0));
+        factors.remove(sides.get(1));
+        if (factors.stream().anyMatch(weight -> weight.cols() > 1)) {
+            return Optional.empty();
+        }
+        LinearForm left = forms.of(sides.get(0)).orElseThrow().widenedTo(cols).weightedBy(factors);
+        LinearForm right = forms.of(sides.get(1)).orElseThrow().widenedTo(cols);
+        return Optional.of(new Bilinear(cohort, left, right, part, sides.get(0).equals(sides.get(1))));
+    }
+}

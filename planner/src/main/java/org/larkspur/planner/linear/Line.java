@@ -1,0 +1,65 @@
+package org.larkspur.planner.linear;
+
+import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
+import org.larkspur.algebra.BinaryOp;
+
+/**
+ * One column as a function of an atom's columns: the sum of {@code coef * (atom[index] - shift)}, plus an offset. The
+ * shifts are kept apart so that centring a column with a large mean cancels nothing. Zero coefficients are kept too, so
+ * that the columns in use do not depend on the values.
+ */
+record Line(int[] index, double[] coef, double[] shift, double offset) {
+    static final Line ZERO = constant(0);
+
+    static Line constant(double value) {
+        return new Line(new int[0], new double[0], new double[0], value);
+    }
+
+    static Line column(int index) {
+        return new Line(new int[] {index}, new double[] {1}, new double[] {0}, 0);
+    }
+
+    Line plus(double value) {
+        boolean bare = index.length == 1 && Math.abs(coef[0]) == 1 && shift[0] == 0 && offset == 0;
+        return bare
+                ? new Line(index, coef, new double[] {-value * coef[0]}, 0)
+                : new Line(index, coef, shift, offset + value);
+    }
+
+    /** Multiplies or divides by a constant. */
+    Line scaled(BinaryOp function, double value) {
+        double[] scaled = new double[coef.length];
+        Arrays.setAll(scaled, i -> function.apply(coef[i], value));
+        return new Line(index, scaled, shift, function.apply(offset, value));
+    }
+
+    /** The sum of the lines, each times its weight. */
+    static Line sum(Line[] lines, IntToDoubleFunction weight, int atomCols) {
+        int[] slot = new int[atomCols];
+        int most = Math.min(
+                atomCols,
+                Arrays.stream(lines).mapToInt(line -> line.index.length).sum());
+        int[] index = new int[most];
+        double[] coef = new double[most];
+        double[] shift = new double[most];
+        double offset = 0;
+        int used = 0;
+        for (int l = 0; l < lines.length; l++) {
+            Line line = lines[l];
+            double factor = weight.applyAsDouble(l);
+            offset += factor * line.offset;
+            for (int i = 0; i < line.index.length; i++) {
+                if (slot[line.index[i]] == 0) {
+                    index[used] = line.index[i];
+                    shift[used] = line.shift[i];
+                    slot[line.index[i]] = ++used;
+                }
+                int at = slot[line.index[i]] - 1;
+                coef[at] += factor * line.coef[i];
+                offset += factor * line.coef[i] * (shift[at] - line.shift[i]);
+            }
+        }
+        return new Line(Arrays.copyOf(index, used), Arrays.copyOf(coef, used), Arrays.copyOf(shift, used), offset);
+    }
+}

@@ -1,0 +1,131 @@
+package org.larkspur.planner.linear;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.rows.RowExpr;
+
+/** A row expression as a sum of terms, with a {@link Line} for each of its columns in each. */
+record LinearForm(Map<Term, Line[]> terms, int cols) {
+    static LinearForm atom(RowExpr atom) {
+        return single(new Term(atom, List.of()), atom.cols(), Line::column);
+    }
+
+    static LinearForm constant(Matrix row) {
+        return single(Term.CONSTANT, row.cols(), col -> Line.constant(row.get(0, col)));
+    }
+
+    static LinearForm concat(List<LinearForm> parts) {
+        int cols = parts.stream().mapToInt(LinearForm::cols).sum();
+        Map<Term, Line[]> terms = new LinkedHashMap<>();
+        int first = 0;
+        for (LinearForm part : parts) {
+            for (Map.Entry<Term, Line[]> term : part.terms.entrySet()) {
+                Line[] lines = terms.computeIfAbsent(term.getKey(), _ -> lines(cols, _ -> Line.ZERO));
+                System.arraycopy(term.getValue(), 0, lines, first, part.cols);
+            }
+            first += part.cols;
+        }
+        return withConstantsAbsorbed(terms, cols);
+    }
+
+    boolean isConstant() {
+        return terms.size() == 1 && terms.containsKey(Term.CONSTANT);
+    }
+
+    LinearForm select(int[] columns) {
+        return rebuilt(columns.length, (_, lines, col) -> lines[columns[col]]);
+    }
+
+    /** A single column repeated, as an element-wise operator would repeat it. */
+    LinearForm widenedTo(int width) {
+        return width == cols ? this : select(new int[width]);
+    }
+
+    LinearForm times(Matrix factor) {
+        return rebuilt(
+                factor.cols(),
+                (term, lines, col) ->
+                        Line.sum(lines, row -> factor.get(row, col), term.atom().cols()));
+    }
+
+    /** Multiplies or divides by a constant form of the same width. */
+    LinearForm scaled(BinaryOp function, LinearForm constant) {
+        Line[] by = constant.terms.get(Term.CONSTANT);
+        return rebuilt(cols, (_, lines, col) -> lines[col].scaled(function, by[col].offset()));
+    }
+
+    LinearForm negated() {
+        return rebuilt(cols, (_, lines, col) -> lines[col].scaled(BinaryOp.MULTIPLY, -1));
+    }
+
+    LinearForm weightedBy(List<RowExpr> weights) {
+        Map<Term, Line[]> weighted = new LinkedHashMap<>();
+        terms.forEach((term, lines) -> weighted.put(term.weightedBy(weights), lines));
+        return new LinearForm(weighted, cols);
+    }
+
+    LinearForm plus(LinearForm other) {
+        Map<Term, Line[]> sum = new LinkedHashMap<>(terms);
+        other.terms.forEach((term, added) -> sum.merge(
+                term,
+                added,
+                (mine, theirs) -> lines(
+                        cols,
+                        col -> Line.sum(
+                                new Line[] {mine[col], theirs[col]},
+                                _ -> 1,
+                                term.atom().cols()))));
+        return withConstantsAbsorbed(sum, cols);
+    }
+
+    /** A constant needs no table of its own where another term has the same weights. */
+    private static LinearForm withConstantsAbsorbed(Map<Term, Line[]> terms, int cols) {
+        for (Term constant : terms.keySet().stream().filter(Term::isConstant).toList()) {
+            List<Term> hosts = terms.keySet().stream()
+                    .filter(term -> !term.isConstant() && term.weights().equals(constant.weights()))
+                    .toList();
+            if (!hosts.isEmpty()) {
+                Line[] added = terms.remove(constant);
+                hosts.forEach(host -> terms.put(host, terms.get(host).clone()));
+                for (int col = 0; col < cols; col++) {
+                    absorb(hosts.stream().map(terms::get).toList(), col, added[col].offset());
+                }
+            }
+        }
+        return new LinearForm(terms, cols);
+    }
+
+    /** The constant goes to the term that makes this column, where it may be that column's mean. */
+    private static void absorb(List<Line[]> hosts, int col, double value) {
+        Line[] host = hosts.stream()
+                .filter(lines -> lines[col].index().length > 0)
+                .findFirst()
+                .orElse(hosts.getFirst());
+        host[col] = host[col].plus(value);
+    }
+
+    private interface LineRule {
+        Line apply(Term term, Line[] lines, int col);
+    }
+
+    private LinearForm rebuilt(int width, LineRule rule) {
+        Map<Term, Line[]> result = new LinkedHashMap<>();
+        terms.forEach((term, lines) -> result.put(term, lines(width, col -> rule.apply(term, lines, col))));
+        return new LinearForm(result, width);
+    }
+
+    private static LinearForm single(Term term, int cols, IntFunction<Line> line) {
+        return new LinearForm(Map.of(term, lines(cols, line)), cols);
+    }
+
+    private static Line[] lines(int count, IntFunction<Line> line) {
+        Line[] lines = new Line[count];
+        Arrays.setAll(lines, line);
+        return lines;
+    }
+}

@@ -1,0 +1,95 @@
+package org.larkspur.planner.linear;
+
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.rewrite.Factors;
+import org.larkspur.planner.rewrite.RowMemo;
+import org.larkspur.planner.rewrite.RowTraits;
+
+/** Finds the {@link LinearForm} of a row expression, where it has one. */
+final class LinearForms {
+    private static final int MOST_TERMS = 8;
+    private static final int MOST_WEIGHTS = 8;
+    private static final long MOST_COEFFICIENTS = 1 << 20;
+
+    private final RowMemo<RowTraits> traits;
+    private final RowMemo<Optional<LinearForm>> forms = new RowMemo<>(this::formOf);
+
+    LinearForms(RowMemo<RowTraits> traits) {
+        this.traits = traits;
+    }
+
+    Optional<LinearForm> of(RowExpr expr) {
+        return forms.of(expr);
+    }
+
+    private Optional<LinearForm> formOf(RowExpr node, List<Optional<LinearForm>> inputs) {
+        Optional<LinearForm> form = switch (node.op()) {
+            case RowOp.Constant(Matrix row) -> Optional.of(LinearForm.constant(row));
+            case RowOp.Select(int[] columns) -> inputs.getFirst().map(input -> input.select(columns));
+            case RowOp.Concat _ ->
+                inputs.stream().allMatch(Optional::isPresent)
+                        ? Optional.of(LinearForm.concat(
+                                inputs.stream().map(Optional::get).toList()))
+                        : Optional.empty();
+            case RowOp.Product(Matrix factor) ->
+                inputs.getFirst()
+                        .filter(_ -> factor.values().length <= MOST_COEFFICIENTS)
+                        .map(input -> input.times(factor));
+            case RowOp.Fold(RowFold function)
+            when function == RowFold.SUM ->
+                inputs.getFirst().map(input -> input.times(Matrix.filled(input.cols(), 1, 1)));
+            case RowOp.Unary(UnaryOp function)
+            when function == UnaryOp.NEGATE -> inputs.getFirst().map(LinearForm::negated);
+            case RowOp.Binary(BinaryOp function) -> binary(function, node, inputs.get(0), inputs.get(1));
+            case RowOp.Source _, RowOp.Unary _, RowOp.Fold _, RowOp.Choose _, RowOp.Keep _, RowOp.Recall _ ->
+                Optional.empty();
+        };
+        return form.filter(LinearForms::isSmall)
+                .or(() -> traits.of(node).fitted() ? Optional.empty() : Optional.of(LinearForm.atom(node)));
+    }
+
+    private Optional<LinearForm> binary(
+            BinaryOp function, RowExpr node, Optional<LinearForm> first, Optional<LinearForm> second) {
+        Optional<LinearForm> left = first.map(form -> form.widenedTo(node.cols()));
+        Optional<LinearForm> right = second.map(form -> form.widenedTo(node.cols()));
+        return switch (function) {
+            case ADD -> left.flatMap(form -> right.map(form::plus));
+            case SUBTRACT -> left.flatMap(form -> right.map(LinearForm::negated).map(form::plus));
+            case MULTIPLY ->
+                scaled(function, left, right)
+                        .or(() -> scaled(function, right, left))
+                        .or(() -> left.filter(_ -> weighs(node.input(1), node.input(0)))
+                                .map(form -> form.weightedBy(Factors.of(node.input(1)))))
+                        .or(() -> right.filter(_ -> weighs(node.input(0), node.input(1)))
+                                .map(form -> form.weightedBy(Factors.of(node.input(0)))));
+            case DIVIDE ->
+                scaled(function, left, right)
+                        .or(() -> left.filter(_ -> weighs(node.input(1), node.input(0)))
+                                .map(form -> form.weightedBy(List.of(RowExpr.ONE.zip(function, node.input(1))))));
+            default -> Optional.empty();
+        };
+    }
+
+    private static Optional<LinearForm> scaled(BinaryOp function, Optional<LinearForm> form, Optional<LinearForm> by) {
+        return by.filter(LinearForm::isConstant)
+                .flatMap(constant -> form.map(scaled -> scaled.scaled(function, constant)));
+    }
+
+    /** Of two factors, the weight is the single column, or else the one that is not a product with the model. */
+    private boolean weighs(RowExpr weight, RowExpr other) {
+        return weight.cols() == 1 && (other.cols() > 1 || traits.of(other).fitted());
+    }
+
+    private static boolean isSmall(LinearForm form) {
+        return form.terms().size() <= MOST_TERMS
+                && form.terms().keySet().stream()
+                        .allMatch(term -> term.weights().size() <= MOST_WEIGHTS);
+    }
+}

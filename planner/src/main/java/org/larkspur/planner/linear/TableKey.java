@@ -1,0 +1,43 @@
+package org.larkspur.planner.linear;
+
+import java.util.Comparator;
+import java.util.Objects;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+
+/** Names the table of moments of two atoms, whichever of their columns it covers. The wider atom is on the left. */
+public record TableKey(Cohort cohort, RowExpr left, RowExpr right, RowExpr weight) {
+    private static final Comparator<RowExpr> LEFT_FIRST = Comparator.<RowExpr, Boolean>comparing(RowExpr.ONE::equals)
+            .thenComparing(Comparator.comparingInt(RowExpr::cols).reversed())
+            .thenComparing(RowExpr::lineage);
+
+    static TableKey of(Cohort cohort, RowExpr one, RowExpr other, RowExpr weight) {
+        return LEFT_FIRST.compare(one, other) <= 0
+                ? new TableKey(cohort, one, other, weight)
+                : new TableKey(cohort, other, one, weight);
+    }
+
+    /** Whether only an atom's sums are wanted. Its {@link #square} has them too. */
+    public boolean isMargin() {
+        return right.equals(RowExpr.ONE);
+    }
+
+    public TableKey square() {
+        return new TableKey(cohort, left, left, weight);
+    }
+
+    // The base dataset only says where to count the rows, and jobs that name another still share the table.
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof TableKey that
+                && left.equals(that.left)
+                && right.equals(that.right)
+                && weight.equals(that.weight)
+                && cohort.filters().equals(that.cohort.filters());
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(left, right, weight, cohort.filters());
+    }
+}

@@ -1,0 +1,220 @@
+package org.larkspur.planner.rewrite;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+
+/**
+ * Keeps at the sites a row-length vector that a loop carries, so that its recipe does not grow with every iteration.
+ * It tracks what the sites hold for one attempt. They may lose any of it, and are then sent the recipes {@link #again}.
+ */
+public final class KeepCarried {
+    private static final int WIDEST = 16;
+    private static final int LONGEST_RECIPE = 32;
+    private static final int SIGHTINGS_WORTH_KEEPING = 3;
+    private static final int SIGHTINGS_REMEMBERED = 256;
+
+    private final Residence residence;
+    private final PushFilter filters = new PushFilter(RowTraits.memo());
+    private final Map<Cohort, Set<RowExpr>> held = new HashMap<>();
+    private final Map<Lineage, Integer> sightings = new HashMap<>();
+    private final List<RowExpr> keptLast = new ArrayList<>();
+
+    public KeepCarried(Residence residence) {
+        this.residence = residence;
+    }
+
+    /**
+     * The fragments of one round trip, with what is held recalled, and what is worth holding kept.
+     *
+     * @param live the values that the script can still name; nothing else is kept
+     */
+    public List<Fragment> apply(List<Fragment> fragments, Supplier<Collection<RowExpr>> live) {
+        keptLast.clear();
+        if (residence == Residence.RECOMPUTE) {
+            return fragments;
+        }
+        if (sightings.size() > SIGHTINGS_REMEMBERED) {
+            sightings.clear();
+        }
+        Map<Cohort, Cut> cuts = new HashMap<>();
+        List<Fragment> result = new ArrayList<>();
+        for (Fragment fragment : fragments) {
+            result.add(cuts.computeIfAbsent(fragment.cohort(), cohort -> new Cut(cohort, live))
+                    .apply(fragment));
+        }
+        cuts.values().forEach(Cut::commit);
+        if (!held.isEmpty()) {
+            dropUnreachable(live.get());
+        }
+        return result;
+    }
+
+    /** The fragment once more: for a site that holds all it should, or with every recipe for one that does not. */
+    public Fragment again(Fragment fragment, boolean withRecipes) {
+        Set<RowExpr> kept = held.getOrDefault(fragment.cohort(), Set.of());
+        if (kept.isEmpty() || isShared(fragment)) {
+            return fragment;
+        }
+        RowMemo<RowExpr> marked = new RowMemo<>((node, inputs) -> {
+            if (!kept.contains(node)) {
+                return node.with(inputs);
+            }
+            return withRecipes ? node.with(inputs).kept() : node.recalled();
+        });
+        return fragment.with(
+                fragment.cohort(), fragment.operands().stream().map(marked::of).toList());
+    }
+
+    /** A site shares tables of moments between jobs, which it could not if they named one job's values. */
+    private static boolean isShared(Fragment fragment) {
+        return fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct;
+    }
+
+    public Set<Lineage> retained() {
+        return held.values().stream().flatMap(Set::stream).map(RowExpr::lineage).collect(Collectors.toSet());
+    }
+
+    public int columnsHeld() {
+        return held.values().stream()
+                .flatMap(Set::stream)
+                .mapToInt(RowExpr::cols)
+                .sum();
+    }
+
+    /** The live values, as the script wrote them, that the last round trip kept. */
+    public List<RowExpr> keptLast() {
+        return List.copyOf(keptLast);
+    }
+
+    /** A held value is of use while some live value's recipe reaches it before any other held value. */
+    private void dropUnreachable(Collection<RowExpr> live) {
+        held.forEach((cohort, kept) -> {
+            Set<RowExpr> reached = new HashSet<>();
+            RowExpr.inputsFirst(
+                    live.stream().map(value -> filters.within(cohort, value)).toList(), node -> {
+                        boolean isHeld = kept.contains(node);
+                        if (isHeld) {
+                            reached.add(node);
+                        }
+                        return isHeld;
+                    });
+            kept.retainAll(reached);
+        });
+        held.values().removeIf(Set::isEmpty);
+    }
+
+    /**
+     * A node as it is sent.
+     *
+     * @param dear up to two of the products and recalled values beneath it
+     */
+    private record Sent(RowExpr expr, Set<Lineage> dear, int depth, boolean recurring) {
+        static Sent stored(RowExpr expr) {
+            return new Sent(expr, Set.of(expr.lineage()), 0, false);
+        }
+    }
+
+    /** One cohort's fragments in one round trip. */
+    private final class Cut {
+        private final Cohort cohort;
+        private final Supplier<Collection<RowExpr>> live;
+        private final Set<RowExpr> before;
+        private final Set<RowExpr> added = new HashSet<>();
+        private final Map<RowExpr, Sent> sent = new HashMap<>();
+        private Map<RowExpr, RowExpr> asWritten;
+
+        Cut(Cohort cohort, Supplier<Collection<RowExpr>> live) {
+            this.cohort = cohort;
+            this.live = live;
+            this.before = held.getOrDefault(cohort, Set.of());
+        }
+
+        Fragment apply(Fragment fragment) {
+            if (isShared(fragment)) {
+                return fragment;
+            }
+            for (RowExpr node : RowExpr.inputsFirst(fragment.operands(), this::settled)) {
+                sent.computeIfAbsent(node, this::send);
+            }
+            return fragment.with(
+                    cohort,
+                    fragment.operands().stream()
+                            .map(operand -> sent.get(operand).expr)
+                            .toList());
+        }
+
+        void commit() {
+            if (!added.isEmpty()) {
+                held.computeIfAbsent(cohort, _ -> new HashSet<>()).addAll(added);
+            }
+        }
+
+        private boolean settled(RowExpr node) {
+            if (before.contains(node)) {
+                sent.computeIfAbsent(node, _ -> Sent.stored(node.recalled()));
+            }
+            return sent.containsKey(node);
+        }
+
+        private Sent send(RowExpr node) {
+            List<RowExpr> inputs = new ArrayList<>();
+            Set<Lineage> dear = Set.of();
+            int depth = 0;
+            boolean recurring = false;
+            if (node.op() instanceof RowOp.Product) {
+                dear = Set.of(node.lineage());
+                recurring = sightings.merge(node.lineage(), 1, Integer::sum) >= SIGHTINGS_WORTH_KEEPING;
+            }
+            for (RowExpr input : node.inputs()) {
+                Sent below = sent.get(input);
+                inputs.add(below.expr);
+                dear = upToTwo(dear, below.dear);
+                depth = Math.max(depth, below.depth + 1);
+                recurring |= below.recurring;
+            }
+            Sent plain = new Sent(node.with(inputs), dear, depth, recurring);
+            if (node.cols() > WIDEST || !worthKeeping(plain) || !asWritten().containsKey(node)) {
+                return plain;
+            }
+            added.add(node);
+            keptLast.add(asWritten.get(node));
+            return Sent.stored(plain.expr.kept());
+        }
+
+        private boolean worthKeeping(Sent value) {
+            return value.dear.size() > 1
+                    || value.recurring
+                    || value.depth >= LONGEST_RECIPE
+                    || (residence == Residence.KEEP_ALL && !value.dear.isEmpty());
+        }
+
+        private Map<RowExpr, RowExpr> asWritten() {
+            if (asWritten == null) {
+                asWritten = new HashMap<>();
+                live.get().forEach(value -> asWritten.put(filters.within(cohort, value), value));
+            }
+            return asWritten;
+        }
+    }
+
+    private static Set<Lineage> upToTwo(Set<Lineage> some, Set<Lineage> others) {
+        if (some.size() > 1 || some.containsAll(others)) {
+            return some;
+        }
+        return some.isEmpty() || others.size() > 1
+                ? others
+                : Set.of(some.iterator().next(), others.iterator().next());
+    }
+}

@@ -1,0 +1,132 @@
+package org.larkspur.planner.rewrite;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+
+/**
+ * Moves 0/1 weights into the cohort: {@code t(X * m) %*% r} and {@code t(X) %*% (m * r)} both become {@code t(X) %*% r}
+ * over the rows of {@code m}. The site then skips the other rows, and every way of writing a cohort has one lineage.
+ *
+ * <p>A filter that depends on the model stays a weight, since it would make a new cohort in every iteration.
+ */
+public final class PushFilter {
+    static final RowExpr ZERO = RowExpr.constant(0);
+    private static final int COHORTS_REMEMBERED = 32;
+
+    private final RowMemo<RowTraits> traits;
+    private final RowMemo<Set<RowExpr>> filters = new RowMemo<>(this::filtersOf);
+    private final Map<List<RowExpr>, RowMemo<RowExpr>> simplified = new HashMap<>();
+
+    public PushFilter(RowMemo<RowTraits> traits) {
+        this.traits = traits;
+    }
+
+    public Fragment apply(Fragment fragment) {
+        if (fragment instanceof Fragment.Extremes || isCheapAnyway(fragment)) {
+            return fragment;
+        }
+        Set<RowExpr> found = Set.of();
+        for (RowExpr operand : fragment.operands()) {
+            found = union(found, filters.of(operand));
+        }
+        Cohort cohort = fragment.cohort().and(found);
+        return fragment.with(
+                cohort,
+                fragment.operands().stream()
+                        .map(operand -> within(cohort, operand))
+                        .toList());
+    }
+
+    /** The expression as it is on the cohort's rows, where each of its filters is 1. */
+    public RowExpr within(Cohort cohort, RowExpr expr) {
+        if (cohort.filters().isEmpty()) {
+            return expr;
+        }
+        if (simplified.size() > COHORTS_REMEMBERED) {
+            simplified.clear();
+        }
+        return simplified
+                .computeIfAbsent(
+                        cohort.filters(), taken -> new RowMemo<>((node, inputs) -> simplify(taken, node, inputs)))
+                .of(expr);
+    }
+
+    private boolean isCheapAnyway(Fragment fragment) {
+        return fragment.operands().stream()
+                .allMatch(operand -> operand.cols() == 1
+                        && !(operand.op() instanceof RowOp.Fold)
+                        && !traits.of(operand).fitted());
+    }
+
+    /** The filters outside which the node is zero. */
+    private Set<RowExpr> filtersOf(RowExpr node, List<Set<RowExpr>> inputs) {
+        RowTraits own = traits.of(node);
+        if (node.cols() == 1
+                && own.logical()
+                && !own.fitted()
+                && !node.datasets().isEmpty()) {
+            return Set.of(node);
+        }
+        return switch (node.op()) {
+            case RowOp.Select _, RowOp.Product _ -> inputs.getFirst();
+            case RowOp.Concat _ -> common(inputs);
+            case RowOp.Fold(RowFold function) -> function == RowFold.SUM ? inputs.getFirst() : Set.of();
+            case RowOp.Unary(UnaryOp function) -> function.apply(0) == 0 ? inputs.getFirst() : Set.of();
+            case RowOp.Choose _ -> node.input(2).equals(ZERO) ? union(inputs.get(0), inputs.get(1)) : Set.of();
+            case RowOp.Binary(BinaryOp function) ->
+                switch (function) {
+                    case MULTIPLY -> union(inputs.get(0), inputs.get(1));
+                    case ADD, SUBTRACT -> common(inputs);
+                    case DIVIDE, POWER -> leavesZeroAlone(function, node.input(1)) ? inputs.getFirst() : Set.of();
+                    default -> Set.of();
+                };
+            case RowOp.Source _, RowOp.Constant _, RowOp.Keep _, RowOp.Recall _ -> Set.of();
+        };
+    }
+
+    private static boolean leavesZeroAlone(BinaryOp function, RowExpr right) {
+        return right.op() instanceof RowOp.Constant(Matrix row)
+                && Arrays.stream(row.values()).allMatch(value -> function.apply(0, value) == 0);
+    }
+
+    private RowExpr simplify(List<RowExpr> taken, RowExpr node, List<RowExpr> inputs) {
+        if (taken.contains(node) && traits.of(node).logical()) {
+            return RowExpr.ONE;
+        }
+        boolean firstIsOne = !inputs.isEmpty() && inputs.getFirst().equals(RowExpr.ONE);
+        return switch (node.op()) {
+            case RowOp.Binary(BinaryOp function)
+            when function == BinaryOp.MULTIPLY && inputs.contains(RowExpr.ONE) -> inputs.get(firstIsOne ? 1 : 0);
+            case RowOp.Unary(UnaryOp function) when firstIsOne -> RowExpr.constant(function.apply(1));
+            case RowOp.Choose _ when firstIsOne && inputs.get(1).cols() == node.cols() -> inputs.get(1);
+            default -> node.inputs().equals(inputs) ? node : node.with(inputs);
+        };
+    }
+
+    private static Set<RowExpr> union(Set<RowExpr> some, Set<RowExpr> others) {
+        if (some.containsAll(others)) {
+            return some;
+        }
+        Set<RowExpr> all = new HashSet<>(some);
+        all.addAll(others);
+        return all;
+    }
+
+    private static Set<RowExpr> common(List<Set<RowExpr>> sets) {
+        Set<RowExpr> shared = new HashSet<>(sets.getFirst());
+        sets.forEach(shared::retainAll);
+        return shared;
+    }
+}

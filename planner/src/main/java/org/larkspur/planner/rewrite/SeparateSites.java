@@ -1,0 +1,129 @@
+package org.larkspur.planner.rewrite;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+
+/**
+ * Splits an aggregate over {@code cbind(X, Z)} into one fragment for each group of sites, where every cell needs the
+ * columns of one group only.
+ */
+public final class SeparateSites {
+    /** The owner of a column that reads no dataset. */
+    private static final Object ANYONE = new Object();
+    /** The owner of a column that mixes two groups. */
+    private static final Object NO_ONE = new Object();
+
+    private final SiteGroups groups;
+    private final RowMemo<Object[]> owners = new RowMemo<>(this::ownersOf);
+
+    public SeparateSites(SiteGroups groups) {
+        this.groups = groups;
+    }
+
+    /** A fragment, and the rows and columns of the whole aggregate to which its cells are added. */
+    public record Piece(Fragment fragment, int[] rows, int[] cols) {
+        static Piece whole(Fragment fragment) {
+            return new Piece(fragment, null, null);
+        }
+
+        public boolean isWhole() {
+            return rows == null;
+        }
+    }
+
+    /** The pieces, or nothing if some cell needs two groups' values in one row. */
+    public Optional<List<Piece>> apply(Fragment fragment) {
+        Optional<Fragment> local = groups.localize(fragment);
+        if (local.isPresent()) {
+            return Optional.of(List.of(Piece.whole(local.get())));
+        }
+        boolean totalled =
+                fragment instanceof Fragment.Sums sums && sums.input().op().equals(new RowOp.Fold(RowFold.SUM));
+        List<RowExpr> operands = totalled ? fragment.operands().getFirst().inputs() : fragment.operands();
+        Object filtered = fragment.cohort().filters().stream()
+                .map(filter -> owners.of(filter)[0])
+                .reduce(ANYONE, SeparateSites::meet);
+        List<Piece> pieces = new ArrayList<>();
+        for (Columns left : columnsByOwner(operands.size() == 2 ? operands.getFirst() : RowExpr.ONE)) {
+            for (Columns right : columnsByOwner(operands.getLast())) {
+                Object owner = meet(filtered, meet(left.owner, right.owner));
+                if (owner == NO_ONE) {
+                    return Optional.empty();
+                }
+                RowExpr last = totalled ? right.expr.fold(RowFold.SUM) : right.expr;
+                List<RowExpr> parts = operands.size() == 2 ? List.of(left.expr, last) : List.of(last);
+                Cohort cohort = new Cohort(
+                        fragment.cohort().base(),
+                        fragment.cohort().filters().stream()
+                                .map(filter -> project(filter, owner))
+                                .toList());
+                Fragment piece = groups.localize(fragment.with(cohort, parts)).orElseThrow();
+                pieces.add(new Piece(piece, left.positions, totalled ? new int[] {0} : right.positions));
+            }
+        }
+        return Optional.of(pieces);
+    }
+
+    private record Columns(Object owner, int[] positions, RowExpr expr) {}
+
+    private List<Columns> columnsByOwner(RowExpr expr) {
+        Object[] owner = owners.of(expr);
+        List<Columns> parts = new ArrayList<>();
+        for (int first = 0; first < owner.length; first++) {
+            Object next = owner[first];
+            if (parts.stream().noneMatch(part -> part.owner == next)) {
+                int[] positions = IntStream.range(first, owner.length)
+                        .filter(col -> owner[col] == next)
+                        .toArray();
+                RowExpr own = project(expr, next);
+                parts.add(new Columns(next, positions, positions.length == owner.length ? own : own.select(positions)));
+            }
+        }
+        return parts;
+    }
+
+    /** The expression with zeros for other groups' datasets. The owner's columns are as they were. */
+    private RowExpr project(RowExpr expr, Object owner) {
+        return new RowMemo<RowExpr>((node, inputs) ->
+                        node.op() instanceof RowOp.Source source && groups.of(source.dataset()) != owner
+                                ? RowExpr.constant(Matrix.filled(1, node.cols(), 0))
+                                : node.with(inputs))
+                .of(expr);
+    }
+
+    private Object[] ownersOf(RowExpr node, List<Object[]> inputs) {
+        Object[] owner = new Object[node.cols()];
+        switch (node.op()) {
+            case RowOp.Source source -> Arrays.fill(owner, groups.of(source.dataset()));
+            case RowOp.Constant _, RowOp.Recall _ -> Arrays.fill(owner, ANYONE);
+            case RowOp.Select(int[] columns) -> Arrays.setAll(owner, col -> inputs.getFirst()[columns[col]]);
+            case RowOp.Concat _ ->
+                inputs.stream().flatMap(Arrays::stream).toList().toArray(owner);
+            case RowOp.Product _, RowOp.Fold _ ->
+                Arrays.fill(owner, Arrays.stream(inputs.getFirst()).reduce(ANYONE, SeparateSites::meet));
+            case RowOp.Unary _, RowOp.Binary _, RowOp.Choose _, RowOp.Keep _ ->
+                Arrays.setAll(
+                        owner,
+                        col -> inputs.stream()
+                                .map(input -> input[input.length == 1 ? 0 : col])
+                                .reduce(ANYONE, SeparateSites::meet));
+        }
+        return owner;
+    }
+
+    private static Object meet(Object one, Object other) {
+        if (one == ANYONE || one == other) {
+            return other;
+        }
+        return other == ANYONE ? one : NO_ONE;
+    }
+}
