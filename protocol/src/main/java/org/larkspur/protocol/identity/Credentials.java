@@ -21,11 +21,12 @@ public record Credentials(X509Certificate authority, X509Certificate certificate
     private static final char[] NO_PASSWORD = {};
 
     public static Credentials load(Path folder) throws IOException {
-        X509Certificate certificate = Pem.readCertificate(folder.resolve(CERTIFICATE_FILE));
-        return new Credentials(
-                Pem.readCertificate(folder.resolve(AUTHORITY_FILE)),
-                certificate,
-                Pem.readKey(folder.resolve(KEY_FILE), certificate));
+        return load(folder.resolve(AUTHORITY_FILE), folder.resolve(CERTIFICATE_FILE), folder.resolve(KEY_FILE));
+    }
+
+    public static Credentials load(Path authorityFile, Path certificateFile, Path keyFile) throws IOException {
+        X509Certificate certificate = Pem.readCertificate(certificateFile);
+        return new Credentials(Pem.readCertificate(authorityFile), certificate, Pem.readKey(keyFile, certificate));
     }
 
     public void save(Path folder) throws IOException {

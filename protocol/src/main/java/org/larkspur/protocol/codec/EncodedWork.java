@@ -1,0 +1,41 @@
+package org.larkspur.protocol.codec;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.protocol.Wire;
+
+/** The part of a step that is the same on every link and in every try. */
+public final class EncodedWork {
+    public static final int MAX_BYTES = 32 << 20;
+    public static final int MAX_FRAGMENTS = 16_384;
+
+    private final ByteString tail;
+    private final List<Phrase> phrases;
+
+    /** @throws LarkspurException if no site would read it */
+    EncodedWork(Wire.Work work, List<Phrase> phrases) {
+        if (work.getSerializedSize() > MAX_BYTES || work.getFragmentsCount() > MAX_FRAGMENTS) {
+            throw new LarkspurException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "one round trip would send a site more than %d MiB, or ask it for more than %d aggregates"
+                            .formatted(MAX_BYTES >> 20, MAX_FRAGMENTS),
+                    "Multiply by smaller matrices, or carry a vector through fewer iterations.");
+        }
+        this.tail = Wire.ToSite.newBuilder()
+                .setStep(Wire.Step.newBuilder().setWork(work.toByteString()))
+                .build()
+                .toByteString();
+        this.phrases = List.copyOf(phrases);
+    }
+
+    /**
+     * The whole message for one link, which must be sent before the mirror is used again. A parser merges concatenated
+     * messages, so the work's bytes are shared and not copied for each site.
+     */
+    public ByteString message(Wire.Step.Builder head, PhrasebookMirror mirror) {
+        mirror.teach(phrases, head);
+        return Wire.ToSite.newBuilder().setStep(head).build().toByteString().concat(tail);
+    }
+}

@@ -1,0 +1,64 @@
+package org.larkspur.protocol.codec;
+
+import static org.larkspur.protocol.codec.Messages.require;
+import static org.larkspur.protocol.codec.Nodes.NOTHING;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.protocol.Wire;
+
+/** One aggregate on the wire, with numbers for its operands and filters. */
+final class Fragments {
+    private static final int MAX_FILTERS = 1024;
+
+    private Fragments() {}
+
+    static Wire.Fragment.Builder encode(Fragment fragment, ToLongFunction<RowExpr> position) {
+        Wire.Fragment.Builder wire =
+                Wire.Fragment.newBuilder().setBase(fragment.cohort().base().name());
+        fragment.cohort().filters().forEach(filter -> wire.addFilters(position.applyAsLong(filter)));
+        fragment.operands().forEach(operand -> wire.addOperands(position.applyAsLong(operand)));
+        return switch (fragment) {
+            case Fragment.Sums _ -> wire.setSums(NOTHING);
+            case Fragment.Extremes extremes -> extremes.greatest() ? wire.setMaxima(NOTHING) : wire.setMinima(NOTHING);
+            case Fragment.Cross _ -> wire.setCross(NOTHING);
+            case Fragment.Moments _ -> wire.setMoments(NOTHING);
+            case Fragment.KeptGramProduct product -> wire.setKeptGramProduct(Matrices.broadcast(product.factor()));
+        };
+    }
+
+    static Fragment decode(Wire.Fragment wire, LongFunction<RowExpr> node) {
+        require(wire.getFiltersCount() <= MAX_FILTERS, "too many filters");
+        RowExpr[] filters = new RowExpr[wire.getFiltersCount()];
+        Arrays.setAll(filters, i -> node.apply(wire.getFilters(i)));
+        Cohort cohort = new Cohort(new DatasetName(wire.getBase()), List.of(filters));
+        IntFunction<RowExpr> operand = i -> {
+            require(i < wire.getOperandsCount(), "too few operands");
+            return node.apply(wire.getOperands(i));
+        };
+        Fragment fragment = switch (wire.getKindCase()) {
+            case SUMS -> new Fragment.Sums(cohort, operand.apply(0));
+            case MINIMA -> new Fragment.Extremes(cohort, operand.apply(0), false);
+            case MAXIMA -> new Fragment.Extremes(cohort, operand.apply(0), true);
+            case CROSS -> new Fragment.Cross(cohort, operand.apply(0), operand.apply(1));
+            case MOMENTS -> new Fragment.Moments(cohort, operand.apply(0), operand.apply(1), operand.apply(2));
+            case KEPT_GRAM_PRODUCT ->
+                new Fragment.KeptGramProduct(
+                        cohort,
+                        operand.apply(0),
+                        operand.apply(1),
+                        operand.apply(2),
+                        Matrices.decode(wire.getKeptGramProduct()));
+            case KIND_NOT_SET -> throw new IllegalArgumentException("a fragment of no kind");
+        };
+        require(fragment.operands().size() == wire.getOperandsCount(), "too many operands");
+        return fragment;
+    }
+}

@@ -1,0 +1,39 @@
+package org.larkspur.protocol.codec;
+
+import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.protocol.Wire;
+
+/** Tables of moments on the wire, where they are known by a digest of their bytes. */
+public final class MomentTables {
+    private MomentTables() {}
+
+    public static ByteString encode(MomentTable table) {
+        return Wire.MomentTable.newBuilder()
+                .setLeftPivot(Matrices.aggregate(table.leftPivot()))
+                .setRightPivot(Matrices.aggregate(table.rightPivot()))
+                .setCells(Matrices.aggregate(table.cells()))
+                .build()
+                .toByteString();
+    }
+
+    public static MomentTable decode(ByteString bytes) {
+        Wire.MomentTable table = Messages.parse(Wire.MomentTable.getDefaultInstance(), bytes);
+        return new MomentTable(
+                Matrices.decode(table.getLeftPivot()),
+                Matrices.decode(table.getRightPivot()),
+                Matrices.decode(table.getCells()));
+    }
+
+    public static ByteString digest(ByteString encoded) {
+        try {
+            MessageDigest sha = MessageDigest.getInstance("SHA-256");
+            sha.update(encoded.asReadOnlyByteBuffer());
+            return ByteString.copyFrom(sha.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
+    }
+}

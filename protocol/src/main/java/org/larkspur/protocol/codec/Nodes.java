@@ -1,0 +1,92 @@
+package org.larkspur.protocol.codec;
+
+import static org.larkspur.protocol.codec.Messages.require;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.protocol.Wire;
+
+/** One row operator on the wire. Its inputs are numbers, so nothing here recurses. */
+final class Nodes {
+    static final Wire.Nothing NOTHING = Wire.Nothing.getDefaultInstance();
+
+    private static final int MAX_INPUTS = 4096;
+    private static final int MAX_COLS = 1 << 16;
+    private static final int MAX_DATASETS = 32;
+
+    private Nodes() {}
+
+    /** The caller adds the inputs. */
+    static Wire.Node.Builder encode(RowOp op) {
+        Wire.Node.Builder node = Wire.Node.newBuilder();
+        return switch (op) {
+            case RowOp.Source(DatasetName dataset, int cols) ->
+                node.setSource(
+                        Wire.Node.Source.newBuilder().setDataset(dataset.name()).setCols(cols));
+            case RowOp.Constant(Matrix row) -> node.setConstant(Matrices.broadcast(row));
+            case RowOp.Select(int[] columns) -> {
+                Wire.Node.Select.Builder select = Wire.Node.Select.newBuilder();
+                Arrays.stream(columns).forEach(select::addColumns);
+                yield node.setSelect(select);
+            }
+            case RowOp.Concat _ -> node.setConcat(NOTHING);
+            case RowOp.Unary(UnaryOp function) -> node.setUnary(function.name());
+            case RowOp.Binary(BinaryOp function) -> node.setBinary(function.name());
+            case RowOp.Choose _ -> node.setChoose(NOTHING);
+            case RowOp.Product(Matrix factor) -> node.setProduct(Matrices.broadcast(factor));
+            case RowOp.Fold(RowFold function) -> node.setFold(function.name());
+            case RowOp.Keep _ -> node.setKeep(NOTHING);
+            case RowOp.Recall(Lineage kept, int cols) ->
+                node.setRecall(Wire.Node.Recall.newBuilder()
+                        .setKept(Identifiers.encode(kept))
+                        .setCols(cols));
+        };
+    }
+
+    /** Goes through {@link RowExpr#of}, so shapes are checked and the lineage is computed here, not believed. */
+    static RowExpr decode(Wire.Node node, LongFunction<RowExpr> earlier) {
+        require(node.getInputsCount() <= MAX_INPUTS, "too many inputs");
+        RowExpr[] inputs = new RowExpr[node.getInputsCount()];
+        Arrays.setAll(inputs, i -> earlier.apply(node.getInputs(i)));
+        RowExpr expr = RowExpr.of(opOf(node), List.of(inputs));
+        require(expr.cols() <= MAX_COLS && expr.datasets().size() <= MAX_DATASETS, "too wide an expression");
+        return expr;
+    }
+
+    private static RowOp opOf(Wire.Node node) {
+        return switch (node.getOpCase()) {
+            case SOURCE ->
+                new RowOp.Source(
+                        new DatasetName(node.getSource().getDataset()),
+                        node.getSource().getCols());
+            case CONSTANT -> new RowOp.Constant(Matrices.decode(node.getConstant()));
+            case SELECT -> {
+                require(node.getSelect().getColumnsCount() <= MAX_COLS, "too wide a selection");
+                int[] columns = new int[node.getSelect().getColumnsCount()];
+                Arrays.setAll(columns, node.getSelect()::getColumns);
+                yield new RowOp.Select(columns);
+            }
+            case CONCAT -> new RowOp.Concat();
+            case UNARY -> new RowOp.Unary(UnaryOp.valueOf(node.getUnary()));
+            case BINARY -> new RowOp.Binary(BinaryOp.valueOf(node.getBinary()));
+            case CHOOSE -> new RowOp.Choose();
+            case PRODUCT -> new RowOp.Product(Matrices.decode(node.getProduct()));
+            case FOLD -> new RowOp.Fold(RowFold.valueOf(node.getFold()));
+            case KEEP -> new RowOp.Keep();
+            case RECALL ->
+                new RowOp.Recall(
+                        Identifiers.decode(node.getRecall().getKept()),
+                        node.getRecall().getCols());
+            case PHRASE, OP_NOT_SET -> throw new IllegalArgumentException("a node without an operator");
+        };
+    }
+}

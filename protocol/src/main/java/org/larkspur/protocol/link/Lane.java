@@ -1,0 +1,28 @@
+package org.larkspur.protocol.link;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.protobuf.ProtoUtils;
+import org.larkspur.protocol.Wire;
+
+/** The two links between a site and a coordinator. */
+public enum Lane {
+    MAIN("Main"),
+    /** Large replies, which would hold up other jobs' iterations. */
+    BULK("Bulk");
+
+    static final String SERVICE = "larkspur.Links";
+
+    private final MethodDescriptor<Wire.Frame, Wire.Frame> method;
+
+    Lane(String name) {
+        MethodDescriptor.Marshaller<Wire.Frame> frames = ProtoUtils.marshaller(Wire.Frame.getDefaultInstance());
+        this.method = MethodDescriptor.newBuilder(frames, frames)
+                .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+                .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name))
+                .build();
+    }
+
+    MethodDescriptor<Wire.Frame, Wire.Frame> method() {
+        return method;
+    }
+}

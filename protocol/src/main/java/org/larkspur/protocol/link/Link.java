@@ -1,0 +1,21 @@
+package org.larkspur.protocol.link;
+
+import com.google.protobuf.ByteString;
+
+/** One connection. Messages arrive in order, and none is lost unless the link ends. Safe for any thread. */
+public interface Link {
+    /** Never blocks, and never calls a listener. A link whose peer falls too far behind closes itself. */
+    void send(ByteString message);
+
+    /** Drops what is not yet sent. */
+    void close();
+
+    /** Called by one thread at a time, which serves other links too and must not be kept waiting. */
+    interface Listener {
+        /** Throwing closes the link. */
+        void received(ByteString message);
+
+        /** Called once, whichever end closed it, and also if it never came up. */
+        void closed();
+    }
+}

@@ -1,0 +1,127 @@
+package org.larkspur.protocol.link;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.EncodedWork;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.protocol.identity.Identity;
+import org.larkspur.protocol.identity.Role;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Dials over gRPC and mutual TLS. Each link is a connection of its own, and one thread serves them all. */
+public final class LinkDialer implements Dialer {
+    private static final Logger LOG = LoggerFactory.getLogger(LinkDialer.class);
+    private static final int MAX_FRAME_BYTES = EncodedWork.MAX_BYTES + (8 << 20);
+    private static final long MAX_QUEUED_BYTES = 256L << 20;
+
+    private final SslContext tls;
+    private final EventLoopGroup loop = new NioEventLoopGroup(1, new DefaultThreadFactory("links", true));
+
+    public LinkDialer(Credentials credentials) {
+        this.tls = MutualTls.forClient(credentials);
+    }
+
+    @Override
+    public Link dial(Endpoint coordinator, Lane lane, Link.Listener listener) {
+        ManagedChannel channel = NettyChannelBuilder.forAddress(
+                        new InetSocketAddress(coordinator.host(), coordinator.port()))
+                .overrideAuthority(coordinator.name())
+                .sslContext(tls)
+                .eventLoopGroup(loop)
+                .channelType(NioSocketChannel.class)
+                .directExecutor()
+                .disableRetry()
+                .flowControlWindow(GrpcLink.WINDOW_BYTES)
+                .maxInboundMessageSize(MAX_FRAME_BYTES)
+                .build();
+        Outgoing link = new Outgoing(coordinator, channel, lane);
+        link.onLoop(() -> link.start(listener));
+        return link;
+    }
+
+    @Override
+    public void close() {
+        loop.shutdownGracefully(50, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+
+    private final class Outgoing extends GrpcLink {
+        private final Identity expected;
+        private final ManagedChannel channel;
+        private final ClientCall<Wire.Frame, Wire.Frame> call;
+        private volatile boolean verified;
+
+        Outgoing(Endpoint coordinator, ManagedChannel channel, Lane lane) {
+            super(coordinator.name(), loop, MAX_QUEUED_BYTES);
+            this.expected = new Identity(coordinator.name(), Role.COORDINATOR);
+            this.channel = channel;
+            this.call = channel.newCall(lane.method(), CallOptions.DEFAULT);
+        }
+
+        void start(Link.Listener listener) {
+            call.start(
+                    new ClientCall.Listener<>() {
+                        @Override
+                        public void onHeaders(Metadata headers) {
+                            verified = MutualTls.peerOf(call.getAttributes()).equals(Optional.of(expected));
+                            if (verified) {
+                                drain();
+                            } else {
+                                LOG.warn("Whoever answers for {} is not that coordinator", expected.name());
+                                close();
+                            }
+                        }
+
+                        @Override
+                        public void onMessage(Wire.Frame frame) {
+                            if (verified) {
+                                deliver(frame, listener);
+                                call.request(1);
+                            }
+                        }
+
+                        @Override
+                        public void onReady() {
+                            onLoop(Outgoing.this::drain);
+                        }
+
+                        @Override
+                        public void onClose(Status status, Metadata trailers) {
+                            LOG.debug("The link to {} ended: {}", expected.name(), status);
+                            close();
+                            listener.closed();
+                        }
+                    },
+                    new Metadata());
+            call.request(1);
+        }
+
+        @Override
+        boolean isReady() {
+            return verified && call.isReady();
+        }
+
+        @Override
+        void write(Wire.Frame frame) {
+            call.sendMessage(frame);
+        }
+
+        @Override
+        void hangUp() {
+            channel.shutdownNow();
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package org.larkspur.protocol.link;
+
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.protocol.identity.Identity;
+import org.larkspur.protocol.identity.Role;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes the sites' calls over gRPC and mutual TLS. */
+public final class LinkServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LinkServer.class);
+    private static final int THREADS = 2;
+    private static final int MAX_FRAME_BYTES = 80 << 20;
+    /** Generous, because the sites' queues share the bytes of a step. */
+    private static final long MAX_QUEUED_BYTES = 1L << 30;
+    /** Clears away connections whose site has abandoned them; longer than any pause that a job survives. */
+    private static final Duration KEEP_ALIVE = Duration.ofMinutes(3);
+
+    private final EventLoopGroup loops = new NioEventLoopGroup(THREADS, new DefaultThreadFactory("links", true));
+    private final Acceptor acceptor;
+    private final Server server;
+
+    private LinkServer(InetSocketAddress address, Credentials credentials, Acceptor acceptor) {
+        this.acceptor = acceptor;
+        ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(Lane.SERVICE);
+        for (Lane lane : Lane.values()) {
+            service.addMethod(lane.method(), (call, headers) -> answer(lane, call));
+        }
+        this.server = NettyServerBuilder.forAddress(address)
+                .sslContext(MutualTls.forServer(credentials))
+                .bossEventLoopGroup(loops)
+                .workerEventLoopGroup(loops)
+                .channelType(NioServerSocketChannel.class)
+                .directExecutor()
+                .flowControlWindow(GrpcLink.WINDOW_BYTES)
+                .maxInboundMessageSize(MAX_FRAME_BYTES)
+                .maxConcurrentCallsPerConnection(1)
+                .maxConnectionIdle(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
+                .keepAliveTime(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
+                .addService(service.build())
+                .build();
+    }
+
+    public static LinkServer listen(InetSocketAddress address, Credentials credentials, Acceptor acceptor)
+            throws IOException {
+        LinkServer listening = new LinkServer(address, credentials, acceptor);
+        try {
+            listening.server.start();
+        } catch (IOException e) {
+            listening.close();
+            throw e;
+        }
+        return listening;
+    }
+
+    public int port() {
+        return server.getPort();
+    }
+
+    @Override
+    public void close() {
+        server.shutdownNow();
+        loops.shutdownGracefully(50, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+
+    private ServerCall.Listener<Wire.Frame> answer(Lane lane, ServerCall<Wire.Frame, Wire.Frame> call) {
+        Optional<Identity> peer = MutualTls.peerOf(call.getAttributes());
+        Incoming link = new Incoming(peer.map(Identity::name).orElse("a nameless node"), currentLoop(), call);
+        Optional<Link.Listener> listener = peer.filter(node -> node.role() == Role.SITE)
+                .flatMap(site -> acceptor.accept(new SiteId(site.name()), lane, link));
+        if (listener.isEmpty()) {
+            LOG.warn("Turned away {}, which is not one of the consortium's sites", peer);
+            call.close(Status.PERMISSION_DENIED, new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
+        call.sendHeaders(new Metadata());
+        call.request(1);
+        return link.forwardTo(listener.get());
+    }
+
+    /** With a direct executor, a call starts on the loop that serves its connection. */
+    private EventExecutor currentLoop() {
+        for (EventExecutor loop : loops) {
+            if (loop.inEventLoop()) {
+                return loop;
+            }
+        }
+        throw new IllegalStateException("a call started outside the event loops");
+    }
+
+    private static final class Incoming extends GrpcLink {
+        private final ServerCall<Wire.Frame, Wire.Frame> call;
+
+        Incoming(String peer, EventExecutor loop, ServerCall<Wire.Frame, Wire.Frame> call) {
+            super(peer, loop, MAX_QUEUED_BYTES);
+            this.call = call;
+        }
+
+        ServerCall.Listener<Wire.Frame> forwardTo(Link.Listener listener) {
+            return new ServerCall.Listener<>() {
+                @Override
+                public void onMessage(Wire.Frame frame) {
+                    deliver(frame, listener);
+                    call.request(1);
+                }
+
+                @Override
+                public void onReady() {
+                    drain();
+                }
+
+                @Override
+                public void onHalfClose() {
+                    close();
+                }
+
+                @Override
+                public void onCancel() {
+                    onComplete();
+                }
+
+                @Override
+                public void onComplete() {
+                    close();
+                    listener.closed();
+                }
+            };
+        }
+
+        @Override
+        boolean isReady() {
+            return call.isReady();
+        }
+
+        @Override
+        void write(Wire.Frame frame) {
+            call.sendMessage(frame);
+        }
+
+        @Override
+        void hangUp() {
+            call.close(Status.UNAVAILABLE, new Metadata());
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package org.larkspur.protocol.link;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives each task a thread of its own, so that no pool full of jobs can delay a heartbeat. */
+final class SystemScheduler implements Scheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(SystemScheduler.class);
+
+    @Override
+    public long nanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public Instant now() {
+        return Instant.now();
+    }
+
+    @Override
+    public Repetition every(Duration period, Runnable task) {
+        Thread thread = Thread.ofPlatform().name("link-timer").daemon().start(() -> repeat(period, task));
+        return thread::interrupt;
+    }
+
+    private static void repeat(Duration period, Runnable task) {
+        while (true) {
+            try {
+                Thread.sleep(period);
+                task.run();
+            } catch (InterruptedException cancelled) {
+                return;
+            } catch (RuntimeException e) {
+                LOG.error("A periodic task failed, and will run again", e);
+            }
+        }
+    }
+}
