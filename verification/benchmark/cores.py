@@ -6,7 +6,6 @@ Each core is a process with a single-threaded BLAS. Threads would queue for the 
 import mmap
 import multiprocessing
 import os
-import time
 
 import numpy as np
 
@@ -15,7 +14,6 @@ from .cohorts import Cohort
 from .jobs import DENSE_COLUMNS
 
 COPY_ROWS = 256
-GEMM_SIZE = 2000
 
 
 class Slice:
@@ -61,15 +59,6 @@ class Slice:
                 logs[:monitored] += np.log(scores[:monitored]).sum(axis=1)
             total += np.matmul(np.reciprocal(scores, out=scores), block, out=part)
         self._sums[: jobs * (width + 1)] = np.column_stack([total, logs]).ravel()
-
-    def product_rate(self) -> float:
-        """Floating-point operations a second in a large matrix product."""
-        a = np.full((GEMM_SIZE, GEMM_SIZE), 0.5)
-        b, c = a.copy(), a.copy()
-        started = time.perf_counter()
-        for _ in range(3):
-            np.matmul(a, b, out=c)
-        return 3 * 2 * GEMM_SIZE**3 / (time.perf_counter() - started)
 
 
 class Cores:

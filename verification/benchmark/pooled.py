@@ -21,9 +21,15 @@ from .cohorts import Cohort
 from .cores import Cores, Slice
 from .jobs import DENSE_COLUMNS, Design, Job, Logistic, Pca, Ridge
 
-BLOCK_ROWS = (64, 128, 256, 512, 1024)
+BLOCK_ROWS = (64, 96, 192, 384, 768)
 STACK_WIDTHS = (1, 2, 4, 8, 16, 32, 80)
 VALID_SHARE = 0.6
+
+_LARGE_PRODUCT = """
+import timeit, numpy
+a, b, c = numpy.random.rand(3, 6144, 6144)
+print(2 * 6144**3 / min(timeit.repeat(lambda: numpy.matmul(a, b, out=c), number=1, repeat=4)))
+"""
 
 
 @dataclass(frozen=True)
@@ -44,16 +50,18 @@ def pooled_batch(data: LoanData, jobs: list[Job], reuse: bool) -> PooledBatch:
     """With `reuse`, takes the answers and the time from an earlier run of the same jobs, if there was one."""
     file = data.pooled / f"batch-{hashlib.sha256(repr(jobs).encode()).hexdigest()[:16]}.pickle"
     if not (reuse and file.exists()):
-        pinned = ("OPENBLAS_CORETYPE", "OPENBLAS_L2_SIZE")
-        environment = {name: value for name, value in os.environ.items() if name not in pinned}
-        subprocess.run(
-            [sys.executable, "-m", __name__, data.folder.resolve(), file.resolve()],
-            input=pickle.dumps(jobs),
-            env=environment | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"},
-            cwd=ROOT,
-            check=True,
-        )
-    return PooledBatch(**pickle.loads(file.read_bytes()))
+        product_rate = float(_python(["-c", _LARGE_PRODUCT], {}))
+        single_threaded = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+        measured = _python(["-m", __name__, data.folder.resolve()], single_threaded, pickle.dumps(jobs))
+        file.write_bytes(pickle.dumps(PooledBatch(product_rate=product_rate, **pickle.loads(measured))))
+    return pickle.loads(file.read_bytes())
+
+
+def _python(args: list, settings: dict, stdin=b"") -> bytes:
+    slowing = ("OPENBLAS_CORETYPE", "OPENBLAS_L2_SIZE", "OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS")
+    environment = {name: value for name, value in os.environ.items() if name not in slowing} | settings
+    command = [sys.executable, *args]
+    return subprocess.run(command, input=stdin, stdout=subprocess.PIPE, env=environment, cwd=ROOT, check=True).stdout
 
 
 class _Selected:
@@ -137,10 +145,9 @@ def _tune(cores: Cores) -> dict[int, tuple[float, int]]:
     return {width: min(timed(width, rows) for rows in BLOCK_ROWS * 3) for width in STACK_WIDTHS}
 
 
-def _run(data: LoanData, jobs: list[Job]) -> PooledBatch:
+def _run(data: LoanData, jobs: list[Job]) -> dict:
     cores = Cores(data, max(len(jobs), *STACK_WIDTHS))
     tuned = _tune(cores)
-    product_rate = sum(cores.each(Slice.product_rate))
 
     started = time.perf_counter()
     by_cohort, answers = defaultdict(list), {}
@@ -157,10 +164,14 @@ def _run(data: LoanData, jobs: list[Job]) -> PooledBatch:
     seconds = time.perf_counter() - started
 
     passes, widest = {width: best[0] for width, best in tuned.items()}, max(STACK_WIDTHS)
-    pass_rate = 4 * len(data["loans"]) * (DENSE_COLUMNS + 1) * widest / passes[widest]
-    return PooledBatch([answers[job] for job in jobs], seconds, cores.count, product_rate, passes, pass_rate)
+    return {
+        "answers": [answers[job] for job in jobs],
+        "seconds": seconds,
+        "cores": cores.count,
+        "pass_seconds": passes,
+        "pass_rate": 4 * len(data["loans"]) * (DENSE_COLUMNS + 1) * widest / passes[widest],
+    }
 
 
 if __name__ == "__main__":
-    batch = _run(LoanData(Path(sys.argv[1])), pickle.load(sys.stdin.buffer))
-    Path(sys.argv[2]).write_bytes(pickle.dumps(vars(batch)))
+    pickle.dump(_run(LoanData(Path(sys.argv[1])), pickle.load(sys.stdin.buffer)), sys.stdout.buffer)
