@@ -1,0 +1,264 @@
+package org.larkspur.coordinator.federation;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.link.Acceptor;
+import org.larkspur.protocol.link.AwakeClock;
+import org.larkspur.protocol.link.Lane;
+import org.larkspur.protocol.link.Link;
+import org.larkspur.protocol.link.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Where the sites' links end. Every coordinator listens and hears heartbeats, so that a new leader starts with warm
+ * links and knows how long each site has been silent. Only the leader opens attempts.
+ */
+public final class Hub implements Consortium, Acceptor, AutoCloseable {
+    static final long FOLLOWING = 0;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Hub.class);
+    private static final long MAX_COPY_BYTES = 1L << 30;
+
+    private final Map<SiteId, Member> members = new LinkedHashMap<>();
+    private final Map<AttemptId, RoundTrips> attempts = new ConcurrentHashMap<>();
+    private final RecentMoments recentMoments = new RecentMoments();
+    private final MomentCopies copies;
+    private final AwakeClock clock;
+    private final Handover handover;
+    private final Scheduler.Repetition ticking;
+    private volatile long term = FOLLOWING;
+    private volatile CountDownLatch nextTick = new CountDownLatch(1);
+    private long lastBeat;
+
+    public Hub(List<SiteId> sites, SiteRegister register, Scheduler scheduler) {
+        this(
+                sites,
+                register,
+                scheduler,
+                Math.min(MAX_COPY_BYTES, Runtime.getRuntime().maxMemory() / 4));
+    }
+
+    Hub(List<SiteId> sites, SiteRegister register, Scheduler scheduler, long maxCopyBytes) {
+        this.clock = new AwakeClock(scheduler);
+        sites.stream().sorted().forEach(site -> members.put(site, new Member(site, clock)));
+        this.copies = new MomentCopies(maxCopyBytes);
+        this.handover = new Handover(register, members.values(), scheduler);
+        this.ticking = scheduler.every(AwakeClock.TICK, this::tick);
+    }
+
+    /** Call it once the register holds all that earlier leaders wrote. The sites fence off every lower term. */
+    public synchronized void lead(long newTerm) {
+        if (newTerm <= FOLLOWING) {
+            throw new IllegalArgumentException("terms count from 1");
+        }
+        stepDown();
+        handover.takeOver();
+        term = newTerm;
+        beat();
+    }
+
+    /** Every thread that waits for a round trip, or asks for one later, gets an {@link InterruptedException}. */
+    public synchronized void stepDown() {
+        term = FOLLOWING;
+        attempts.values().forEach(attempt -> attempt.open().deposed());
+        attempts.clear();
+    }
+
+    /** Whether a job on any dataset could start at once. */
+    public boolean ready() {
+        return health().stream().allMatch(SiteHealth::reachable);
+    }
+
+    public List<SiteHealth> health() {
+        return members().stream().map(Member::health).toList();
+    }
+
+    /** The sites that hold an attempt up, and why, in words for the analyst. Empty while they are merely working. */
+    public Optional<String> waitingFor(AttemptId attempt) {
+        return Optional.ofNullable(attempts.get(attempt))
+                .flatMap(RoundTrips::waitingFor)
+                .or(() -> unannounced().map(member -> member.site() + ", which has not yet said what it holds"));
+    }
+
+    /**
+     * Waits until every site has announced, here or to an earlier leader, since any might hold a part of any dataset.
+     *
+     * @throws LarkspurException if one stays unreachable, or the thread is interrupted
+     */
+    @Override
+    public Catalog catalog() {
+        try {
+            awaitAnnouncements();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new LarkspurException(ErrorCode.CANCELLED, "the wait for the sites was cut short", "Try again.");
+        }
+        return new Catalog(members().stream()
+                .flatMap(member -> member.announcement().orElseThrow().holdings().stream())
+                .toList());
+    }
+
+    @Override
+    public SiteRates rates(SiteId site) {
+        return member(site).rates();
+    }
+
+    @Override
+    public boolean shares(Fragment.Moments moments) {
+        Map<SiteId, DataVersion> asked = recentMoments.versionsOf(moments);
+        return !asked.isEmpty()
+                && asked.keySet().stream()
+                        .allMatch(site -> member(site)
+                                .announcement()
+                                .map(Announcement::version)
+                                .equals(Optional.of(asked.get(site))));
+    }
+
+    @Override
+    public Federation open(AttemptId attempt, Submission submission, Set<DatasetName> datasets)
+            throws InterruptedException {
+        RoundTrips trips = enrol(attempt);
+        try {
+            SortedMap<SiteId, Announcement> pinned = new Pinning(this, trips, submission, datasets).run();
+            return new PinnedSites(trips, recentMoments, submission.analyst(), pinned, datasets);
+        } catch (InterruptedException | RuntimeException e) {
+            trips.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public Optional<Link.Listener> accept(SiteId site, Lane lane, Link link) {
+        return Optional.ofNullable(members.get(site)).map(member -> {
+            member.connect(lane, link, term);
+            return new Inbound(this, member, copies, lane, link);
+        });
+    }
+
+    @Override
+    public void close() {
+        ticking.cancel();
+        stepDown();
+    }
+
+    static LarkspurException unreachable(SiteId site) {
+        return new LarkspurException(
+                ErrorCode.SITE_UNREACHABLE,
+                site + " has been unreachable for more than 120 seconds",
+                "Submit the job again when the site is back.");
+    }
+
+    static InterruptedException deposed() {
+        return new InterruptedException("the attempt was abandoned, or this coordinator no longer leads");
+    }
+
+    long term() {
+        return term;
+    }
+
+    Collection<Member> members() {
+        return members.values();
+    }
+
+    Member member(SiteId site) {
+        return Objects.requireNonNull(members.get(site), "not a site of the consortium");
+    }
+
+    void deliver(Reply reply) {
+        RoundTrips attempt = attempts.get(reply.stamp().attempt());
+        if (attempt != null) {
+            attempt.take(reply);
+        }
+    }
+
+    void reconnected(SiteId site) {
+        LOG.info("{} is connected", site);
+        attempts.values().forEach(attempt -> attempt.open().reconnected(site));
+    }
+
+    void forget(RoundTrips attempt) {
+        attempts.remove(attempt.attempt(), attempt);
+    }
+
+    void awaitTick() throws InterruptedException {
+        nextTick.await();
+    }
+
+    void awaitAnnouncements() throws InterruptedException {
+        for (Optional<Member> missing = unannounced(); missing.isPresent(); missing = unannounced()) {
+            if (missing.get().silence().isUnreachable()) {
+                throw unreachable(missing.get().site());
+            }
+            awaitTick();
+        }
+    }
+
+    private Optional<Member> unannounced() {
+        return members().stream()
+                .filter(member -> member.announcement().isEmpty())
+                .findFirst();
+    }
+
+    private synchronized RoundTrips enrol(AttemptId attempt) throws InterruptedException {
+        if (term == FOLLOWING) {
+            throw deposed();
+        }
+        RoundTrips trips = new RoundTrips(this, attempt, term);
+        if (attempts.putIfAbsent(attempt, trips) != null) {
+            throw new IllegalStateException(attempt + " is open already");
+        }
+        return trips;
+    }
+
+    private synchronized void tick() {
+        clock.tick();
+        for (Member member : members()) {
+            member.expireInquiries();
+            if (member.silence().isUnreachable()) {
+                attempts.values().forEach(attempt -> attempt.open().unreachable(member.site()));
+            }
+        }
+        if (clock.hasPassed(Silence.HEARTBEAT, lastBeat)) {
+            beat();
+        }
+        CountDownLatch waiters = nextTick;
+        nextTick = new CountDownLatch(1);
+        waiters.countDown();
+        if (term != FOLLOWING) {
+            handover.keepCurrent();
+        }
+    }
+
+    private void beat() {
+        lastBeat = clock.nanos();
+        for (Member member : members()) {
+            List<Wire.Attempt> leases = attempts.values().stream()
+                    .filter(attempt -> attempt.hasAsked(member.site()))
+                    .map(attempt -> Identifiers.encode(attempt.attempt()))
+                    .toList();
+            member.renew(term, leases);
+        }
+    }
+}

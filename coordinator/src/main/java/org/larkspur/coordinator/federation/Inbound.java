@@ -1,0 +1,103 @@
+package org.larkspur.coordinator.federation;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.codec.Matrices;
+import org.larkspur.protocol.codec.Messages;
+import org.larkspur.protocol.link.Lane;
+import org.larkspur.protocol.link.Link;
+
+/** Reads one link from one site. A message that is malformed throws, and so closes the link. */
+final class Inbound implements Link.Listener {
+    private final Hub hub;
+    private final Member member;
+    private final MomentCopies copies;
+    private final Lane lane;
+    private final Link link;
+    private Optional<Announcement> lastAnnounced = Optional.empty();
+
+    Inbound(Hub hub, Member member, MomentCopies copies, Lane lane, Link link) {
+        this.hub = hub;
+        this.member = member;
+        this.copies = copies;
+        this.lane = lane;
+        this.link = link;
+    }
+
+    @Override
+    public void received(ByteString bytes) {
+        member.received(bytes.size());
+        Wire.FromSite message = Messages.parse(Wire.FromSite.getDefaultInstance(), bytes);
+        switch (message.getKindCase()) {
+            case ANNOUNCEMENT -> {
+                lastAnnounced = Optional.of(Announcement.decode(member.site(), message.getAnnouncement()));
+                if (member.announced(link, lastAnnounced.get())) {
+                    hub.reconnected(member.site());
+                }
+            }
+            case HEARTBEAT -> member.heard(message.getHeartbeat(), hub.term());
+            case REPLY -> {
+                Wire.Reply reply = message.getReply();
+                hub.deliver(
+                        new Reply(member.site(), Identifiers.decode(reply.getStamp()), outcomeOf(reply), bytes.size()));
+            }
+            case KIND_NOT_SET -> throw new IllegalArgumentException("a message of no kind");
+        }
+    }
+
+    @Override
+    public void closed() {
+        member.disconnect(lane, link);
+    }
+
+    private Reply.Outcome outcomeOf(Wire.Reply reply) {
+        return switch (reply.getOutcomeCase()) {
+            case OPENED -> opened(reply);
+            case ANSWERS -> answered(reply);
+            case REFUSED -> new Reply.Refused(Refusal.valueOf(reply.getRefused()));
+            case BUSY -> new Reply.Busy();
+            case OUTCOME_NOT_SET -> throw new IllegalArgumentException("a reply that says nothing");
+        };
+    }
+
+    private Reply.Opened opened(Wire.Reply reply) {
+        Optional<Announcement> pinned = reply.getOpened().hasPinned()
+                ? Optional.of(
+                        Announcement.decode(member.site(), reply.getOpened().getPinned()))
+                : lastAnnounced;
+        return pinned.filter(known -> known.version().name().equals(reply.getVersion()))
+                .map(Reply.Opened::new)
+                .orElseThrow(() -> new IllegalArgumentException("a pin of a version that was not announced"));
+    }
+
+    /**
+     * Tables are kept even from a reply that comes too late for its own job, because confirmations for other jobs may
+     * be on their way. Those travel behind the table on the same link, so a copy that is missing now is lost.
+     */
+    private Reply.Outcome answered(Wire.Reply reply) {
+        List<Answer> answers = new ArrayList<>(reply.getAnswers().getEachCount());
+        for (Wire.Answer answer : reply.getAnswers().getEachList()) {
+            switch (answer.getKindCase()) {
+                case CELLS -> answers.add(new Cells(Matrices.decode(answer.getCells())));
+                case MOMENTS -> answers.add(copies.keep(member.site(), answer.getMoments()));
+                case CONFIRMED ->
+                    copies.confirmed(member.site(), answer.getConfirmed()).ifPresent(answers::add);
+                case REFUSED -> answers.add(Refusal.valueOf(answer.getRefused()));
+                case FORGOTTEN -> answers.add(new Answer.Forgotten());
+                case KIND_NOT_SET -> throw new IllegalArgumentException("an answer of no kind");
+            }
+        }
+        return answers.size() < reply.getAnswers().getEachCount()
+                ? new Reply.CopyLost()
+                : new Reply.Answered(new DataVersion(reply.getVersion()), answers);
+    }
+}

@@ -1,0 +1,209 @@
+package org.larkspur.coordinator.federation;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.protocol.codec.PhrasebookMirror;
+import org.larkspur.protocol.link.AwakeClock;
+import org.larkspur.protocol.link.Lane;
+import org.larkspur.protocol.link.Link;
+
+/** One site of the consortium: its links, and all that this coordinator has heard from it. */
+final class Member {
+    /** How long a job waits to hear that a site which it does not seem to need has not just published for it. */
+    private static final Duration INQUIRY = Duration.ofSeconds(2);
+
+    private record Inquiry(long askedAt, CompletableFuture<Void> settled) {}
+
+    private final SiteId site;
+    private final AwakeClock clock;
+    private final Silence silence;
+    private final Measurements measurements = new Measurements();
+    private final LongAdder bytesFrom = new LongAdder();
+    private final LongAdder bytesTo = new LongAdder();
+    private final Map<Lane, Link> links = new EnumMap<>(Lane.class);
+    private final Deque<Inquiry> inquiries = new ArrayDeque<>();
+
+    /** Present from the first announcement on the main link until that link ends: only then is the site sent work. */
+    private Optional<PhrasebookMirror> session = Optional.empty();
+
+    private volatile Optional<Announcement> announcement = Optional.empty();
+    private volatile Optional<Anchor> anchor = Optional.empty();
+
+    Member(SiteId site, AwakeClock clock) {
+        this.site = site;
+        this.clock = clock;
+        this.silence = new Silence(clock);
+    }
+
+    SiteId site() {
+        return site;
+    }
+
+    Silence silence() {
+        return silence;
+    }
+
+    Optional<Announcement> announcement() {
+        return announcement;
+    }
+
+    Optional<Anchor> anchor() {
+        return anchor;
+    }
+
+    SiteRates rates() {
+        return measurements.rates();
+    }
+
+    boolean holdsAnyOf(Set<DatasetName> datasets) {
+        return announcement
+                .filter(known -> !known.holdingsOf(datasets).isEmpty())
+                .isPresent();
+    }
+
+    synchronized SiteHealth health() {
+        return new SiteHealth(
+                site,
+                isResponsive(),
+                silence.length(),
+                announcement.map(Announcement::version),
+                rates(),
+                bytesFrom.sum(),
+                bytesTo.sum(),
+                anchor);
+    }
+
+    /** A site dials again only when it has given up on the old link. */
+    synchronized void connect(Lane lane, Link link, long term) {
+        Optional.ofNullable(links.put(lane, link)).ifPresent(Link::close);
+        Wire.Beat.Builder greeting = Wire.Beat.newBuilder().setTerm(term);
+        if (lane == Lane.MAIN) {
+            session = Optional.empty();
+            anchor.ifPresent(line -> greeting.setAnchor(line.encode()));
+        }
+        beat(lane, greeting);
+    }
+
+    synchronized void disconnect(Lane lane, Link link) {
+        if (links.remove(lane, link) && lane == Lane.MAIN) {
+            session = Optional.empty();
+        }
+    }
+
+    /** @return whether this begins a session */
+    synchronized boolean announced(Link link, Announcement news) {
+        if (links.get(Lane.MAIN) != link) {
+            return false;
+        }
+        announcement = Optional.of(news);
+        boolean begins = session.isEmpty();
+        if (begins) {
+            session = Optional.of(new PhrasebookMirror());
+        }
+        return begins;
+    }
+
+    /** What an earlier leader wrote down counts only where it is newer. */
+    synchronized void recall(Announcement recorded) {
+        if (announcement.filter(known -> known.logSeq() >= recorded.logSeq()).isEmpty()) {
+            announcement = Optional.of(recorded);
+        }
+    }
+
+    /** An anchor only moves forward, so that a log which was rolled back cannot erase the evidence. */
+    synchronized void anchor(Anchor line) {
+        if (anchor.filter(known -> known.seq() >= line.seq()).isEmpty()) {
+            anchor = Optional.of(line);
+        }
+    }
+
+    /** A site that follows a newer leader is as good as unreachable for this one. */
+    synchronized void heard(Wire.Heartbeat heartbeat, long term) {
+        anchor(Anchor.decode(heartbeat.getLogHead()));
+        measurements.record(heartbeat, clock.nanos() - heartbeat.getEcho());
+        if (term == Hub.FOLLOWING || heartbeat.getFence() <= term) {
+            silence.broken();
+        }
+        settle(inquiry -> inquiry.askedAt() <= heartbeat.getEcho());
+    }
+
+    void received(int bytes) {
+        bytesFrom.add(bytes);
+    }
+
+    /** Completes once the announcement is at least as new as this call, or the site is too slow to say. */
+    synchronized CompletableFuture<Void> inquire(long term) {
+        if (!isResponsive()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Inquiry inquiry = new Inquiry(clock.nanos(), new CompletableFuture<>());
+        inquiries.addLast(inquiry);
+        beat(Lane.MAIN, Wire.Beat.newBuilder().setTerm(term));
+        return inquiry.settled();
+    }
+
+    synchronized void expireInquiries() {
+        settle(inquiry -> clock.hasPassed(INQUIRY, inquiry.askedAt()));
+    }
+
+    synchronized void renew(long term, List<Wire.Attempt> leases) {
+        if (session.isPresent()) {
+            beat(Lane.MAIN, Wire.Beat.newBuilder().setTerm(term).addAllLeases(leases));
+        }
+        beat(Lane.BULK, Wire.Beat.newBuilder());
+    }
+
+    /**
+     * Without a session nothing is sent: the start of the next one makes every open step be tried again.
+     *
+     * @return the bytes sent
+     */
+    synchronized int send(Function<PhrasebookMirror, ByteString> message) {
+        return session.map(mirror -> send(links.get(Lane.MAIN), message.apply(mirror)))
+                .orElse(0);
+    }
+
+    private boolean isResponsive() {
+        return session.isPresent() && !silence.isLate();
+    }
+
+    private void settle(Predicate<Inquiry> over) {
+        while (!inquiries.isEmpty() && over.test(inquiries.getFirst())) {
+            inquiries.removeFirst().settled().complete(null);
+        }
+    }
+
+    private void beat(Lane lane, Wire.Beat.Builder beat) {
+        Link link = links.get(lane);
+        if (link != null) {
+            send(
+                    link,
+                    Wire.ToSite.newBuilder()
+                            .setBeat(beat.setSentAt(clock.nanos()))
+                            .build()
+                            .toByteString());
+        }
+    }
+
+    private int send(Link link, ByteString message) {
+        link.send(message);
+        bytesTo.add(message.size());
+        return message.size();
+    }
+}

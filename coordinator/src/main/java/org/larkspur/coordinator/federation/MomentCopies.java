@@ -1,0 +1,56 @@
+package org.larkspur.coordinator.federation;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.codec.MomentTables;
+
+/** The tables of moments that sites have sent, by digest, so that each crosses its link once. */
+final class MomentCopies {
+    private static final int ENTRY_BYTES = 512;
+
+    /** The site is part of the key, so that no site can confirm what only another has sent. */
+    private record Key(SiteId site, ByteString digest) {}
+
+    private final LinkedHashMap<Key, MomentTable> copies = new LinkedHashMap<>(64, 0.75f, true);
+    private final long maxBytes;
+    private long bytes;
+
+    MomentCopies(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** The same object for the same bytes, for as long as it is kept. */
+    MomentTable keep(SiteId site, ByteString encoded) {
+        Key key = new Key(site, MomentTables.digest(encoded));
+        return find(key).orElseGet(() -> add(key, MomentTables.decode(encoded)));
+    }
+
+    Optional<MomentTable> confirmed(SiteId site, ByteString digest) {
+        return find(new Key(site, digest));
+    }
+
+    private synchronized Optional<MomentTable> find(Key key) {
+        return Optional.ofNullable(copies.get(key));
+    }
+
+    private synchronized MomentTable add(Key key, MomentTable table) {
+        MomentTable first = copies.putIfAbsent(key, table);
+        if (first != null) {
+            return first;
+        }
+        bytes += sizeOf(table);
+        while (bytes > maxBytes) {
+            bytes -= sizeOf(copies.pollFirstEntry().getValue());
+        }
+        return table;
+    }
+
+    private static long sizeOf(MomentTable table) {
+        Matrix cells = table.cells();
+        return ENTRY_BYTES + (long) Double.BYTES * (cells.values().length + cells.rows() + cells.cols());
+    }
+}

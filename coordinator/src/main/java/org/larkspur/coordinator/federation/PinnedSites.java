@@ -1,0 +1,146 @@
+package org.larkspur.coordinator.federation;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.protocol.codec.EncodedWork;
+import org.larkspur.protocol.codec.WorkEncoder;
+
+/** An open attempt. It believes a site's answers only at the pinned version, and only in the shapes that were asked. */
+final class PinnedSites implements Federation {
+    private final RoundTrips trips;
+    private final RecentMoments recentMoments;
+    private final AnalystId analyst;
+    private final Map<SiteId, DataVersion> versions;
+    private final Catalog catalog;
+    private final WorkEncoder encoder = new WorkEncoder();
+
+    /** @param datasets the catalog has no others, since their maps might need sites that are not pinned */
+    PinnedSites(
+            RoundTrips trips,
+            RecentMoments recentMoments,
+            AnalystId analyst,
+            SortedMap<SiteId, Announcement> pinned,
+            Set<DatasetName> datasets) {
+        this.trips = trips;
+        this.recentMoments = recentMoments;
+        this.analyst = analyst;
+        Map<SiteId, DataVersion> bySite = new LinkedHashMap<>();
+        pinned.forEach((site, announcement) -> bySite.put(site, announcement.version()));
+        this.versions = Collections.unmodifiableMap(bySite);
+        this.catalog = new Catalog(pinned.values().stream()
+                .flatMap(announcement -> announcement.holdingsOf(datasets).stream())
+                .toList());
+    }
+
+    static LarkspurException misbehaved(SiteId site) {
+        return new LarkspurException(
+                ErrorCode.INTERNAL,
+                site + " sent a reply that does not fit the request",
+                "Report this to the consortium's operator.");
+    }
+
+    @Override
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    @Override
+    public Map<SiteId, DataVersion> versions() {
+        return versions;
+    }
+
+    @Override
+    public Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) throws InterruptedException {
+        if (!versions.keySet().containsAll(work.keySet())) {
+            throw new IllegalArgumentException(
+                    "work for " + work.keySet() + ", but only " + versions.keySet() + " are pinned");
+        }
+        if (work.isEmpty()) {
+            return Map.of();
+        }
+        Map<SiteId, EncodedWork> encoded = encoder.encode(work);
+        work.forEach(this::noteMoments);
+        Tally.Complete complete = trips.make(work.keySet(), (site, stamp, inFull, mirror) -> {
+            Wire.Step.Builder head = Wire.Step.newBuilder()
+                    .setTerm(trips.term())
+                    .setStamp(stamp)
+                    .setAnalyst(analyst.name())
+                    .setVersion(versions.get(site).name())
+                    .setInFull(inFull);
+            return encoded.get(site).message(head, mirror);
+        });
+        Map<SiteId, List<Answer>> answers = new LinkedHashMap<>();
+        complete.outcomes()
+                .forEach((site, outcome) ->
+                        answers.put(site, checked(site, work.get(site).fragments(), outcome)));
+        return answers;
+    }
+
+    @Override
+    public Traffic traffic() {
+        return trips.traffic();
+    }
+
+    @Override
+    public void close() {
+        trips.close();
+    }
+
+    private void noteMoments(SiteId site, Work work) {
+        for (Fragment fragment : work.fragments()) {
+            if (fragment instanceof Fragment.Moments moments) {
+                recentMoments.note(moments, site, versions.get(site));
+            }
+        }
+    }
+
+    private List<Answer> checked(SiteId site, List<Fragment> fragments, Reply.Outcome outcome) {
+        return switch (outcome) {
+            case Reply.Refused(Refusal refusal) -> Collections.nCopies(fragments.size(), refusal);
+            case Reply.Answered(DataVersion version, List<Answer> answers) -> {
+                if (!version.equals(versions.get(site))) {
+                    throw Refusal.VERSION_GONE.by(site);
+                }
+                if (answers.size() != fragments.size()
+                        || !IntStream.range(0, answers.size()).allMatch(i -> fits(answers.get(i), fragments.get(i)))) {
+                    throw misbehaved(site);
+                }
+                yield answers;
+            }
+            case Reply.Opened _, Reply.Busy _, Reply.CopyLost _ -> throw misbehaved(site);
+        };
+    }
+
+    private static boolean fits(Answer answer, Fragment fragment) {
+        return switch (answer) {
+            case Cells cells -> !(fragment instanceof Fragment.Moments) && hasShapeOf(cells.values(), fragment);
+            case MomentTable table -> fragment instanceof Fragment.Moments && hasShapeOf(table.cells(), fragment);
+            case Refusal _, Answer.Forgotten _ -> true;
+        };
+    }
+
+    private static boolean hasShapeOf(Matrix values, Fragment fragment) {
+        return values.rows() == fragment.resultRows() && values.cols() == fragment.resultCols();
+    }
+}

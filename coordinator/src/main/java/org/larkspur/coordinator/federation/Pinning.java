@@ -1,0 +1,104 @@
+package org.larkspur.coordinator.federation;
+
+import com.google.protobuf.ByteString;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Announcement;
+
+/** The round trip that opens an attempt. */
+final class Pinning {
+    private final Hub hub;
+    private final RoundTrips trips;
+    private final Set<DatasetName> datasets;
+    private final Wire.Open request;
+
+    Pinning(Hub hub, RoundTrips trips, Submission submission, Set<DatasetName> datasets) {
+        this.hub = hub;
+        this.trips = trips;
+        this.datasets = datasets;
+        Wire.Open.Builder open = Wire.Open.newBuilder()
+                .setTerm(trips.term())
+                .setAnalyst(submission.analyst().name())
+                .setScript(submission.script());
+        datasets.stream().sorted().forEach(dataset -> open.addDatasets(dataset.name()));
+        submission.args().forEach((name, value) -> open.putArgs(name, argument(value)));
+        this.request = open.build();
+    }
+
+    /**
+     * A site may have published one of the datasets a moment ago. So while the known holders pin, the other sites are
+     * asked for a heartbeat, which their news precedes. They learn nothing of the job unless they turn out to be in it.
+     */
+    SortedMap<SiteId, Announcement> run() throws InterruptedException {
+        if (datasets.isEmpty()) {
+            return new TreeMap<>();
+        }
+        hub.awaitAnnouncements();
+        Set<SiteId> asked = holders();
+        CompletableFuture<Void> othersHeard = CompletableFuture.allOf(hub.members().stream()
+                .filter(member -> !asked.contains(member.site()))
+                .map(member -> member.inquire(trips.term()))
+                .toArray(CompletableFuture[]::new));
+        SortedMap<SiteId, Announcement> pinned = pin(asked);
+        try {
+            othersHeard.get();
+        } catch (ExecutionException e) {
+            throw new AssertionError(e);
+        }
+        while (asked.addAll(holders())) {
+            pinned = pin(asked);
+        }
+        pinned.values()
+                .removeIf(announcement -> announcement.holdingsOf(datasets).isEmpty());
+        return pinned;
+    }
+
+    private Set<SiteId> holders() {
+        return hub.members().stream()
+                .filter(member -> member.holdsAnyOf(datasets))
+                .map(Member::site)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private SortedMap<SiteId, Announcement> pin(Set<SiteId> sites) throws InterruptedException {
+        SortedMap<SiteId, Announcement> pinned = new TreeMap<>();
+        if (!sites.isEmpty()) {
+            trips.make(sites, (_, stamp, _, _) -> message(stamp)).outcomes().forEach((site, outcome) -> {
+                switch (outcome) {
+                    case Reply.Opened(Announcement announcement) -> pinned.put(site, announcement);
+                    case Reply.Refused(Refusal refusal) -> throw refusal.by(site);
+                    case Reply.Answered _, Reply.Busy _, Reply.CopyLost _ -> throw PinnedSites.misbehaved(site);
+                }
+            });
+        }
+        return pinned;
+    }
+
+    private ByteString message(Wire.Stamp stamp) {
+        return Wire.ToSite.newBuilder()
+                .setOpen(request.toBuilder().setStamp(stamp))
+                .build()
+                .toByteString();
+    }
+
+    private static Wire.Argument argument(Object value) {
+        Wire.Argument.Builder argument = Wire.Argument.newBuilder();
+        switch (value) {
+            case Long integer -> argument.setInteger(integer);
+            case Double real -> argument.setReal(real);
+            case Boolean truth -> argument.setTruth(truth);
+            default -> argument.setText(value.toString());
+        }
+        return argument.build();
+    }
+}

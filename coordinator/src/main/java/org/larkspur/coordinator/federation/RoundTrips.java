@@ -1,0 +1,166 @@
+package org.larkspur.coordinator.federation;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.id.Stamp;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.codec.PhrasebookMirror;
+
+/** One attempt's round trips: it stamps each, and tries it again until all its sites have replied to the same try. */
+final class RoundTrips {
+    /** Far beyond any outage that a job survives. It ends a step that itself makes a site drop its link. */
+    private static final int MAX_BROKEN_TRIES = 1000;
+
+    interface Request {
+        /** @param inFull the site's last confirmation was of no use */
+        ByteString to(SiteId site, Wire.Stamp stamp, boolean inFull, PhrasebookMirror mirror);
+    }
+
+    private final Hub hub;
+    private final AttemptId attempt;
+    private final long term;
+    private final Set<SiteId> asked = ConcurrentHashMap.newKeySet();
+    private final LongAdder tries = new LongAdder();
+    private final LongAdder bytesFrom = new LongAdder();
+    private final LongAdder bytesTo = new LongAdder();
+    private long nextStep;
+    private volatile Tally open;
+    private volatile List<SiteId> busy = List.of();
+
+    RoundTrips(Hub hub, AttemptId attempt, long term) {
+        this.hub = hub;
+        this.attempt = attempt;
+        this.term = term;
+        this.open = new Tally(new Stamp(attempt, 0, 0), Set.of());
+    }
+
+    AttemptId attempt() {
+        return attempt;
+    }
+
+    long term() {
+        return term;
+    }
+
+    /** The try that is under way, or else the last one. */
+    Tally open() {
+        return open;
+    }
+
+    boolean hasAsked(SiteId site) {
+        return asked.contains(site);
+    }
+
+    Federation.Traffic traffic() {
+        return new Federation.Traffic(tries.sum(), bytesFrom.sum(), bytesTo.sum());
+    }
+
+    void take(Reply reply) {
+        bytesFrom.add(reply.bytes());
+        open.offer(reply);
+    }
+
+    /** No outcome in the result is {@link Reply.Busy} or {@link Reply.CopyLost}. */
+    Tally.Complete make(Set<SiteId> sites, Request request) throws InterruptedException {
+        long step = nextStep++;
+        asked.addAll(sites);
+        Set<SiteId> inFull = new HashSet<>();
+        int broken = 0;
+        for (int tryNumber = 1; ; tryNumber++) {
+            switch (send(new Stamp(attempt, step, tryNumber), sites, request, inFull)
+                    .await()) {
+                case Tally.Complete complete -> {
+                    busy = sitesThatSaid(Reply.Busy.class, complete);
+                    List<SiteId> lost = sitesThatSaid(Reply.CopyLost.class, complete);
+                    if (!busy.isEmpty()) {
+                        hub.awaitTick();
+                    } else if (lost.isEmpty()) {
+                        return complete;
+                    } else if (inFull.containsAll(lost)) {
+                        throw PinnedSites.misbehaved(lost.getFirst());
+                    }
+                    inFull.addAll(lost);
+                }
+                case Tally.Broken _ -> {
+                    if (++broken == MAX_BROKEN_TRIES) {
+                        throw new LarkspurException(
+                                ErrorCode.LIMIT_EXCEEDED,
+                                "links to the sites broke " + broken + " times during one round trip",
+                                "Report this to the consortium's operator.");
+                    }
+                }
+                case Tally.Unreachable(SiteId site) -> throw Hub.unreachable(site);
+                case Tally.Deposed _ -> throw Hub.deposed();
+            }
+        }
+    }
+
+    /** Why the attempt is held up, if it is for more than a pass and a round trip. */
+    Optional<String> waitingFor() {
+        List<String> reasons = new ArrayList<>();
+        for (SiteId site : open.owing()) {
+            SiteHealth health = hub.member(site).health();
+            if (!health.reachable()) {
+                reasons.add("%s, last heard %d s ago"
+                        .formatted(site, health.silence().toSeconds()));
+            }
+        }
+        busy.forEach(site -> reasons.add(site + ", which has too much work in hand"));
+        return reasons.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", reasons));
+    }
+
+    void close() {
+        hub.forget(this);
+        ByteString close = Wire.ToSite.newBuilder()
+                .setClose(Wire.Close.newBuilder().setTerm(term).setAttempt(Identifiers.encode(attempt)))
+                .build()
+                .toByteString();
+        asked.forEach(site -> hub.member(site).send(_ -> close));
+        asked.clear();
+    }
+
+    /**
+     * The tally is in place before anything is checked or sent. So whatever happens to a link, a site or the leadership
+     * is either seen here, or reported to the tally.
+     */
+    private Tally send(Stamp stamp, Set<SiteId> sites, Request request, Set<SiteId> inFull)
+            throws InterruptedException {
+        Tally tally = new Tally(stamp, sites);
+        open = tally;
+        if (Thread.interrupted() || hub.term() != term) {
+            throw Hub.deposed();
+        }
+        for (SiteId site : sites) {
+            if (hub.member(site).silence().isUnreachable()) {
+                throw Hub.unreachable(site);
+            }
+        }
+        tries.increment();
+        Wire.Stamp wireStamp = Identifiers.encode(stamp);
+        for (SiteId site : sites) {
+            bytesTo.add(hub.member(site).send(mirror -> request.to(site, wireStamp, inFull.contains(site), mirror)));
+        }
+        return tally;
+    }
+
+    private static List<SiteId> sitesThatSaid(Class<? extends Reply.Outcome> kind, Tally.Complete complete) {
+        List<SiteId> sites = new ArrayList<>();
+        complete.outcomes().forEach((site, outcome) -> {
+            if (kind.isInstance(outcome)) {
+                sites.add(site);
+            }
+        });
+        return sites;
+    }
+}

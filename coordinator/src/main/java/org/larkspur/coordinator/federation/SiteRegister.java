@@ -1,0 +1,12 @@
+package org.larkspur.coordinator.federation;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Where a leader leaves what its successor must know of the sites. Only the leader writes. */
+public interface SiteRegister {
+    Map<String, byte[]> withPrefix(String prefix);
+
+    /** Does not block. The future completes once the value is durable. */
+    CompletableFuture<Void> put(String key, byte[] value);
+}
