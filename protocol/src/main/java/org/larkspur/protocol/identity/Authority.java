@@ -2,6 +2,8 @@ package org.larkspur.protocol.identity;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -35,6 +37,8 @@ import org.bouncycastle.util.IPAddress;
 
 /** The consortium's certificate authority. A running node needs only its {@link Credentials}, never this. */
 public final class Authority {
+    public static final String KEY_FILE = "ca-key.pem";
+
     private static final X500Name NAME = new X500Name("CN=Larkspur consortium");
     private static final Duration CLOCK_SKEW = Duration.ofHours(1);
     private static final Duration VALIDITY = Duration.ofDays(825);
@@ -60,21 +64,45 @@ public final class Authority {
         }
     }
 
-    /** A site only ever dials, so its certificate is of no use to a server. */
+    public static Authority load(Path folder) throws IOException {
+        X509Certificate certificate = Pem.readCertificate(folder.resolve(Credentials.AUTHORITY_FILE));
+        return new Authority(certificate, Pem.readKey(folder.resolve(KEY_FILE), certificate));
+    }
+
+    public void save(Path folder) throws IOException {
+        Files.createDirectories(folder);
+        Pem.write(folder.resolve(Credentials.AUTHORITY_FILE), certificate);
+        Pem.write(folder.resolve(KEY_FILE), key);
+    }
+
     public Credentials issueToSite(String name) {
-        return issue(new Identity(name, Role.SITE), List.of(), KeyPurposeId.id_kp_clientAuth);
+        return issue(new Identity(name, Role.SITE), List.of());
     }
 
     /** @param hosts the DNS names and IP addresses, besides its own name, at which clients reach the coordinator */
     public Credentials issueToCoordinator(String name, List<String> hosts) {
-        return issue(
-                new Identity(name, Role.COORDINATOR),
-                hosts,
-                KeyPurposeId.id_kp_clientAuth,
-                KeyPurposeId.id_kp_serverAuth);
+        return issue(new Identity(name, Role.COORDINATOR), hosts);
     }
 
-    private Credentials issue(Identity node, List<String> hosts, KeyPurposeId... purposes) {
+    /**
+     * Certifies a key that its owner keeps, and writes the certificate and the authority's own into the folder. Only
+     * the key is taken from the request: who the node is, and where, is for the authority to say.
+     */
+    public void enrol(SigningRequest request, Identity node, List<String> hosts, Path folder) throws IOException {
+        if (!request.name().equals(node.name())) {
+            throw new IOException("the request is from " + request.name() + ", not from " + node.name());
+        }
+        Files.createDirectories(folder);
+        Pem.write(folder.resolve(Credentials.CERTIFICATE_FILE), certify(node, hosts, request.key()));
+        Pem.write(folder.resolve(Credentials.AUTHORITY_FILE), certificate);
+    }
+
+    private Credentials issue(Identity node, List<String> hosts) {
+        KeyPair keys = newKeys();
+        return new Credentials(certificate, certify(node, hosts, keys.getPublic()), keys.getPrivate());
+    }
+
+    private X509Certificate certify(Identity node, List<String> hosts, PublicKey nodeKey) {
         X500Name subject = new X500NameBuilder()
                 .addRDN(BCStyle.OU, node.role().unit())
                 .addRDN(BCStyle.CN, node.name())
@@ -84,22 +112,33 @@ public final class Authority {
                         new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
                 .toArray(GeneralName[]::new);
         try {
-            KeyPair keys = newKeys();
-            X509v3CertificateBuilder draft = draft(subject, keys.getPublic(), certificate.getPublicKey())
+            X509v3CertificateBuilder draft = draft(subject, nodeKey, certificate.getPublicKey())
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes(node.role())))
                     .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-            return new Credentials(certificate, sign(draft, key), keys.getPrivate());
+            return sign(draft, key);
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
             throw new IllegalStateException("cannot issue a certificate to " + node.name(), e);
         }
     }
 
-    private static KeyPair newKeys() throws GeneralSecurityException {
-        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-        generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
-        return generator.generateKeyPair();
+    /** A site only ever dials, so its certificate is of no use to a server. */
+    private static KeyPurposeId[] purposes(Role role) {
+        return switch (role) {
+            case SITE -> new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
+            case COORDINATOR -> new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
+        };
+    }
+
+    static KeyPair newKeys() {
+        try {
+            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+            generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
+            return generator.generateKeyPair();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has the curve P-256", e);
+        }
     }
 
     private static X509v3CertificateBuilder draft(X500Name subject, PublicKey subjectKey, PublicKey issuerKey)

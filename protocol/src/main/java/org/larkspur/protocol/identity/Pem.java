@@ -53,7 +53,7 @@ final class Pem {
         Files.writeString(file, armour("PRIVATE KEY", key.getEncoded()));
     }
 
-    private static String armour(String label, byte[] der) {
+    static String armour(String label, byte[] der) {
         String body = Base64.getMimeEncoder(LINE_LENGTH, new byte[] {'\n'}).encodeToString(der);
         return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
     }
