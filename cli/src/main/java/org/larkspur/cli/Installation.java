@@ -19,6 +19,11 @@ public final class Installation {
         }
     }
 
+    /** A file for the command that the launcher is to run in this one's place. */
+    public static Path handover() {
+        return property("larkspur.handover");
+    }
+
     public static Path java() {
         return Path.of(System.getProperty("java.home"), "bin", "java");
     }

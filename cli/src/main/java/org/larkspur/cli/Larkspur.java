@@ -1,6 +1,16 @@
 package org.larkspur.cli;
 
+import org.larkspur.cli.analyst.CancelCommand;
+import org.larkspur.cli.analyst.ExplainCommand;
+import org.larkspur.cli.analyst.FetchCommand;
+import org.larkspur.cli.analyst.RunCommand;
+import org.larkspur.cli.cluster.ClusterCommand;
 import org.larkspur.cli.generate.GenerateCommand;
+import org.larkspur.cli.node.AuthorityCommand;
+import org.larkspur.cli.node.CoordinatorCommand;
+import org.larkspur.cli.node.EnrolCommand;
+import org.larkspur.cli.node.SiteCommand;
+import org.larkspur.cli.node.TokenCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,7 +25,32 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         usageHelpWidth = 110,
-        subcommands = {GenerateCommand.class, AutoComplete.GenerateCompletion.class})
+        subcommands = {
+            DemoCommand.class,
+            RunCommand.class,
+            ExplainCommand.class,
+            FetchCommand.class,
+            CancelCommand.class,
+            ClusterCommand.class,
+            BenchCommand.class,
+            SiteCommand.class,
+            CoordinatorCommand.class,
+            AuthorityCommand.class,
+            EnrolCommand.class,
+            TokenCommand.class,
+            GenerateCommand.class,
+            AutoComplete.GenerateCompletion.class
+        },
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {
+            "0:done",
+            "1:failed for another reason",
+            "2:the command line is wrong",
+            "3:the script is wrong or unsupported",
+            "4:refused: privacy rules, policy, mismatched keys or an unknown token",
+            "5:the tolerance cannot be vouched for",
+            "6:a site or the coordinators cannot be reached"
+        })
 public final class Larkspur {
     private Larkspur() {}
 
@@ -24,7 +59,13 @@ public final class Larkspur {
     }
 
     static CommandLine commandLine() {
-        return new CommandLine(new Larkspur())
+        CommandLine larkspur = new CommandLine(new Larkspur());
+        // The benchmark has options, and a --help, of its own.
+        larkspur.getSubcommands()
+                .get("bench")
+                .setUnmatchedOptionsArePositionalParams(true)
+                .setStopAtPositional(true);
+        return larkspur.registerConverter(ByteSize.class, ByteSize::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler(Larkspur::report);

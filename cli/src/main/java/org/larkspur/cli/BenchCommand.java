@@ -1,0 +1,33 @@
+package org.larkspur.cli;
+
+import java.io.File;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The benchmark shares no code with what it measures, so this only hands over to it. */
+@Command(
+        name = "bench",
+        description = "Runs a burst of 200 scripts on a fresh cluster, checks every answer, and prints the figures.")
+final class BenchCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "ARGUMENT", description = "Passed on to the benchmark.")
+    private List<String> arguments = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of(Python.withNumPy(), "-m", "verification.benchmark"));
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
+        builder.environment()
+                .merge(
+                        "PYTHONPATH",
+                        Installation.home().toString(),
+                        (theirs, ours) -> ours + File.pathSeparator + theirs);
+        Process benchmark = builder.start();
+        Runtime.getRuntime().addShutdownHook(new Thread(benchmark::destroy));
+        return benchmark.waitFor();
+    }
+}

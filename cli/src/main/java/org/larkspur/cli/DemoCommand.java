@@ -1,0 +1,113 @@
+package org.larkspur.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.cli.analyst.ProgressLine;
+import org.larkspur.cli.client.ApiClient;
+import org.larkspur.cli.client.Https;
+import org.larkspur.cli.client.Job;
+import org.larkspur.cli.client.JobRequest;
+import org.larkspur.cli.cluster.Conditions;
+import org.larkspur.cli.cluster.Founding;
+import org.larkspur.cli.cluster.LocalCluster;
+import org.larkspur.cli.cluster.Manifest;
+import org.larkspur.cli.cluster.Origin;
+import org.larkspur.cli.cluster.RunFolder;
+import org.larkspur.cli.cluster.Startup;
+import org.larkspur.cli.shaper.Traffic;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "demo",
+        description =
+                "Starts a small 17-site consortium, fits three models, shows results, plans and traffic, and stops.")
+final class DemoCommand implements Callable<Integer> {
+    private static final int SHOWN_VALUES = 6;
+    private static final List<Model> MODELS = List.of(
+            new Model("Ridge regression", "ridge-cg.dml", Map.of("X", "loans", "Y", "margins", "B", "beta")),
+            new Model("Principal components", "pca.dml", Map.of("X", "loans", "V", "components", "L", "variances")),
+            new Model(
+                    "Logistic regression", "logistic-descent.dml", Map.of("X", "loans", "Y", "defaults", "B", "beta")));
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--rows", paramLabel = "N", description = "How many loans to generate. Default: ${DEFAULT-VALUE}.")
+    private long rows = 100_000;
+
+    private record Model(String title, String script, Map<String, Object> args) {}
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        RunFolder folder = new RunFolder(Files.createTempDirectory("larkspur-demo-"));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(folder)));
+        out().printf(Locale.ROOT, "%,d loans at 14 lenders and 3 partners, each behind an 80 ms, 1 Gbps link.%n", rows);
+        new Startup(folder, out()).found(new Founding(new Origin.Generated(rows), 1, 1), Conditions.STAND_IN);
+        Manifest cluster = Manifest.read(folder);
+        String token = cluster.tokens().values().iterator().next();
+        ApiClient api = new ApiClient(Https.trusting(cluster.ca()), cluster.api(), token, Duration.ofMinutes(1));
+        for (Model model : MODELS) {
+            fit(api, model);
+        }
+        showTraffic(LocalCluster.in(folder).traffic());
+        out().println("\nStopping the cluster. To keep one running: larkspur cluster up --dir run --rows " + rows);
+        return Exit.OK.code();
+    }
+
+    private void fit(ApiClient api, Model model) throws IOException, InterruptedException {
+        out().printf("%n== %s: examples/%s ==%n%n", model.title(), model.script());
+        String script = Files.readString(Installation.home().resolve("examples").resolve(model.script()));
+        JobRequest request = new JobRequest(script, model.args(), null, Map.of());
+        out().println(api.explain(request).path("text").asText());
+        Job job = new ProgressLine(out()).awaitEnd(api, api.submit(request));
+        if (job.failure().isPresent()) {
+            throw job.failure().get();
+        }
+        job.printed().forEach(line -> out().println("  " + line));
+        for (String name : job.outputs()) {
+            Matrix value = api.output(job.id(), name);
+            out().println("  " + name + " " + value + " = " + firstValues(value));
+        }
+    }
+
+    private static String firstValues(Matrix matrix) {
+        return Arrays.stream(matrix.values())
+                .limit(SHOWN_VALUES)
+                .mapToObj(value -> String.format(Locale.ROOT, "%.6g", value))
+                .collect(Collectors.joining(", ", "", matrix.values().length > SHOWN_VALUES ? ", ..." : ""));
+    }
+
+    private void showTraffic(SortedMap<String, Traffic> sites) {
+        out().printf("%n== WAN bytes, counted on the links. ==%n%n");
+        TextTable table = new TextTable("SITE", "SENT", "RECEIVED");
+        sites.forEach(
+                (site, traffic) -> table.add(site, new ByteSize(traffic.sent()), new ByteSize(traffic.received())));
+        out().println(table);
+    }
+
+    /** Runs however the demo ends, an interrupt included. */
+    private static void removeCluster(RunFolder folder) {
+        try {
+            LocalCluster.discard(folder);
+        } catch (IOException | InterruptedException e) {
+            System.err.println("larkspur: could not remove " + folder.root() + ": " + e.getMessage());
+        }
+    }
+
+    private PrintWriter out() {
+        return spec.commandLine().getOut();
+    }
+}

@@ -1,0 +1,23 @@
+package org.larkspur.cli.analyst;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.larkspur.cli.Exit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "cancel", description = "Cancels a job, unless it has ended.", sortOptions = false)
+public final class CancelCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "JOB", description = "An id from 'run --detach' or 'jobs'.")
+    private String id;
+
+    @Mixin
+    private Access access;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        access.connect().cancel(id);
+        return Exit.OK.code();
+    }
+}

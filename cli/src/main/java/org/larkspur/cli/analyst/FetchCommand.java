@@ -1,0 +1,26 @@
+package org.larkspur.cli.analyst;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.larkspur.cli.Exit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "fetch", description = "Waits for a job to end, and saves its outputs.", sortOptions = false)
+public final class FetchCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "JOB", description = "An id from 'run --detach' or 'jobs'.")
+    private String id;
+
+    @Mixin
+    private Report report;
+
+    @Mixin
+    private Access access;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        report.follow(access.connect(), id);
+        return Exit.OK.code();
+    }
+}

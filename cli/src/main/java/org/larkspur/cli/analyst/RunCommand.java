@@ -1,0 +1,80 @@
+package org.larkspur.cli.analyst;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.cli.Exit;
+import org.larkspur.cli.client.ApiClient;
+import org.larkspur.cli.client.JobRequest;
+import org.larkspur.language.Script;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "run",
+        description =
+                "Runs a script, shows its progress and saves its outputs. Interrupting this command leaves the job running.",
+        sortOptions = false,
+        footerHeading = "%nExamples:%n",
+        footer = {
+            "  larkspur run examples/ridge-cg.dml X=loans Y=margins reg=0.1 B=beta",
+            "  larkspur run --pooled my-data examples/pca.dml X=loans V=components L=variances"
+        })
+public final class RunCommand implements Callable<Integer> {
+    @Mixin
+    private ScriptCall call;
+
+    @Mixin
+    private Report report;
+
+    @Option(names = "--detach", description = "Print the job's id and return. 'larkspur fetch' picks it up.")
+    private boolean detach;
+
+    @Option(
+            names = "--pooled",
+            paramLabel = "DATA",
+            description =
+                    "Run in this process on DATA/<site>/<dataset> files, with no rewrites, privacy rules or accuracy check.")
+    private Path pooled;
+
+    @Mixin
+    private Access access;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        JobRequest request = call.request();
+        if (pooled == null) {
+            runFederated(request);
+        } else {
+            runPooled(request);
+        }
+        return Exit.OK.code();
+    }
+
+    private void runFederated(JobRequest request) throws IOException, InterruptedException {
+        ApiClient api = access.connect();
+        String id;
+        try {
+            id = api.submit(request);
+        } catch (LarkspurException failure) {
+            report.refused(failure);
+            throw failure;
+        }
+        if (detach) {
+            report.submitted(id);
+        } else {
+            report.follow(api, id);
+        }
+    }
+
+    private void runPooled(JobRequest request) throws IOException {
+        try {
+            report.finished(Script.compile(request.script()).runPooled(request.args(), new PooledData(pooled)::read));
+        } catch (LarkspurException failure) {
+            report.refused(failure);
+            throw failure;
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package org.larkspur.cli.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import javax.net.ssl.SSLHandshakeException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Exit;
+import org.larkspur.cli.Json;
+
+/**
+ * One analyst's calls to the coordinators. It follows redirects and tries each coordinator in turn, so a failover shows
+ * only as a pause. That is safe because every call may be repeated: a submission carries a request id.
+ */
+public final class ApiClient {
+    private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(30);
+
+    private final HttpClient http;
+    private final List<URI> coordinators;
+    private final String token;
+    private final Duration patience;
+    private int current;
+
+    /** @param patience how long to keep trying while no coordinator answers */
+    public ApiClient(HttpClient http, List<URI> coordinators, String token, Duration patience) {
+        this.http = http;
+        this.coordinators = new ArrayList<>(coordinators);
+        this.token = token;
+        this.patience = patience;
+    }
+
+    /** Returns the job's id, once the job is durable. */
+    public String submit(JobRequest request) throws IOException, InterruptedException {
+        return call("POST", "/v1/jobs", Json.MAPPER.writeValueAsString(request))
+                .path("id")
+                .asText();
+    }
+
+    public JsonNode explain(JobRequest request) throws IOException, InterruptedException {
+        return call("POST", "/v1/explain", Json.MAPPER.writeValueAsString(request));
+    }
+
+    public Job job(String id, Duration wait) throws IOException, InterruptedException {
+        return new Job(get(jobPath(id) + "?wait=" + wait.toSeconds()));
+    }
+
+    public Matrix output(String id, String name) throws IOException, InterruptedException {
+        JsonNode output = get(jobPath(id) + "/outputs/" + escape(name));
+        JsonNode cells = output.path("values");
+        double[] values = new double[cells.size()];
+        Arrays.setAll(values, cell -> cells.get(cell).asDouble());
+        return new Matrix(output.path("rows").asInt(), output.path("cols").asInt(), values);
+    }
+
+    public void cancel(String id) throws IOException, InterruptedException {
+        call("DELETE", jobPath(id), "");
+    }
+
+    public JsonNode get(String path) throws IOException, InterruptedException {
+        return call("GET", path, "");
+    }
+
+    private JsonNode call(String method, String path, String body) throws IOException, InterruptedException {
+        long giveUpAt = System.nanoTime() + patience.toNanos();
+        while (true) {
+            URI coordinator = coordinators.get(current);
+            String obstacle;
+            try {
+                HttpResponse<byte[]> response = send(method, coordinator.resolve(path), body);
+                if (response.statusCode() != 307 && response.statusCode() != 503) {
+                    return answer(response);
+                }
+                obstacle = "it is not ready";
+                moveOn(response.headers().firstValue("Location").map(coordinator::resolve));
+            } catch (IOException e) {
+                if (e instanceof SSLHandshakeException && e.getCause() instanceof CertificateException) {
+                    throw new CommandFailure(coordinator + " has a certificate that --ca does not vouch for");
+                }
+                obstacle = Objects.requireNonNullElse(e.getMessage(), "no connection");
+                moveOn(Optional.empty());
+            }
+            if (System.nanoTime() - giveUpAt > 0) {
+                throw new CommandFailure(
+                        Exit.UNAVAILABLE, "no coordinator answers (" + coordinator + ": " + obstacle + ")");
+            }
+            Thread.sleep(PAUSE);
+        }
+    }
+
+    private HttpResponse<byte[]> send(String method, URI uri, String body) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(uri)
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .header("Authorization", "Bearer " + token)
+                .header("Content-Type", "application/json")
+                .timeout(ANSWER_TIMEOUT)
+                .build();
+        return http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+    }
+
+    /** A redirect may name a leader that the analyst did not list, but never takes the token to another scheme. */
+    private void moveOn(Optional<URI> redirect) {
+        String scheme = coordinators.getFirst().getScheme();
+        Optional<URI> leader = redirect.filter(uri -> scheme.equals(uri.getScheme()))
+                .map(uri -> URI.create(scheme + "://" + uri.getRawAuthority()));
+        leader.filter(uri -> !coordinators.contains(uri)).ifPresent(coordinators::add);
+        current = leader.map(coordinators::indexOf).orElse((current + 1) % coordinators.size());
+    }
+
+    private static JsonNode answer(HttpResponse<byte[]> response) throws IOException {
+        if (response.statusCode() == 401) {
+            throw new CommandFailure(Exit.REFUSED, "the coordinator does not know this token");
+        }
+        JsonNode body;
+        try {
+            body = Json.MAPPER.readTree(response.body());
+        } catch (JsonProcessingException e) {
+            throw new CommandFailure(response.uri() + " answered " + response.statusCode() + ", and not in JSON");
+        }
+        if (response.statusCode() < 300) {
+            return body;
+        }
+        if (response.statusCode() == 404) {
+            throw new CommandFailure(body.path("error").path("message").asText("nothing is at " + response.uri()));
+        }
+        throw Job.failure(body.path("error"));
+    }
+
+    private static String jobPath(String id) {
+        return "/v1/jobs/" + escape(id);
+    }
+
+    private static String escape(String segment) {
+        return URLEncoder.encode(segment, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+}

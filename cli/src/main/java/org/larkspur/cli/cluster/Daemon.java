@@ -1,0 +1,71 @@
+package org.larkspur.cli.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.larkspur.cli.PrivateFile;
+
+/** A process that outlives the command that started it, and is found again through its folder. */
+record Daemon(RunFolder.Node folder) {
+    private static final int QUOTED_LINES = 15;
+
+    Process start(List<String> command) throws IOException {
+        List<String> detached = new ArrayList<>(List.of(isOnPath("setsid") ? "setsid" : "nohup"));
+        detached.addAll(command);
+        ProcessBuilder builder = new ProcessBuilder(detached)
+                .directory(folder.root().toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(folder.output().toFile()));
+        // By default glibc keeps up to eight heaps for each core, and gives little of them back.
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        Process process = builder.start();
+        PrivateFile.replace(folder.pid(), process.pid() + "\n");
+        return process;
+    }
+
+    /** Of the last start, whether or not it still runs, or 0 if there was none. */
+    long pid() throws IOException {
+        return Files.exists(folder.pid())
+                ? Long.parseLong(Files.readString(folder.pid()).strip())
+                : 0;
+    }
+
+    /** An id alone proves nothing: it may be a zombie's, or a stranger's since a reboot. */
+    Optional<ProcessHandle> process() throws IOException {
+        long pid = pid();
+        return pid == 0 ? Optional.empty() : ProcessHandle.of(pid).filter(this::isOurs);
+    }
+
+    boolean isRunning() throws IOException {
+        return process().isPresent();
+    }
+
+    private boolean isOurs(ProcessHandle process) {
+        return process.info().commandLine().orElse("").contains(folder.config().toString());
+    }
+
+    /** Why it stopped: its own one-line error if it left one, or else the end of what it wrote. */
+    String lastWords() throws IOException {
+        List<String> lines = new String(Files.readAllBytes(folder.output()), StandardCharsets.UTF_8)
+                .lines()
+                .toList();
+        List<String> tail = lines.subList(Math.max(0, lines.size() - QUOTED_LINES), lines.size());
+        return tail.reversed().stream()
+                .filter(line -> line.startsWith("error: "))
+                .map(line -> line.substring("error: ".length()))
+                .findFirst()
+                .orElse(folder.output() + " ends with\n" + String.join("\n", tail));
+    }
+
+    private static boolean isOnPath(String program) {
+        return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
+                .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
+    }
+}

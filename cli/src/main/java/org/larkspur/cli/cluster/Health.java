@@ -1,0 +1,42 @@
+package org.larkspur.cli.cluster;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import org.larkspur.cli.client.Https;
+
+/** Asks nodes how they are. */
+final class Health {
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    /** A site is ready once it serves its data, and a coordinator when it leads and has heard from every site. */
+    enum State {
+        READY,
+        WAITING,
+        SILENT
+    }
+
+    private final Wiring wiring;
+    private final HttpClient http;
+
+    Health(Wiring wiring) throws IOException {
+        this.wiring = wiring;
+        this.http = Https.trusting(wiring.folder().authority());
+    }
+
+    State of(String node) throws InterruptedException {
+        URI base = wiring.layout().coordinators().contains(node) ? wiring.api(node) : wiring.siteHttp(node);
+        HttpRequest request =
+                HttpRequest.newBuilder(base.resolve("/health")).timeout(TIMEOUT).build();
+        try {
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200
+                    ? State.READY
+                    : State.WAITING;
+        } catch (IOException e) {
+            return State.SILENT;
+        }
+    }
+}

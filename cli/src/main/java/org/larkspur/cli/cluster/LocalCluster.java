@@ -1,0 +1,207 @@
+package org.larkspur.cli.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Exit;
+import org.larkspur.cli.Folders;
+import org.larkspur.cli.Json;
+import org.larkspur.cli.node.JavaCommand;
+import org.larkspur.cli.shaper.ControlPort;
+import org.larkspur.cli.shaper.Traffic;
+import org.larkspur.site.SiteConfig;
+
+/** A cluster that has been laid out in a folder, whatever of it is running. */
+public final class LocalCluster {
+    private static final Duration SHAPER_START = Duration.ofMinutes(1);
+    private static final Duration ORDERLY_STOP = Duration.ofSeconds(3);
+    private static final Duration FORCED_STOP = Duration.ofSeconds(30);
+
+    private final RunFolder folder;
+    private Layout layout;
+
+    private LocalCluster(RunFolder folder, Layout layout) {
+        this.folder = folder;
+        this.layout = layout;
+    }
+
+    public static LocalCluster in(RunFolder folder) throws IOException {
+        if (!Files.exists(folder.layout())) {
+            throw noneIn(folder);
+        }
+        return new LocalCluster(folder, Json.read(folder.layout(), Layout.class));
+    }
+
+    static CommandFailure noneIn(RunFolder folder) {
+        return new CommandFailure(
+                Exit.USAGE, "there is no cluster in " + folder.root() + "; start one with 'larkspur cluster up'");
+    }
+
+    /** Returns false if the node is running already. */
+    boolean start(String node) throws IOException, InterruptedException {
+        checkNode(node);
+        try (FileChannel _ = lockAndReload()) {
+            // A node that was killed a moment ago may still be there, and gives up its ports last of all.
+            if (!Patience.await(ORDERLY_STOP, () -> !isRunning(node))) {
+                return false;
+            }
+            if (!Patience.await(FORCED_STOP, () -> hasFreePorts(node))) {
+                throw new CommandFailure("another program holds one of " + node + "'s ports, "
+                        + layout.ports().ownedBy(node));
+            }
+            ensureShaper();
+            spawn(node);
+            Manifest.write(folder, layout);
+            return true;
+        }
+    }
+
+    void setCut(String node, boolean isCut) throws IOException, InterruptedException {
+        checkNode(node);
+        try (FileChannel _ = lockAndReload()) {
+            Set<String> cut = new TreeSet<>(layout.cut());
+            if (isCut) {
+                cut.add(node);
+            } else {
+                cut.remove(node);
+            }
+            checkShaper();
+            shaper().cutOnly(cut);
+            layout = layout.withCut(cut);
+            Json.write(folder.layout(), layout);
+        }
+    }
+
+    /** For each site, since the shaper started. */
+    public SortedMap<String, Traffic> traffic() throws IOException {
+        checkShaper();
+        SortedMap<String, Traffic> traffic = shaper().traffic();
+        traffic.keySet().retainAll(layout.sites());
+        return traffic;
+    }
+
+    void down() throws IOException, InterruptedException {
+        try (FileChannel _ = lockAndReload()) {
+            stopAll();
+        }
+    }
+
+    /** Stops whatever runs and deletes the folder. It takes no lock, since its caller may have been interrupted holding it. */
+    public static void discard(RunFolder folder) throws IOException, InterruptedException {
+        if (Files.exists(folder.layout())) {
+            in(folder).stopAll();
+        }
+        Folders.delete(folder.root());
+    }
+
+    /** A paused process never sees the first signal, and dies of the second. */
+    void stopAll() throws IOException, InterruptedException {
+        List<ProcessHandle> processes = new ArrayList<>();
+        for (Daemon daemon : daemons()) {
+            daemon.process().ifPresent(processes::add);
+        }
+        processes.forEach(ProcessHandle::destroy);
+        if (!Patience.await(ORDERLY_STOP, () -> !isAnythingRunning())) {
+            processes.forEach(ProcessHandle::destroyForcibly);
+        }
+        if (!Patience.await(FORCED_STOP, () -> !isAnythingRunning())) {
+            throw new CommandFailure("some of the cluster's processes will not end; see 'larkspur cluster status'");
+        }
+        Patience.await(ORDERLY_STOP, () -> processes.stream().noneMatch(ProcessHandle::isAlive));
+    }
+
+    /** Returns the shaper's process if it had to be started. */
+    Optional<Process> ensureShaper() throws IOException, InterruptedException {
+        Daemon daemon = new Daemon(folder.shaper());
+        if (daemon.isRunning()) {
+            shaper().cutOnly(layout.cut());
+            return Optional.empty();
+        }
+        // A late shaper would look like a slow network. Where raising its priority is not allowed, nice carries on.
+        List<String> command = new ArrayList<>(List.of("nice", "-n", "-10"));
+        command.addAll(JavaCommand.shaper(folder.shaper().config()));
+        Process process = daemon.start(command);
+        if (!Patience.await(SHAPER_START, () -> !process.isAlive() || shaperTakesCuts()) || !process.isAlive()) {
+            process.destroyForcibly();
+            throw new CommandFailure("the shaper could not start: " + daemon.lastWords());
+        }
+        return Optional.of(process);
+    }
+
+    private boolean shaperTakesCuts() {
+        try {
+            shaper().cutOnly(layout.cut());
+            return true;
+        } catch (IOException notYet) {
+            return false;
+        }
+    }
+
+    Process spawn(String name) throws IOException {
+        RunFolder.Node node = folder.node(name);
+        Files.createDirectories(node.state());
+        List<String> command = layout.coordinators().contains(name)
+                ? JavaCommand.coordinator(node.config())
+                : JavaCommand.site(node.config(), SiteConfig.read(node.config()));
+        return new Daemon(node).start(command);
+    }
+
+    Layout layout() {
+        return layout;
+    }
+
+    boolean isRunning(String node) throws IOException {
+        return new Daemon(folder.node(node)).isRunning();
+    }
+
+    public boolean isAnythingRunning() throws IOException {
+        for (Daemon daemon : daemons()) {
+            if (daemon.isRunning()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private List<Daemon> daemons() {
+        return Stream.concat(layout.nodes().stream().map(folder::node), Stream.of(folder.shaper()))
+                .map(Daemon::new)
+                .toList();
+    }
+
+    private boolean hasFreePorts(String node) {
+        return layout.ports().ownedBy(node).stream().allMatch(Ports::isFree);
+    }
+
+    private ControlPort shaper() {
+        return new ControlPort(new Wiring(folder, layout).network());
+    }
+
+    private FileChannel lockAndReload() throws IOException {
+        FileChannel lock = folder.lock();
+        layout = Json.read(folder.layout(), Layout.class);
+        return lock;
+    }
+
+    private void checkNode(String node) {
+        if (!layout.nodes().contains(node)) {
+            throw new CommandFailure(Exit.USAGE, "there is no node " + node + "; the nodes are " + layout.nodes());
+        }
+    }
+
+    private void checkShaper() throws IOException {
+        if (!new Daemon(folder.shaper()).isRunning()) {
+            throw new CommandFailure(
+                    Exit.UNAVAILABLE, "the cluster's network is down; 'larkspur cluster up' brings it back");
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package org.larkspur.cli.cluster;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.cli.Json;
+
+/** {@code cluster.json}: what other programs need to use a local cluster, and to break it. */
+public record Manifest(List<URI> api, Path ca, Map<String, String> tokens, Map<String, Node> nodes, long shaperPid) {
+    /** A coordinator has neither {@code boundaryLog} nor {@code metrics}. */
+    public record Node(long pid, Path dir, Path output, Path boundaryLog, URI metrics) {}
+
+    public static Manifest read(RunFolder folder) throws IOException {
+        if (!Files.exists(folder.manifest())) {
+            throw LocalCluster.noneIn(folder);
+        }
+        return Json.read(folder.manifest(), Manifest.class);
+    }
+
+    static void write(RunFolder folder, Layout layout) throws IOException {
+        Wiring wiring = new Wiring(folder, layout);
+        Map<String, Node> nodes = new LinkedHashMap<>();
+        for (String name : layout.nodes()) {
+            RunFolder.Node node = folder.node(name);
+            boolean isSite = layout.shares().containsKey(name);
+            nodes.put(
+                    name,
+                    new Node(
+                            new Daemon(node).pid(),
+                            node.state(),
+                            node.output(),
+                            isSite ? node.boundaryLog() : null,
+                            isSite ? wiring.siteHttp(name).resolve("/metrics") : null));
+        }
+        List<URI> api = layout.coordinators().stream().map(wiring::api).toList();
+        long shaperPid = new Daemon(folder.shaper()).pid();
+        Json.write(folder.manifest(), new Manifest(api, folder.authority(), layout.tokens(), nodes, shaperPid));
+    }
+}

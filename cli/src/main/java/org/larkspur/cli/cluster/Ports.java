@@ -1,0 +1,83 @@
+package org.larkspur.cli.cluster;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.larkspur.cli.CommandFailure;
+
+/**
+ * A cluster's ports: one unbroken range, below those that the kernel hands to outgoing connections, so that a dead
+ * node's ports are still free when it returns. The shaper holds the range's two ends, which keeps other clusters out.
+ */
+record Ports(int first, List<String> coordinators, List<String> sites) {
+    static final String HOST = "127.0.0.1";
+
+    private static final int LOWEST = 10_000;
+    private static final int FIRST_EPHEMERAL = 32_768;
+    private static final int TRIES = 200;
+    private static final int PER_COORDINATOR = 3;
+
+    int control() {
+        return first;
+    }
+
+    int api(String coordinator) {
+        return first + 1 + PER_COORDINATOR * coordinators.indexOf(coordinator);
+    }
+
+    int hub(String coordinator) {
+        return api(coordinator) + 1;
+    }
+
+    int ledger(String coordinator) {
+        return api(coordinator) + 2;
+    }
+
+    int metrics(String site) {
+        return firstOfSites() + sites.indexOf(site);
+    }
+
+    /** The shaper's port that leads from a node to a coordinator. */
+    int route(String node, String coordinator) {
+        int caller = sites.contains(node) ? coordinators.size() + sites.indexOf(node) : coordinators.indexOf(node);
+        return firstOfSites() + sites.size() + caller * coordinators.size() + coordinators.indexOf(coordinator);
+    }
+
+    List<Integer> ownedBy(String node) {
+        return sites.contains(node) ? List.of(metrics(node)) : List.of(api(node), hub(node), ledger(node));
+    }
+
+    private int firstOfSites() {
+        return first + 1 + PER_COORDINATOR * coordinators.size();
+    }
+
+    private int last() {
+        return route(sites.getLast(), coordinators.getLast());
+    }
+
+    /** These ports if they are free, or else as many others. */
+    Ports orFreeOnes() {
+        Ports candidate = this;
+        for (int tries = 0; tries < TRIES; tries++) {
+            if (candidate.first >= LOWEST
+                    && IntStream.rangeClosed(candidate.first, candidate.last()).allMatch(Ports::isFree)) {
+                return candidate;
+            }
+            int start = ThreadLocalRandom.current().nextInt(LOWEST, FIRST_EPHEMERAL - (last() - first));
+            candidate = new Ports(start, coordinators, sites);
+        }
+        throw new CommandFailure("found no " + (last() - first + 1) + " free ports in a row");
+    }
+
+    static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.bind(new InetSocketAddress(HOST, port));
+            return true;
+        } catch (IOException taken) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package org.larkspur.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.larkspur.cli.DataFile;
+
+/** A site's own hold on the files that it imports, so that it can rebuild a lost disk after the originals are gone. */
+final class SourceFiles {
+    private SourceFiles() {}
+
+    /** A second link costs no space. Across file systems it has to be a copy. */
+    static void keep(DataFile file, Path folder) throws IOException {
+        Path kept = Files.createDirectories(folder).resolve(file.path().getFileName());
+        try {
+            Files.createLink(kept, file.path().toRealPath());
+        } catch (IOException | UnsupportedOperationException otherFileSystem) {
+            Files.copy(file.path(), kept);
+        }
+    }
+
+    /** Each site's largest share of a dataset, going by the files' sizes. */
+    static SortedMap<String, Double> shares(List<DataFile> files) throws IOException {
+        Map<String, Long> totals = new HashMap<>();
+        for (DataFile file : files) {
+            totals.merge(file.dataset(), Files.size(file.path()), Long::sum);
+        }
+        SortedMap<String, Double> shares = new TreeMap<>();
+        for (DataFile file : files) {
+            double share = Files.size(file.path()) / Math.max(1.0, totals.get(file.dataset()));
+            shares.merge(file.site(), share, Math::max);
+        }
+        return shares;
+    }
+}

@@ -1,0 +1,139 @@
+package org.larkspur.cli.cluster;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Exit;
+import org.larkspur.cli.Folders;
+import org.larkspur.cli.Json;
+
+/** {@code cluster up}: founds a cluster or brings one back, and waits until jobs can run. If it fails, it stops what it started. */
+public final class Startup {
+    /** An import takes as long as it takes, but a node that says nothing for this long is in trouble. */
+    private static final Duration SILENCE_LIMIT = Duration.ofMinutes(5);
+
+    private static final Duration IMPORT_LIMIT = Duration.ofDays(7);
+
+    private final RunFolder folder;
+    private final PrintWriter progress;
+    private final Map<String, Process> started = new ConcurrentHashMap<>();
+
+    public Startup(RunFolder folder, PrintWriter progress) {
+        this.folder = folder;
+        this.progress = progress;
+    }
+
+    /** Whether a cluster has been up in this folder before. */
+    boolean isFounded() {
+        return Files.exists(folder.layout()) && !Files.exists(folder.unfinished());
+    }
+
+    public void found(Founding founding, Conditions conditions) throws IOException, InterruptedException {
+        Files.createDirectories(folder.root());
+        try (FileChannel _ = folder.lock()) {
+            clearFailedFounding();
+            Files.createFile(folder.unfinished());
+            progress.println("Preparing the sites' data and keys ...");
+            Layout layout = founding.furnish(folder, conditions);
+            launch(layout.with(conditions, layout.ports().orFreeOnes().first()));
+            Files.delete(folder.unfinished());
+        }
+    }
+
+    void bringBack(Conditions conditions) throws IOException, InterruptedException {
+        try (FileChannel _ = folder.lock()) {
+            LocalCluster cluster = LocalCluster.in(folder);
+            Layout layout = cluster.layout().withCut(Set.of());
+            if (!cluster.isAnythingRunning()) {
+                layout = layout.with(conditions, layout.ports().orFreeOnes().first());
+            } else if (!conditions.equals(layout.conditions())) {
+                throw new CommandFailure("the cluster is running with other settings; take it down first");
+            }
+            launch(layout);
+        }
+    }
+
+    private void clearFailedFounding() throws IOException, InterruptedException {
+        if (Files.exists(folder.unfinished())) {
+            if (Files.exists(folder.layout())) {
+                LocalCluster.in(folder).stopAll();
+            }
+            for (Path ours : List.of(folder.nodes(), folder.shaper().root(), folder.layout(), folder.unfinished())) {
+                Folders.delete(ours);
+            }
+        } else if (Files.exists(folder.nodes()) || Files.exists(folder.shaper().root())) {
+            throw new CommandFailure(folder.root() + " is in use already; choose another --dir");
+        }
+    }
+
+    private void launch(Layout layout) throws IOException, InterruptedException {
+        Wiring wiring = new Wiring(folder, layout);
+        Json.write(folder.layout(), layout);
+        wiring.writeConfigs();
+        LocalCluster cluster = LocalCluster.in(folder);
+        Thread onInterrupt = new Thread(this::stopStarted);
+        Runtime.getRuntime().addShutdownHook(onInterrupt);
+        try {
+            cluster.ensureShaper().ifPresent(shaper -> started.put("the shaper", shaper));
+            for (String node : layout.nodes()) {
+                if (!cluster.isRunning(node)) {
+                    started.put(node, cluster.spawn(node));
+                }
+            }
+            Manifest.write(folder, layout);
+            progress.println("Waiting for " + layout.sites().size() + " sites to load their data and connect ...");
+            awaitReady(layout, new Health(wiring));
+        } catch (IOException | InterruptedException | RuntimeException failure) {
+            stopStarted();
+            throw failure;
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(onInterrupt);
+        }
+    }
+
+    private void awaitReady(Layout layout, Health health) throws IOException, InterruptedException {
+        for (String node : layout.nodes()) {
+            await(layout, SILENCE_LIMIT, node + " does not answer", () -> health.of(node) != Health.State.SILENT);
+        }
+        for (String site : layout.sites()) {
+            await(layout, IMPORT_LIMIT, site + " is still importing", () -> health.of(site) == Health.State.READY);
+        }
+        await(layout, SILENCE_LIMIT, "no coordinator has heard from every site", () -> {
+            for (String coordinator : layout.coordinators()) {
+                if (health.of(coordinator) == Health.State.READY) {
+                    return true;
+                }
+            }
+            return false;
+        });
+    }
+
+    private void await(Layout layout, Duration limit, String complaint, Patience.Condition condition)
+            throws IOException, InterruptedException {
+        if (!Patience.await(limit, () -> allAlive(layout) && condition.holds())) {
+            throw new CommandFailure(Exit.UNAVAILABLE, complaint + "; see output.log in " + folder.nodes() + "/*");
+        }
+    }
+
+    private boolean allAlive(Layout layout) throws IOException {
+        for (String name : layout.nodes()) {
+            if (started.containsKey(name) && !started.get(name).isAlive()) {
+                throw new CommandFailure(name + " could not start: " + new Daemon(folder.node(name)).lastWords());
+            }
+        }
+        return true;
+    }
+
+    private void stopStarted() {
+        started.values().forEach(Process::destroyForcibly);
+        started.values().forEach(process -> process.onExit().join());
+    }
+}

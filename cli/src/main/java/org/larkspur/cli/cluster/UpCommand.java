@@ -1,0 +1,137 @@
+package org.larkspur.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.larkspur.cli.ByteSize;
+import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Exit;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "up",
+        description = "Starts a cluster, or brings back the one in RUN. Returns once jobs can run.",
+        sortOptions = false,
+        footerHeading = "%nExamples:%n",
+        footer = {
+            "  larkspur cluster up --dir run --rows 100000",
+            "  larkspur cluster up --dir run --data my-data --coordinators 3 --rtt-ms 20"
+        })
+final class UpCommand implements Callable<Integer> {
+    private static final int DEFAULT_ANALYSTS = 200;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private FolderOption dir;
+
+    @ArgGroup
+    private Source source;
+
+    @Option(names = "--rtt-ms", paramLabel = "MS", description = "Each site's round trip. Default: 80.")
+    private Optional<Double> rttMs = Optional.empty();
+
+    @Option(names = "--mbit", paramLabel = "N", description = "Each node's link, each way. Default: 1000.")
+    private Optional<Double> mbit = Optional.empty();
+
+    @Option(
+            names = "--site-memory",
+            paramLabel = "SIZE",
+            description = "A site's budget for all that grows with rows. Default: 64MiB.")
+    private Optional<ByteSize> siteMemory = Optional.empty();
+
+    @Option(names = "--coordinators", paramLabel = "N", description = "Three survive the loss of one. Default: 1.")
+    private Optional<Integer> coordinators = Optional.empty();
+
+    @Option(names = "--analysts", paramLabel = "N", description = "How many tokens to issue. Default: 200.")
+    private Optional<Integer> analysts = Optional.empty();
+
+    @Option(names = "--workers", paramLabel = "SITE=N", description = "Not built yet.")
+    private Map<String, Integer> workers = new HashMap<>();
+
+    @Option(names = "--allow-masked-joins", description = "Not built yet.")
+    private boolean allowMaskedJoins;
+
+    private static final class Source {
+        @Option(
+                names = "--data",
+                paramLabel = "DATA",
+                required = true,
+                description = "A folder of <site>/<dataset>.parquet or .csv files.")
+        private Path data;
+
+        @Option(
+                names = "--rows",
+                paramLabel = "N",
+                required = true,
+                description = "Generate this many loans, over 14 lenders and 3 partners.")
+        private long rows;
+
+        Origin origin() {
+            return data == null ? new Origin.Generated(rows) : new Origin.Folder(data);
+        }
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        refuseWhatIsNotBuilt();
+        Startup startup = new Startup(dir.folder(), spec.commandLine().getErr());
+        if (startup.isFounded()) {
+            Layout layout = dir.cluster().layout();
+            checkSameCluster(layout);
+            startup.bringBack(conditionsOver(layout.conditions()));
+        } else if (source == null) {
+            throw new CommandFailure(Exit.USAGE, "a new cluster needs --data DATA or --rows N");
+        } else {
+            Founding founding =
+                    new Founding(source.origin(), coordinators.orElse(1), analysts.orElse(DEFAULT_ANALYSTS));
+            startup.found(founding, conditionsOver(Conditions.STAND_IN));
+        }
+        spec.commandLine()
+                .getOut()
+                .printf(
+                        "The cluster is up at %s. Its tokens and nodes are in %s.%n",
+                        Manifest.read(dir.folder()).api().getFirst(),
+                        dir.folder().manifest());
+        return Exit.OK.code();
+    }
+
+    private void refuseWhatIsNotBuilt() {
+        if (!workers.isEmpty()) {
+            throw new CommandFailure("--workers is not built yet: each site scans its data in its own process");
+        }
+        if (allowMaskedJoins) {
+            throw new CommandFailure(
+                    "--allow-masked-joins is not built yet: what needs two sites' values in one row is refused");
+        }
+    }
+
+    private void checkSameCluster(Layout layout) {
+        int founders = layout.coordinators().size();
+        int tokens = layout.tokens().size();
+        if ((source != null && !source.origin().toString().equals(layout.origin()))
+                || coordinators.orElse(founders) != founders
+                || analysts.orElse(tokens) != tokens) {
+            throw new CommandFailure(
+                    Exit.USAGE,
+                    "%s holds a cluster made with %s --coordinators %d --analysts %d. Leave these out to bring it back, or choose another --dir."
+                            .formatted(dir.folder().root(), layout.origin(), founders, tokens));
+        }
+    }
+
+    private Conditions conditionsOver(Conditions usual) {
+        return new Conditions(
+                rttMs.orElse(usual.rttMs()),
+                mbit.orElse(usual.mbit()),
+                siteMemory.map(ByteSize::bytes).orElse(usual.siteMemoryBytes()));
+    }
+}

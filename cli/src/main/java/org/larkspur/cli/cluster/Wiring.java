@@ -1,0 +1,106 @@
+package org.larkspur.cli.cluster;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import org.larkspur.cli.Json;
+import org.larkspur.cli.shaper.Network;
+import org.larkspur.coordinator.CoordinatorConfig;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.site.SiteConfig;
+
+/** Turns a layout into the configuration of each process. Every link between two nodes leads through the shaper. */
+record Wiring(RunFolder folder, Layout layout) {
+    /** More threads than cores, so that no core idles while a site waits for its next requests. */
+    private static final double THREADS_PER_CORE = 1.25;
+
+    void writeConfigs() throws IOException {
+        Json.write(folder.shaper().config(), network());
+        for (String name : layout.coordinators()) {
+            coordinator(name).write(folder.node(name).config());
+        }
+        for (String name : layout.sites()) {
+            site(name).write(folder.node(name).config());
+        }
+    }
+
+    Network network() {
+        Ports ports = layout.ports();
+        List<Network.Route> routes = new ArrayList<>();
+        for (String to : layout.coordinators()) {
+            for (String from : layout.sites()) {
+                routes.add(new Network.Route(from, to, ports.route(from, to), ports.hub(to), true));
+            }
+            for (String from : layout.coordinators()) {
+                if (!from.equals(to)) {
+                    routes.add(new Network.Route(from, to, ports.route(from, to), ports.ledger(to), false));
+                }
+            }
+        }
+        Conditions conditions = layout.conditions();
+        return new Network(conditions.rttMs(), conditions.mbit(), ports.control(), layout.secret(), routes);
+    }
+
+    CoordinatorConfig coordinator(String name) {
+        Ports ports = layout.ports();
+        RunFolder.Node node = folder.node(name);
+        List<CoordinatorConfig.Peer> peers = new ArrayList<>();
+        for (String peer : layout.coordinators()) {
+            int port = peer.equals(name) ? ports.ledger(name) : ports.route(name, peer);
+            peers.add(new CoordinatorConfig.Peer(peer, api(peer), Ports.HOST + ":" + port));
+        }
+        return new CoordinatorConfig(
+                name,
+                node.state(),
+                node.marks(),
+                node.keys().resolve(Credentials.CERTIFICATE_FILE),
+                node.keys().resolve(Credentials.KEY_FILE),
+                node.keys().resolve(Credentials.AUTHORITY_FILE),
+                node.tokens(),
+                Ports.HOST,
+                ports.api(name),
+                ports.hub(name),
+                ports.ledger(name),
+                layout.sites(),
+                peers);
+    }
+
+    SiteConfig site(String name) {
+        Ports ports = layout.ports();
+        RunFolder.Node node = folder.node(name);
+        return new SiteConfig(
+                name,
+                node.state(),
+                node.source(),
+                node.boundaryLog(),
+                node.boundaryLogCopy(),
+                node.marks(),
+                node.policy(),
+                new SiteConfig.Tls(
+                        node.keys().resolve(Credentials.CERTIFICATE_FILE),
+                        node.keys().resolve(Credentials.KEY_FILE),
+                        node.keys().resolve(Credentials.AUTHORITY_FILE)),
+                node.keyDigestSecret(),
+                node.siteSecret(),
+                layout.coordinators().stream()
+                        .map(peer -> new SiteConfig.Coordinator(peer, Ports.HOST, ports.route(name, peer)))
+                        .toList(),
+                layout.conditions().siteMemoryBytes(),
+                scanThreads(layout.shares().get(name), Runtime.getRuntime().availableProcessors()),
+                new SiteConfig.Http(Ports.HOST, ports.metrics(name)));
+    }
+
+    /** The sites that share a dataset scan it at the same time, and a job waits for the slowest of them. */
+    static int scanThreads(double share, int cores) {
+        return Math.clamp(Math.round(THREADS_PER_CORE * share * cores), 1, cores);
+    }
+
+    URI api(String coordinator) {
+        return URI.create("https://" + Ports.HOST + ":" + layout.ports().api(coordinator));
+    }
+
+    URI siteHttp(String site) {
+        return URI.create("http://" + Ports.HOST + ":" + layout.ports().metrics(site));
+    }
+}

@@ -1,0 +1,74 @@
+package org.larkspur.cli.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.larkspur.cli.Installation;
+import org.larkspur.cli.shaper.ShaperMain;
+import org.larkspur.site.SiteConfig;
+
+/** The command lines of Larkspur's processes. {@code journal/0045} gives the reasons for the numbers. */
+public final class JavaCommand {
+    private static final long MIB = 1 << 20;
+
+    /** A site may use 1 GiB beyond its budget. What these two leave of it is for code, classes, stacks and import. */
+    private static final long SITE_HEAP_BEYOND_BUDGET = 600 * MIB;
+
+    private static final long SITE_DIRECT_MEMORY = 128 * MIB;
+
+    /** Up to here one thread collects the heap in a few milliseconds, and needs no barriers or tables to do it. */
+    private static final long SMALL_HEAP = 2048 * MIB;
+
+    private static final List<String> NODE = List.of(
+            "--add-modules=jdk.incubator.vector",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+PerfDisableSharedMem",
+            "-XX:TrimNativeHeapInterval=5000");
+
+    private JavaCommand() {}
+
+    public static List<String> site(Path file, SiteConfig config) throws IOException {
+        long heap = config.memoryBytes() + SITE_HEAP_BEYOND_BUDGET;
+        List<String> flags = new ArrayList<>(NODE);
+        flags.add("-Xmx" + heap / MIB + "m");
+        flags.add("-XX:MaxDirectMemorySize=" + SITE_DIRECT_MEMORY);
+        flags.add("-XX:ActiveProcessorCount=" + Math.max(2, config.scanThreads()));
+        flags.add("-XX:CICompilerCount=2");
+        flags.addAll(heap <= SMALL_HEAP ? List.of("-XX:+UseSerialGC", "-Xms192m", "-Xmn96m") : List.of("-XX:+UseG1GC"));
+        flags.addAll(operatorFlags("LARKSPUR_SITE_JAVA_OPTIONS"));
+        return command(flags, "site", "org.larkspur.site.SiteMain", file);
+    }
+
+    /** A long pause would cost a coordinator its leadership, so it keeps the concurrent collector. */
+    public static List<String> coordinator(Path file) throws IOException {
+        long memory =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        List<String> flags = new ArrayList<>(NODE);
+        flags.addAll(List.of("-XX:+UseG1GC", "-Xms512m", "-Xmx" + Math.clamp(memory / 4 / MIB, 1024, 16_384) + "m"));
+        flags.addAll(operatorFlags("LARKSPUR_COORDINATOR_JAVA_OPTIONS"));
+        return command(flags, "coordinator", "org.larkspur.coordinator.CoordinatorMain", file);
+    }
+
+    public static List<String> shaper(Path file) throws IOException {
+        List<String> flags = List.of(
+                "-XX:+UseSerialGC", "-Xms256m", "-Xmn192m", "-Xmx3g", "-XX:CICompilerCount=2", "-XX:-UsePerfData");
+        return command(flags, "cli", ShaperMain.class.getName(), file);
+    }
+
+    private static List<String> operatorFlags(String variable) {
+        String flags = System.getenv().getOrDefault(variable, "").strip();
+        return flags.isEmpty() ? List.of() : List.of(flags.split("\\s+"));
+    }
+
+    private static List<String> command(List<String> flags, String module, String mainClass, Path config)
+            throws IOException {
+        List<String> command = new ArrayList<>(List.of(Installation.java().toString()));
+        command.addAll(flags);
+        command.addAll(List.of("-cp", Installation.jar(module).toString(), mainClass, config.toString()));
+        return command;
+    }
+}

@@ -1,0 +1,21 @@
+package org.larkspur.cli.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.larkspur.cli.Exit;
+import org.larkspur.site.SiteConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "site", description = "Runs a site in the foreground, with a JVM sized from its configuration.")
+public final class SiteCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "CONFIG", description = "A JSON file: see docs/operations.md.")
+    private Path config;
+
+    @Override
+    public Integer call() throws IOException {
+        Handover.to(JavaCommand.site(config, SiteConfig.read(config)));
+        return Exit.OK.code();
+    }
+}

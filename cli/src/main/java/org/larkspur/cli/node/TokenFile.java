@@ -1,0 +1,55 @@
+package org.larkspur.cli.node;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.cli.PrivateFile;
+
+/** The coordinators' list of analysts. It holds each token's hash, so that reading it gives nobody access. */
+public record TokenFile(Path file) {
+    /** Returns each analyst's new token, which can never be shown again. */
+    public SortedMap<String, String> issue(List<AnalystId> analysts) throws IOException {
+        List<String> lines = new ArrayList<>(Files.exists(file) ? Files.readAllLines(file) : List.of());
+        SortedMap<String, String> tokens = new TreeMap<>();
+        for (AnalystId analyst : analysts) {
+            String token = Secrets.fresh();
+            tokens.put(analyst.name(), token);
+            lines.add(sha256(token) + " " + analyst.name());
+        }
+        write(lines);
+        return tokens;
+    }
+
+    /** Returns how many tokens the analyst had. */
+    public int revoke(AnalystId analyst) throws IOException {
+        List<String> lines = Files.readAllLines(file);
+        List<String> kept = lines.stream()
+                .filter(line -> !line.strip().endsWith(" " + analyst.name()))
+                .toList();
+        write(kept);
+        return lines.size() - kept.size();
+    }
+
+    private void write(List<String> lines) throws IOException {
+        PrivateFile.replace(file, lines.stream().map(line -> line + "\n").collect(Collectors.joining()));
+    }
+
+    private static String sha256(String token) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+}
