@@ -61,4 +61,8 @@ public enum Refusal implements Answer {
     public ErrorCode code() {
         return code;
     }
+
+    public String reason() {
+        return reason;
+    }
 }

@@ -1,0 +1,92 @@
+package org.larkspur.site;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.net.ConnectException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Optional;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.Secret;
+
+/** The operator's side of publishing. Whoever can read the site's secret may publish; nobody else can. */
+public final class SiteAdmin {
+    static final String PATH = "/publish";
+
+    private static final Duration RETRY = Duration.ofMillis(200);
+    /** A site that was started a moment ago has not opened its port yet. */
+    private static final Duration TIME_TO_LISTEN = Duration.ofSeconds(15);
+
+    private SiteAdmin() {}
+
+    /**
+     * Returns once the running site has recorded the new version, and new jobs will pin it.
+     *
+     * @throws ImportException if the site refuses the folder, in which case nothing has changed
+     */
+    public static DataVersion publish(SiteConfig config, Path folder) throws IOException, ImportException {
+        long deadline = System.nanoTime() + TIME_TO_LISTEN.toNanos();
+        while (true) {
+            try {
+                Optional<DataVersion> version =
+                        ask(config, folder.toAbsolutePath().normalize().toString());
+                if (version.isPresent()) {
+                    return version.get();
+                }
+            } catch (ConnectException e) {
+                if (System.nanoTime() - deadline > 0) {
+                    throw new IOException(config.name() + " is not running", e);
+                }
+            }
+            pause();
+        }
+    }
+
+    static String proof(SiteConfig config, String folder) throws IOException {
+        return "Bearer " + HexFormat.of().formatHex(new Secret(config.siteSecret()).derive("publish " + folder));
+    }
+
+    /** Empty while the site is starting. */
+    private static Optional<DataVersion> ask(SiteConfig config, String folder) throws IOException, ImportException {
+        URI address = URI.create(
+                "http://" + config.http().host() + ":" + config.http().port() + PATH);
+        HttpURLConnection call = (HttpURLConnection) address.toURL().openConnection(Proxy.NO_PROXY);
+        try {
+            call.setRequestProperty("Authorization", proof(config, folder));
+            call.setDoOutput(true);
+            try (OutputStream request = call.getOutputStream()) {
+                request.write(folder.getBytes(UTF_8));
+            }
+            return switch (call.getResponseCode()) {
+                case HttpURLConnection.HTTP_OK -> Optional.of(new DataVersion(text(call.getInputStream())));
+                case HttpURLConnection.HTTP_UNAVAILABLE -> Optional.empty();
+                case HttpURLConnection.HTTP_BAD_REQUEST -> throw new ImportException(text(call.getErrorStream()));
+                default -> throw new IOException(config.name() + " could not publish: " + text(call.getErrorStream()));
+            };
+        } finally {
+            call.disconnect();
+        }
+    }
+
+    private static String text(InputStream body) throws IOException {
+        return body == null ? "" : new String(body.readAllBytes(), UTF_8);
+    }
+
+    private static void pause() throws InterruptedIOException {
+        try {
+            Thread.sleep(RETRY);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+}

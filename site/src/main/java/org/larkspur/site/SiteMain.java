@@ -1,0 +1,69 @@
+package org.larkspur.site;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import org.larkspur.site.disk.Durable;
+import org.larkspur.site.source.ImportException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a site until it is told to stop. */
+public final class SiteMain {
+    static {
+        // Not logback.xml, which would also take over any program that merely has this module on its class path.
+        System.getProperties().putIfAbsent("logback.configurationFile", "site-logback.xml");
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(SiteMain.class);
+
+    private SiteMain() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+        if (arguments.length != 1) {
+            System.err.println("usage: SiteMain CONFIG.json");
+            System.exit(2);
+        }
+        try {
+            run(SiteConfig.read(Path.of(arguments[0])));
+        } catch (IOException | ImportException e) {
+            boolean worded = e instanceof ImportException || e.getClass() == IOException.class;
+            System.err.println(
+                    "error: " + (worded ? e.getMessage() : e).toString().replaceAll("\\s*\\R\\s*", " "));
+            System.exit(1);
+        } catch (RuntimeException e) {
+            LOG.error("The site has failed", e);
+            System.exit(1);
+        }
+    }
+
+    private static void run(SiteConfig config) throws IOException, ImportException, InterruptedException {
+        Path lockFile = Durable.createFolder(config.markDir()).resolve("site.lock");
+        try (FileChannel lock = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new IOException(config.name() + " is running already: another process holds " + lockFile);
+            }
+            try (SiteHttp http = new SiteHttp(config)) {
+                Runtime.getRuntime()
+                        .addShutdownHook(new Thread(() -> http.node().ifPresent(SiteNode::silence)));
+                while (true) {
+                    serveUntilDamaged(config, http);
+                }
+            }
+        }
+    }
+
+    /** Starting anew rebuilds the store, and forgets all that was computed from it. To jobs it is only a restart. */
+    private static void serveUntilDamaged(SiteConfig config, SiteHttp http)
+            throws IOException, ImportException, InterruptedException {
+        try (SiteNode node = SiteNode.start(config)) {
+            http.show(Optional.of(node));
+            LOG.info("{} is ready", config.name());
+            node.keepUntilDamaged();
+            LOG.error("The store is damaged. The site will rebuild it before it answers again.");
+            http.show(Optional.empty());
+        }
+    }
+}

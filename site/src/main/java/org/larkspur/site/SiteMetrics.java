@@ -1,0 +1,75 @@
+package org.larkspur.site;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import org.larkspur.site.scan.ScanGauges;
+
+/** Counts of work, memory and lines, read when asked for. None has a label, and none is computed from a cell. */
+final class SiteMetrics {
+    private static final String PREFIX = "larkspur.site.";
+
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final Supplier<Optional<SiteNode>> node;
+
+    SiteMetrics(Supplier<Optional<SiteNode>> node) {
+        this.node = node;
+        gauge("ready", "1 while the site can answer", site -> site.log().failing() ? 0 : 1);
+        gauge("row.memory.bytes", "Memory that grows with rows", scan(ScanGauges::rowMemoryBytes));
+        gauge("row.memory.peak.bytes", "The most row memory ever held", scan(ScanGauges::rowMemoryPeakBytes));
+        gauge("row.memory.budget.bytes", "The most row memory allowed", scan(ScanGauges::rowMemoryBudgetBytes));
+        gauge("spilled.bytes", "Intermediates on disk", scan(ScanGauges::spilledBytes));
+        gauge("intermediates", "Intermediates held, in memory or spilled", scan(ScanGauges::intermediates));
+        gauge("riders", "Fragments in the shared scan, or waiting to board", scan(ScanGauges::riders));
+        gauge("versions", "Data versions held", site -> site.store().versionsHeld());
+        counter("scanned.bytes", "Read from the store by the scan", scan(ScanGauges::scannedBytes));
+        counter("passes", "Blocks read, in laps of their tables", scan(ScanGauges::passes));
+        counter(
+                "boundary.lines",
+                "Lines in the boundary log",
+                site -> site.log().head().seq());
+        counter(
+                "boundary.commits",
+                "Groups of lines synced to disk",
+                site -> site.log().commits());
+        FunctionCounter.builder(PREFIX + "cpu.seconds", ProcessHandle.class, unused -> cpuSeconds())
+                .description("Processor time of the site's process")
+                .register(registry);
+    }
+
+    String scrape() {
+        return registry.scrape();
+    }
+
+    private void gauge(String name, String description, ToDoubleFunction<SiteNode> value) {
+        Gauge.builder(PREFIX + name, () -> read(value)).description(description).register(registry);
+    }
+
+    private void counter(String name, String description, ToDoubleFunction<SiteNode> value) {
+        FunctionCounter.builder(PREFIX + name, this, metrics -> metrics.read(value))
+                .description(description)
+                .register(registry);
+    }
+
+    private double read(ToDoubleFunction<SiteNode> value) {
+        return node.get().map(value::applyAsDouble).orElse(0.0);
+    }
+
+    private static ToDoubleFunction<SiteNode> scan(ToDoubleFunction<ScanGauges> value) {
+        return site -> value.applyAsDouble(site.evaluator().gauges());
+    }
+
+    private static double cpuSeconds() {
+        return ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .orElse(Duration.ZERO)
+                        .toMillis()
+                / 1e3;
+    }
+}

@@ -1,0 +1,66 @@
+package org.larkspur.site;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.scan.Evaluator;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.Secret;
+import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.store.StoreSettings;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A site's parts, put together: the store feeds the scan, whose verdicts the gateway logs and then sends. */
+public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log) implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
+    /** Longer than the 120 s for which a job waits for a site. */
+    private static final Duration GRACE = Duration.ofMinutes(3);
+
+    private static final Duration UPKEEP_PERIOD = Duration.ofSeconds(1);
+    /** Goes round a lender of 480 GB in eight hours, for about a thousandth of a core. */
+    private static final long SCRUB_BYTES_PER_PERIOD = 16L << 20;
+
+    /** Returns once the site can serve, which may take an import. It does not wait for a coordinator. */
+    public static SiteNode start(SiteConfig config) throws IOException, ImportException {
+        PolicyFile policy = new PolicyFile(config.policyFile());
+        StoreSettings settings = new StoreSettings(
+                config.site(),
+                config.stateDir().resolve("store"),
+                config.markDir().resolve("store"),
+                new Secret(config.keyDigestSecret()),
+                new Secret(config.siteSecret()),
+                () -> policy.current().threshold(),
+                GRACE);
+        BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
+        SiteStore store = SiteStore.open(settings, config.sourceDir());
+        Evaluator evaluator = new Evaluator(
+                config.scanThreads(), config.memoryBytes(), config.stateDir().resolve("spill"));
+        return new SiteNode(store, evaluator, log);
+    }
+
+    /** Does the store's upkeep on the calling thread, and returns only if the store can no longer be trusted. */
+    void keepUntilDamaged() throws InterruptedException {
+        while (store.intact()) {
+            Thread.sleep(UPKEEP_PERIOD);
+            store.upkeep(SCRUB_BYTES_PER_PERIOD);
+        }
+    }
+
+    /** All that must happen before the process ends: nothing more leaves, and the log is sealed. */
+    void silence() {
+        try {
+            log.close();
+        } catch (IOException e) {
+            LOG.warn("The boundary log is whole, but could not be sealed: {}", e.toString());
+        }
+    }
+
+    @Override
+    public void close() {
+        silence();
+        evaluator.close();
+        store.close();
+    }
+}

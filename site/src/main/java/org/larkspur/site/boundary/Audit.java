@@ -1,0 +1,142 @@
+package org.larkspur.site.boundary;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.larkspur.site.disk.JsonFile;
+
+/**
+ * Verifies one copy of a boundary log from its files alone, whether or not the site is running. Without an anchor it
+ * cannot see lines cut from the end since the last orderly stop, nor a chain that was forged anew from some line on.
+ */
+public final class Audit {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final int MAX_PROBLEMS = 100;
+    private static final int REREADS = 20;
+    private static final Duration REREAD_AFTER = Duration.ofMillis(10);
+
+    private final LogFolder folder;
+    private final Anchors anchors;
+    private final Receipts receipts = new Receipts();
+    private final List<Findings.Problem> problems = new ArrayList<>();
+    /** Heads that the chain must still pass through, by who vouches for them. */
+    private final Map<String, LogHead> awaited = new LinkedHashMap<>();
+
+    private long problemCount;
+    private String site = "";
+    private LogHead head = LogHead.START;
+
+    private Audit(LogFolder folder, Anchors anchors) {
+        this.folder = folder;
+        this.anchors = anchors;
+    }
+
+    public static Findings of(Path folder, Anchors anchors) throws IOException {
+        return new Audit(new LogFolder(folder), anchors).run();
+    }
+
+    private Findings run() throws IOException {
+        readSeal();
+        List<Path> files = folder.files();
+        if (files.isEmpty()) {
+            report(folder.path().toString(), "there is no boundary log here");
+        }
+        for (Path file : files) {
+            readFile(file);
+        }
+        Optional<LogHead> anchor = anchors.of(site);
+        if (anchors.given() && anchor.isEmpty()) {
+            report("the anchor", "it has no entry for this log's site");
+        } else if (site.isEmpty()) {
+            anchor.ifPresent(point -> await("the anchor", point));
+        }
+        awaited.forEach((witness, point) ->
+                report(witness, "it vouches for line " + point.seq() + ", which the log has lost or changed"));
+        return receipts.findings(site, head, anchor.map(LogHead::seq).orElse(0L), problemCount, problems);
+    }
+
+    private void readSeal() {
+        if (Files.exists(folder.seal())) {
+            try {
+                await("the seal", JsonFile.read(folder.seal(), LogHead.class));
+            } catch (IOException e) {
+                report("the seal", "it cannot be read");
+            }
+        }
+    }
+
+    private void await(String witness, LogHead point) {
+        if (!point.equals(LogHead.START)) {
+            awaited.put(witness, point);
+        }
+    }
+
+    private void readFile(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        for (int i = 0; i < REREADS && endsInMidLine(content); i++) {
+            LockSupport.parkNanos(REREAD_AFTER.toNanos()); // A running site may be writing that line just now.
+            content = Files.readAllBytes(file);
+        }
+        List<byte[]> lines = LogFolder.split(content);
+        for (int i = 0; i < lines.size(); i++) {
+            readLine(lines.get(i), file.getFileName() + ", line " + (i + 1));
+        }
+        if (endsInMidLine(content)) {
+            report(file.getFileName().toString(), "it ends in the middle of a line");
+        }
+    }
+
+    /** Goes on from each line as it stands, so that one fault is reported where it is and not at every later line. */
+    private void readLine(byte[] bytes, String place) {
+        JsonNode json = parse(bytes);
+        Optional<Line> line = Line.read(bytes);
+        if (line.isEmpty() || !json.isObject()) {
+            report(place, "it is not as the site wrote it");
+        } else if (line.get().head().seq() != head.seq() + 1) {
+            report(
+                    place,
+                    "it is number %d, where %d was due"
+                            .formatted(line.get().head().seq(), head.seq() + 1));
+        } else if (!line.get().follows(head)) {
+            report(place, "the line before it is not the one that it followed");
+        }
+        head = line.map(Line::head).orElseGet(() -> new LogHead(head.seq() + 1, Sha256.hex(bytes)));
+        if (json.isObject()) {
+            LineRules.breach(json).ifPresent(breach -> report(place, breach));
+            receipts.add(json);
+            if (site.isEmpty()) {
+                site = json.path("site").asText();
+                anchors.of(site).ifPresent(anchor -> await("the anchor", anchor));
+            }
+        }
+        awaited.values().removeIf(head::equals);
+    }
+
+    private static JsonNode parse(byte[] bytes) {
+        try {
+            return JSON.readTree(bytes);
+        } catch (IOException e) {
+            return MissingNode.getInstance();
+        }
+    }
+
+    private static boolean endsInMidLine(byte[] content) {
+        return content.length > 0 && content[content.length - 1] != '\n';
+    }
+
+    private void report(String place, String what) {
+        if (problemCount++ < MAX_PROBLEMS) {
+            problems.add(new Findings.Problem(place, what));
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package org.larkspur.site.boundary;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.larkspur.algebra.fragment.Refusal;
+
+/** Adds lines up by who received them. */
+final class Receipts {
+    private static final List<String> REFUSALS =
+            Arrays.stream(Refusal.values()).map(Refusal::name).toList();
+
+    private record Owner(String analyst, String job) {}
+
+    private final SortedMap<String, Received> byRecipient = new TreeMap<>();
+    private final SortedMap<String, Received> byAnalyst = new TreeMap<>();
+    private final Map<Owner, Received> byJob = new LinkedHashMap<>();
+    private final SortedMap<String, Long> refusals = new TreeMap<>();
+    private Received total = Received.NOTHING;
+
+    void add(JsonNode line) {
+        String what = line.path("what").asText();
+        Optional<String> refusal = REFUSALS.stream().filter(what::endsWith).findAny();
+        String time = line.path("time").asText();
+        JsonNode minRows = line.path("min_rows");
+        Received received = new Received(
+                1,
+                line.path("kind").asText().equals("aggregate") ? 1 : 0,
+                refusal.isPresent() ? 1 : 0,
+                line.path("cells").asLong(),
+                line.path("bytes").asLong(),
+                minRows.isNumber() ? minRows.asLong() : null,
+                time,
+                time);
+        total = total.then(received);
+        byRecipient.merge(line.path("to").asText(), received, Received::then);
+        refusal.ifPresent(reason -> refusals.merge(reason, 1L, Long::sum));
+        if (line.path("analyst").isTextual()) {
+            Owner owner =
+                    new Owner(line.get("analyst").asText(), line.path("job").asText());
+            byAnalyst.merge(owner.analyst(), received, Received::then);
+            byJob.merge(owner, received, Received::then);
+        }
+    }
+
+    Findings findings(String site, LogHead head, long anchor, long problemCount, List<Findings.Problem> problems) {
+        List<Findings.Job> jobs = byJob.entrySet().stream()
+                .map(job ->
+                        new Findings.Job(job.getKey().analyst(), job.getKey().job(), job.getValue()))
+                .sorted(Comparator.comparing(Findings.Job::analyst))
+                .toList();
+        return new Findings(site, head, anchor, problemCount, problems, total, byRecipient, byAnalyst, jobs, refusals);
+    }
+}
