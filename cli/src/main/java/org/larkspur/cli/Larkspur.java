@@ -4,6 +4,7 @@ import org.larkspur.cli.analyst.CancelCommand;
 import org.larkspur.cli.analyst.ExplainCommand;
 import org.larkspur.cli.analyst.FetchCommand;
 import org.larkspur.cli.analyst.RunCommand;
+import org.larkspur.cli.audit.AuditCommand;
 import org.larkspur.cli.cluster.ClusterCommand;
 import org.larkspur.cli.generate.GenerateCommand;
 import org.larkspur.cli.node.AuthorityCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
             AuthorityCommand.class,
             EnrolCommand.class,
             TokenCommand.class,
+            AuditCommand.class,
             GenerateCommand.class,
             AutoComplete.GenerateCompletion.class
         },

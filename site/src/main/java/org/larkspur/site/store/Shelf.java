@@ -50,7 +50,9 @@ final class Shelf implements AutoCloseable {
         if (!mapped.containsKey(id)) {
             Files.createDirectories(tables);
             Durable.move(draft.table(), pathOf(id));
-            find(id).orElseThrow(() -> new IOException(pathOf(id) + " did not read back as it was written"));
+            if (find(id).isEmpty()) {
+                throw new IOException(pathOf(id) + " did not read back as it was written");
+            }
         }
     }
 

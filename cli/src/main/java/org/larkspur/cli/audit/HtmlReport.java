@@ -1,0 +1,167 @@
+package org.larkspur.cli.audit;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.site.boundary.Findings;
+import org.larkspur.site.boundary.Received;
+import org.larkspur.site.policy.SitePolicy;
+
+/** One page that loads nothing, runs nothing and prints well. All text from the log is escaped: it may be forged. */
+record HtmlReport(Findings findings) {
+    private static final String STYLE = """
+            body { font: 15px/1.5 system-ui, sans-serif; color: #1d2430; max-width: 66rem; margin: 2rem auto; padding: 0 1rem }
+            h1 { margin-bottom: 0 } h2 { margin-top: 2rem; font-size: 1.15rem }
+            .verdict { padding: .8rem 1rem; border-left: 6px solid; font-size: 1.1rem }
+            .clean { border-color: #1a7f45; background: #e9f7ee } .failed { border-color: #b42318; background: #fdecea }
+            table { border-collapse: collapse; width: 100%; font-variant-numeric: tabular-nums }
+            th, td { padding: .25rem .6rem; border-bottom: 1px solid #dde1e7; text-align: left }
+            th { background: #f3f5f8 } .number { text-align: right } dt { font-weight: 600 } code { word-break: break-all }
+            """;
+    private static final List<String> AMOUNTS =
+            List.of("#Aggregates", "#Refused", "#Numbers", "#Bytes", "#Fewest rows", "First (UTC)", "Last (UTC)");
+
+    String page() {
+        String title = "What left " + escape(findings.site().isEmpty() ? "the site" : findings.site());
+        return """
+                <!doctype html>
+                <html lang="en">
+                <meta charset="utf-8">
+                <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+                <title>%s</title>
+                <style>%s</style>
+                <h1>%s</h1>
+                <p>An audit of its Larkspur boundary log, from %s to %s (UTC).</p>
+                %s
+                </html>
+                """.formatted(
+                        title,
+                        STYLE,
+                        title,
+                        escape(time(findings.total().first())),
+                        escape(time(findings.total().last())),
+                        String.join("\n", verdict(), summary(), tables(), meaning()));
+    }
+
+    private String verdict() {
+        if (findings.clean()) {
+            return "<p class=\"verdict clean\"><b>The log is whole and clean.</b> Its lines form one unbroken chain, and"
+                    + " each aggregate that it records rests on at least " + SitePolicy.LEAST_THRESHOLD + " rows.</p>";
+        }
+        return "<p class=\"verdict failed\"><b>The log fails the audit.</b> Problems found: "
+                + number(findings.problemCount()) + ". The figures below cannot be relied on.</p>\n"
+                + table(
+                        "Problems",
+                        List.of("Where", "What is wrong"),
+                        findings.problems().stream().map(problem -> List.of(problem.place(), problem.what())));
+    }
+
+    private String summary() {
+        Received total = findings.total();
+        String anchor = findings.anchor() > 0
+                ? "It was checked against an anchor, kept outside the site, at line " + number(findings.anchor()) + "."
+                : "<b>No anchor was given</b>, so this audit cannot show that the log was not rolled back or rewritten.";
+        return """
+                <p>The site released %s aggregates, holding %s numbers, to %s jobs of %s analysts, and refused %s requests.
+                With control messages, %s bytes left it.</p>
+                <p>The log ends at line %s, whose hash is <code>%s</code>. %s</p>""".formatted(
+                        number(total.aggregates()),
+                        number(total.cells()),
+                        number(findings.jobs().size()),
+                        number(findings.byAnalyst().size()),
+                        number(total.refusals()),
+                        number(total.bytes()),
+                        number(findings.head().seq()),
+                        findings.head().hash(),
+                        anchor);
+    }
+
+    private String tables() {
+        return String.join(
+                "\n",
+                byName("By receiving node", "Node", findings.byRecipient()),
+                table(
+                        "Why requests were refused",
+                        List.of("Reason", "#Times"),
+                        findings.refusals().entrySet().stream()
+                                .map(refusal -> List.of(
+                                        Refusal.valueOf(refusal.getKey()).reason(), number(refusal.getValue())))),
+                byName("By analyst", "Analyst", findings.byAnalyst()),
+                table(
+                        "By job",
+                        joined(List.of("Analyst", "Job"), AMOUNTS),
+                        findings.jobs().stream()
+                                .map(job -> joined(List.of(job.analyst(), job.job()), amounts(job.received())))));
+    }
+
+    private static String meaning() {
+        return """
+                <h2>How to read this</h2>
+                <dl>
+                <dt>Aggregate</dt><dd>A table of sums over many rows, such as one step of fitting a model.</dd>
+                <dt>Fewest rows</dt><dd>The site verified that each number rested on at least this many rows, or on none.</dd>
+                <dt>Control message</dt><dd>A heartbeat, a refusal, a confirmation, or the names and sizes of datasets.</dd>
+                <dt>What the audit cannot show</dt><dd>Aggregates are exact, so an analyst who sets out to compare lawful
+                ones may still learn about a borrower. That is why each is recorded against a name.</dd>
+                </dl>""";
+    }
+
+    private static String byName(String title, String column, Map<String, Received> rows) {
+        return table(
+                title,
+                joined(List.of(column), AMOUNTS),
+                rows.entrySet().stream().map(row -> joined(List.of(row.getKey()), amounts(row.getValue()))));
+    }
+
+    private static List<String> amounts(Received received) {
+        return List.of(
+                number(received.aggregates()),
+                number(received.refusals()),
+                number(received.cells()),
+                number(received.bytes()),
+                received.fewestRows() == null ? "-" : number(received.fewestRows()),
+                time(received.first()),
+                time(received.last()));
+    }
+
+    /** A heading that starts with {@code #} marks a column of numbers. A table with no rows is left out. */
+    private static String table(String title, List<String> headings, Stream<List<String>> rows) {
+        String body = rows.map(row -> row("td", headings, row)).collect(Collectors.joining("\n"));
+        List<String> names =
+                headings.stream().map(heading -> heading.replace("#", "")).toList();
+        return body.isEmpty()
+                ? ""
+                : "<h2>%s</h2>\n<table>\n%s\n%s\n</table>".formatted(title, row("th", headings, names), body);
+    }
+
+    private static String row(String tag, List<String> headings, List<String> cells) {
+        return IntStream.range(0, cells.size())
+                .mapToObj(i -> "<%s%s>%s</%1$s>"
+                        .formatted(
+                                tag, headings.get(i).startsWith("#") ? " class=\"number\"" : "", escape(cells.get(i))))
+                .collect(Collectors.joining("", "<tr>", "</tr>"));
+    }
+
+    private static List<String> joined(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    private static String number(long value) {
+        return String.format(Locale.ROOT, "%,d", value);
+    }
+
+    private static String time(String instant) {
+        return instant == null ? "-" : instant.replaceFirst("T(\\d\\d:\\d\\d:\\d\\d).*", " $1");
+    }
+
+    private static String escape(String text) {
+        return text.replace("&", "&amp;")
+                .replace("<", "&lt;")
+                .replace(">", "&gt;")
+                .replace("\"", "&quot;");
+    }
+}

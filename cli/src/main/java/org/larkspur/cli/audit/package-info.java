@@ -1,0 +1,2 @@
+/** The audit of a boundary log, for the terminal and for a compliance officer. */
+package org.larkspur.cli.audit;
