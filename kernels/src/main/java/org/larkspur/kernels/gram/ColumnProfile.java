@@ -1,13 +1,12 @@
 package org.larkspur.kernels.gram;
 
-import java.util.Arrays;
-
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static org.larkspur.kernels.gram.Panel.LANES;
 import static org.larkspur.kernels.gram.Panel.SPECIES;
 
+import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 
 /** Each column's range, its cells that are not zero, and its weighted squares about a pivot. NaN spoils only those. */

@@ -1,6 +1,5 @@
 package org.larkspur.kernels.gram;
 
-
 import static org.larkspur.kernels.gram.GramShape.BLOCK_CELLS;
 import static org.larkspur.kernels.gram.GramShape.BLOCK_HEIGHT;
 import static org.larkspur.kernels.gram.GramShape.BLOCK_WIDTH;

@@ -1,6 +1,5 @@
 package org.larkspur.kernels.gram;
 
-
 /**
  * How a table of cross products is cut into register blocks of 4 columns of one side by 3 vectors of the other. The
  * narrower side takes the 4, since padding it costs less, and a symmetric table has only the blocks that touch its upper

@@ -1,7 +1,6 @@
 package org.larkspur.kernels.gram;
 
 import java.util.Objects;
-
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 

@@ -1,6 +1,5 @@
 package org.larkspur.kernels.gram;
 
-
 import static jdk.incubator.vector.VectorOperators.EQ;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.NE;

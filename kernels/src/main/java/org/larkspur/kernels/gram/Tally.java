@@ -1,6 +1,5 @@
 package org.larkspur.kernels.gram;
 
-
 /**
  * What has been seen of the terms of one sum.
  *
