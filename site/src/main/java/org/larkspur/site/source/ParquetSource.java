@@ -61,13 +61,30 @@ final class ParquetSource implements RowSource {
                 .collect(Collectors.joining(", "));
         String query = "SELECT try_cast(\"key\" AS BIGINT), " + cells + " FROM " + table;
         double[] tile = new double[TILE_ROWS * columns.size()];
+        long missing = countRows();
         try (Connection connection = connect();
                 var statement = (DuckDBPreparedStatement) connection.prepareStatement(query);
                 DuckDBChunkedResult result = statement.query()) {
             while (result.nextChunk()) {
                 send(result.chunk(), tile, sink);
+                missing -= result.chunk().rowCount();
             }
         } catch (SQLException | IllegalStateException e) {
+            throw unreadable(e);
+        }
+        // DuckDB's stream of chunks ends without a word when it meets an error.
+        if (missing != 0) {
+            throw new ImportException(
+                    "only some of its rows can be read: it is damaged, or its row groups are too large");
+        }
+    }
+
+    private long countRows() throws ImportException {
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement();
+                ResultSet count = statement.executeQuery("SELECT count(*) FROM " + table)) {
+            return count.next() ? count.getLong(1) : 0;
+        } catch (SQLException e) {
             throw unreadable(e);
         }
     }

@@ -1,0 +1,64 @@
+package org.larkspur.site.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.DatasetName;
+
+class PolicyFileTest {
+    private static final AnalystId ADA = new AnalystId("ada");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aChangeBindsTheNextRequest() throws IOException {
+        Path file = folder.resolve("policy.json");
+        SitePolicy.OPEN.write(file);
+        PolicyFile policy = new PolicyFile(file);
+        assertThat(policy.current().admits(ADA)).isTrue();
+
+        Files.writeString(file, "{\"threshold\": 80, \"analysts\": [\"bob\"], \"datasets\": [\"loans\"]}");
+        assertThat(policy.current().threshold()).isEqualTo(80);
+        assertThat(policy.current().admits(ADA)).isFalse();
+        assertThat(policy.current().admits(new AnalystId("bob"))).isTrue();
+        assertThat(policy.current().admits(new DatasetName("loans"))).isTrue();
+        assertThat(policy.current().admits(new DatasetName("margins"))).isFalse();
+
+        Files.delete(file);
+        assertThat(policy.current().admits(new AnalystId("bob"))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "null",
+                "{\"threshold\": 49, \"analysts\": [\"*\"], \"datasets\": [\"*\"]}",
+                "{\"threshold\": 50, \"analysts\": [\"*\"]}",
+                "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"analyst\": [\"bob\"]}",
+                "{\"threshold\": 50, \"analysts\": [\"bob\"], \"analysts\": [\"*\"], \"datasets\": [\"*\"]}"
+            })
+    void aBrokenFileAdmitsNobodyUntilItIsMended(String broken) throws IOException {
+        Path file = folder.resolve("policy.json");
+        new SitePolicy(70, Set.of("*"), Set.of("*")).write(file);
+        PolicyFile policy = new PolicyFile(file);
+
+        Files.writeString(file, broken);
+        assertThat(policy.current().admits(ADA)).isFalse();
+        assertThat(policy.current().threshold()).isEqualTo(70);
+        assertThatThrownBy(() -> new PolicyFile(file)).isInstanceOf(IOException.class);
+
+        SitePolicy.OPEN.write(file);
+        assertThat(policy.current().admits(ADA)).isTrue();
+    }
+}

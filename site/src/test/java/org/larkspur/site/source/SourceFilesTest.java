@@ -1,0 +1,178 @@
+package org.larkspur.site.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.id.DatasetName;
+
+class SourceFilesTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void csvDoublesRoundTripExactly() throws Exception {
+        double[] values = new SplittableRandom(1)
+                .longs(20_000)
+                .mapToDouble(Double::longBitsToDouble)
+                .filter(Double::isFinite)
+                .toArray();
+        Path file = csv(IntStream.range(0, values.length)
+                .mapToObj(i -> String.format(Locale.ROOT, "%s,%d,%.17g\n", values[i], i, values[i]))
+                .collect(Collectors.joining("", "shortest,key,long\n", "")));
+        read(file)
+                .forEach((key, row) -> assertThat(row).containsExactly(values[key.intValue()], values[key.intValue()]));
+    }
+
+    @Test
+    void csvAsSpreadsheetsAndRWriteIt() throws Exception {
+        Path file = csv("\uFEFF\"key\",\"a, b\",c\r\n7, 1e3 ,TRUE\r\n\r\n-2,NA,\r\n9,\"-inf\",false");
+        assertThat(SourceFiles.open(file).columns()).containsExactly("a, b", "c");
+        assertThat(read(file))
+                .isEqualTo(Map.of(
+                        7L, List.of(1000.0, 1.0),
+                        -2L, List.of(Double.NaN, Double.NaN),
+                        9L, List.of(Double.NEGATIVE_INFINITY, 0.0)));
+    }
+
+    @ParameterizedTest
+    @org.junit.jupiter.params.provider.CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            id,a;1,2            | column 'key' is missing
+            key,a,a;1,2,3       | column 'a' appears twice
+            key,,a;1,2,3        | column 2 has no name
+            key;1               | no column but 'key'
+            key,a;1,2;1.5,2     | column 'key' is not a 64-bit integer in line 3
+            key,a;,2            | column 'key' is not a 64-bit integer in line 2
+            key,a,b;1,2,secret7 | column 'b' is not a number in line 2
+            key,a;1,12d         | column 'a' is not a number in line 2
+            key,a,b;1,2,3;2,3   | line 3 ends before column 'b'
+            key,a;1,2,3         | line 2 goes on past the last column, 'a'
+            key,a;1,"secret7    | not CSV
+            ;                   | empty
+            """)
+    void aBadCsvFileIsRefusedByPlaceAndNeverByValue(String lines, String problem) throws IOException {
+        Path file = csv(lines.replace(';', '\n'));
+        assertThatThrownBy(() -> read(file))
+                .isInstanceOf(ImportException.class)
+                .hasMessageContaining(problem)
+                .hasMessageNotContaining("secret7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"uncompressed", "snappy", "zstd", "gzip"})
+    void parquetOfEveryNumericType(String codec) throws Exception {
+        Path file = parquet("""
+                SELECT 3::TINYINT a, i::INTEGER AS key, 0.25::FLOAT "b ""x"" c", 1.5::DECIMAL(9, 2) d, i % 2 = 0 e,
+                       nullif(i, 4000)::UBIGINT f, i / 7 g, i __index_level_0__ FROM range(5000) t(i)""", codec);
+        assertThat(SourceFiles.open(file).columns()).containsExactly("a", "b \"x\" c", "d", "e", "f", "g");
+        Map<Long, List<Double>> rows = read(file);
+        assertThat(rows).hasSize(5000);
+        assertThat(rows.get(4000L)).containsExactly(3.0, 0.25, 1.5, 1.0, Double.NaN, 4000 / 7.0);
+        assertThat(rows.get(4999L)).containsExactly(3.0, 0.25, 1.5, 0.0, 4999.0, 4999 / 7.0);
+    }
+
+    @ParameterizedTest
+    @org.junit.jupiter.params.provider.CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT 1 id, 2 a                       | column 'key' is missing
+            SELECT 1.0::DOUBLE AS key, 2 a         | column 'key' is DOUBLE
+            SELECT NULL::BIGINT AS key, 2 a        | column 'key' has a value that is null
+            SELECT 1 AS key, 'x' region            | column 'region' is VARCHAR
+            SELECT 1 AS key, DATE '2020-01-01' due | column 'due' is DATE
+            """)
+    void aBadParquetFileIsRefusedByColumn(String query, String problem) throws SQLException {
+        Path file = parquet(query, "snappy");
+        assertThatThrownBy(() -> read(file)).isInstanceOf(ImportException.class).hasMessageContaining(problem);
+    }
+
+    @Test
+    void damageInALateRowGroupIsNotTakenForTheEnd() throws Exception {
+        Path file = parquet("SELECT i AS key, sin(i) a FROM range(1000000) t(i)", "zstd");
+        byte[] bytes = Files.readAllBytes(file);
+        Arrays.fill(bytes, bytes.length * 6 / 8, bytes.length * 7 / 8, (byte) -1);
+        Files.write(file, bytes);
+        assertThatThrownBy(() -> SourceFiles.open(file).sendTo((key, cells, from) -> {}))
+                .hasMessageContaining("damaged");
+
+        Files.write(file, Arrays.copyOf(bytes, 1000));
+        assertThatThrownBy(() -> read(file)).hasMessageContaining("damaged");
+    }
+
+    @Test
+    void aFoldersNameIsNeitherAPatternNorAColumn() throws Exception {
+        Path odd = Files.createDirectory(folder.resolve("year=2020")).resolve("it's [1]*");
+        Path file = Files.move(
+                parquet("SELECT 1 AS key, 2 a", "snappy"),
+                Files.createDirectory(odd).resolve("loans.parquet"));
+        assertThat(read(file)).isEqualTo(Map.of(1L, List.of(2.0)));
+    }
+
+    @Test
+    void aDatasetHasOneFile() throws Exception {
+        assertThatThrownBy(() -> SourceFiles.in(folder)).hasMessageContaining("no .parquet or .csv file");
+        csv("key,a\n1,2\n");
+        Files.writeString(folder.resolve("notes.txt"), "");
+        assertThat(SourceFiles.in(folder)).containsOnlyKeys(new DatasetName("loans"));
+        parquet("SELECT 1 AS key, 2 a", "snappy");
+        assertThatThrownBy(() -> SourceFiles.in(folder))
+                .hasMessageContaining("loans.parquet: the same dataset is also in loans.csv");
+    }
+
+    @Test
+    void rowsAreSortedInFarLessMemoryThanTheyFill() throws Exception {
+        List<Long> keys =
+                new ArrayList<>(new SplittableRandom(2).longs(10_000).boxed().toList());
+        Path file = csv(keys.stream()
+                .map(key -> key + "," + key % 1000 + ",1\n")
+                .collect(Collectors.joining("", "key,a,b\n", "")));
+        List<Long> seen = new ArrayList<>();
+        new SortedRows(SourceFiles.open(file), folder.resolve("runs"), 5000).sendTo((key, cells, from) -> {
+            assertThat(cells[from]).isEqualTo((double) (key % 1000));
+            seen.add(key);
+        });
+        Collections.sort(keys);
+        assertThat(seen).isEqualTo(keys);
+        assertThat(folder.resolve("runs")).doesNotExist();
+    }
+
+    private Path csv(String text) throws IOException {
+        return Files.writeString(folder.resolve("loans.csv"), text);
+    }
+
+    private Path parquet(String query, String codec) throws SQLException {
+        Path file = folder.resolve("loans.parquet");
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            statement.execute("COPY (" + query + ") TO '" + file + "' (FORMAT parquet, COMPRESSION " + codec + ")");
+        }
+        return file;
+    }
+
+    private static Map<Long, List<Double>> read(Path file) throws IOException, ImportException {
+        RowSource source = SourceFiles.open(file);
+        int width = source.columns().size();
+        Map<Long, List<Double>> rows = new HashMap<>();
+        source.sendTo((key, cells, from) ->
+                rows.put(key, Arrays.stream(cells, from, from + width).boxed().toList()));
+        return rows;
+    }
+}

@@ -1,0 +1,131 @@
+package org.larkspur.site.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.larkspur.site.store.Disks.LOANS;
+import static org.larkspur.site.store.Disks.firstCell;
+import static org.larkspur.site.store.Disks.rows;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.RowSource;
+
+class PublishingTest {
+    private Disks disks;
+
+    @BeforeEach
+    void makeDisks(@TempDir Path root) {
+        disks = new Disks(root);
+    }
+
+    @Test
+    void aVersionIsNamedAfterItsContentAndTheSitesSecret() throws Exception {
+        try (SiteStore store = disks.open(all(1));
+                SiteStore other = new Disks(disks.root().resolve("other")).open(all(1))) {
+            DataVersion first = store.current().version();
+            assertThat(other.current().version()).isNotEqualTo(first);
+            assertThat(store.publish(Map.of(LOANS, all(2)))).isNotEqualTo(first);
+            assertThat(store.publish(Map.of(LOANS, rows(LongStream.range(0, 200).map(i -> 199 - i), key -> 1))))
+                    .isEqualTo(first);
+            assertThat(store.current().version()).isEqualTo(first);
+        }
+    }
+
+    @Test
+    void anOldVersionStaysUntilItsLastPinGoes() throws Exception {
+        try (SiteStore store = disks.open(all(1))) {
+            List<DataVersion> heard = new ArrayList<>();
+            store.onPublish(() -> heard.add(store.current().version()));
+            Pin one = store.pinCurrent();
+            DataVersion old = one.snapshot().version();
+            assertThat(List.of(store.publish(Map.of(LOANS, all(2))))).isEqualTo(heard);
+            Pin two = store.pin(old).orElseThrow();
+            one.close();
+            one.close();
+            store.upkeep(0);
+            assertThat(firstCell(two.snapshot(), "loans")).isEqualTo(1);
+            assertThat(disks.files(disks.state())).hasSize(2);
+
+            two.close();
+            store.upkeep(0);
+            assertThat(store.pin(old)).isEmpty();
+            assertThat(disks.files(disks.state())).hasSize(1);
+            assertThat(store.intact()).isTrue();
+            assertThat(firstCell(store.current(), "loans")).isEqualTo(2);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1,0,0,false",
+        "49,0,0,false",
+        "0,49,0,false",
+        "0,0,49,false",
+        "17,16,16,false",
+        "0,0,0,true",
+        "50,0,0,true",
+        "0,50,0,true",
+        "0,0,50,true",
+        "17,17,16,true"
+    })
+    void aVersionDiffersInNoRowsOrAtLeastFifty(int changed, int added, int removed, boolean lawful) throws Exception {
+        try (SiteStore store = disks.open(all(1))) {
+            DataVersion before = store.current().version();
+            var next = Map.of(
+                    LOANS,
+                    rows(
+                            LongStream.range(removed, 200 + added),
+                            key -> key >= 100 && key < 100 + changed ? Math.nextUp(1.0) : 1));
+            if (lawful) {
+                assertThat(store.publish(next).equals(before)).isEqualTo(changed + added + removed == 0);
+            } else {
+                assertThatThrownBy(() -> store.publish(next))
+                        .hasMessageContaining("in " + (changed + added + removed) + " rows");
+                assertThat(store.current().version()).isEqualTo(before);
+            }
+        }
+    }
+
+    @Test
+    void manyChangesInOneDatasetDoNotHideAFewInAnother() throws Exception {
+        DatasetName margins = new DatasetName("margins");
+        try (SiteStore store = disks.open(all(1))) {
+            store.publish(Map.of(margins, all(5)));
+            var next = Map.of(LOANS, all(2), margins, rows(LongStream.range(0, 201), key -> 5));
+            assertThatThrownBy(() -> store.publish(next)).hasMessageContaining("'margins'");
+        }
+    }
+
+    @Test
+    void oneBadFileLeavesNothingOfThePublicationBehind() throws Exception {
+        try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), disks.csv("first", "loans", 1))) {
+            Snapshot before = store.current();
+            Path next = disks.csv("next", "loans", 2);
+            Files.writeString(next.resolve("margins.csv"), "key,rate\n1,high\n");
+            List<Path> files = disks.files(disks.root());
+
+            assertThatThrownBy(() -> store.publish(next))
+                    .isInstanceOf(ImportException.class)
+                    .hasMessage(next.resolve("margins.csv") + ": column 'rate' is not a number in line 2");
+            assertThat(store.current()).isSameAs(before);
+            assertThat(disks.files(disks.root())).isEqualTo(files);
+        }
+    }
+
+    private static RowSource all(double value) {
+        return rows(LongStream.range(0, 200), key -> value);
+    }
+}

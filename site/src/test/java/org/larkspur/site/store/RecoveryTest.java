@@ -1,0 +1,174 @@
+package org.larkspur.site.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.larkspur.site.store.Disks.firstCell;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.site.source.ImportException;
+
+class RecoveryTest {
+    private static final Duration LONG_GRACE = Duration.ofHours(1);
+
+    private Disks disks;
+    private Path source;
+    private DataVersion first;
+
+    @BeforeEach
+    void publishTheFirstVersion(@TempDir Path root) throws Exception {
+        disks = new Disks(root);
+        disks.csv("source", "margins", 9);
+        source = disks.csv("source", "loans", 1);
+        try (SiteStore store = open(Duration.ZERO)) {
+            first = store.current().version();
+        }
+    }
+
+    @Test
+    void aSoundDiskNeedsNoSourceFiles() throws Exception {
+        Leftovers.delete(source, Set.of());
+        try (SiteStore store = open(Duration.ZERO)) {
+            assertThat(store.current().version()).isEqualTo(first);
+        }
+    }
+
+    @Test
+    void anEmptyDiskComesBackWithTheNewestVersionAndThePinnedOne() throws Exception {
+        DataVersion second = publishSecond();
+        Leftovers.delete(disks.state(), Set.of());
+        try (SiteStore store = open(LONG_GRACE)) {
+            store.upkeep(0);
+            assertThat(store.current().version()).isEqualTo(second);
+            assertThat(firstCell(store.current(), "loans")).isEqualTo(2);
+            assertThat(firstCell(store.current(), "margins")).isEqualTo(9);
+            assertThat(firstCell(store.pin(first).orElseThrow().snapshot(), "loans"))
+                    .isEqualTo(1);
+        }
+        try (SiteStore store = open(Duration.ZERO)) {
+            store.upkeep(0);
+            assertThat(store.pin(first)).isEmpty();
+        }
+    }
+
+    @Test
+    void anOldDiskIsNotBelieved() throws Exception {
+        Set<Path> oldDisk = Set.copyOf(disks.files(disks.state()));
+        DataVersion second = publishSecond();
+        Leftovers.delete(disks.state().resolve("tables"), oldDisk);
+        try (SiteStore store = open(LONG_GRACE)) {
+            assertThat(store.current().version()).isEqualTo(second);
+            assertThat(firstCell(store.current(), "loans")).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void anOldVersionWhoseSourceHasChangedIsGoneRatherThanWrong() throws Exception {
+        DataVersion second = publishSecond();
+        disks.csv("source", "loans", 3);
+        Leftovers.delete(disks.state(), Set.of());
+        try (SiteStore store = open(LONG_GRACE)) {
+            assertThat(store.current().version()).isEqualTo(second);
+            assertThat(store.pin(first)).isEmpty();
+        }
+    }
+
+    @Test
+    void losingADiskIsNoWayRoundTheRuleOfFiftyChanges() throws Exception {
+        Path file = source.resolve("loans.csv");
+        Files.writeString(file, Files.readString(file).replace("\n7,1.0", "\n7,5.0"));
+        Leftovers.delete(disks.state(), Set.of());
+        assertThatThrownBy(() -> open(LONG_GRACE)).hasMessageContaining("in 1 rows");
+
+        disks.csv("source", "loans", 3);
+        try (SiteStore store = open(LONG_GRACE)) {
+            assertThat(firstCell(store.current(), "loans")).isEqualTo(3);
+            assertThat(store.pin(first)).isEmpty();
+        }
+    }
+
+    /** In the cells, in the footer, and in the footer's length. */
+    @ParameterizedTest
+    @ValueSource(ints = {7, 880, -6})
+    void aFlippedBitIsHealedAtStart(int offset) throws Exception {
+        for (Path table : disks.files(disks.state())) {
+            flip(table, offset);
+        }
+        assertServesTheFirstVersion();
+    }
+
+    @Test
+    void whatACrashLeavesIsClearedAway() throws Exception {
+        List<Path> files = disks.files(disks.root());
+        Files.write(disks.files(disks.state()).getFirst(), new byte[0]);
+        Files.write(disks.state().resolve("drafts/loans.table"), new byte[100]);
+        Files.write(disks.state().resolve("drafts/loans.runs"), new byte[100]);
+        Files.write(disks.marks().resolve("archive/half-copied.csv"), new byte[100]);
+        assertServesTheFirstVersion();
+        assertThat(disks.files(disks.root())).isEqualTo(files);
+    }
+
+    @Test
+    void aWriteWhileRunningShowsAtOnceAndSilentRotAtTheNextScrub() throws Exception {
+        Path table = disks.files(disks.state()).getFirst();
+        FileTime longAgo = FileTime.fromMillis(1000);
+        Files.setLastModifiedTime(table, longAgo);
+        try (SiteStore store = open(Duration.ZERO)) {
+            store.upkeep(1 << 20);
+            assertThat(store.intact()).isTrue();
+            flip(table, 7);
+            assertThat(store.intact()).isFalse();
+
+            Files.setLastModifiedTime(table, longAgo);
+            store.upkeep(1 << 20);
+            assertThat(store.intact()).isFalse();
+        }
+        assertServesTheFirstVersion();
+    }
+
+    private SiteStore open(Duration grace) throws IOException, ImportException {
+        return SiteStore.open(disks.settings(grace), source);
+    }
+
+    /** The owner's folder is emptied afterwards: only the archive can bring this version back. */
+    private DataVersion publishSecond() throws IOException, ImportException {
+        try (SiteStore store = open(Duration.ZERO)) {
+            Path folder = disks.csv("next", "loans", 2);
+            DataVersion second = store.publish(folder);
+            Leftovers.delete(folder, Set.of());
+            return second;
+        }
+    }
+
+    private void assertServesTheFirstVersion() throws IOException, ImportException {
+        try (SiteStore store = open(Duration.ZERO)) {
+            assertThat(store.current().version()).isEqualTo(first);
+            assertThat(firstCell(store.current(), "loans")).isEqualTo(1);
+            assertThat(firstCell(store.current(), "margins")).isEqualTo(9);
+            assertThat(store.current().tables().get(Disks.LOANS).holding().meanKey())
+                    .isEqualTo(49.5);
+        }
+    }
+
+    private static void flip(Path path, int offset) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            long position = Math.floorMod(offset, file.length());
+            file.seek(position);
+            int value = file.read();
+            file.seek(position);
+            file.write(value ^ 1);
+        }
+    }
+}

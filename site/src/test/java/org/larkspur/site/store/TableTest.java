@@ -1,0 +1,124 @@
+package org.larkspur.site.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+import static org.larkspur.site.store.Disks.LOANS;
+import static org.larkspur.site.store.Disks.rows;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.RowSource;
+
+class TableTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void rowsComeBackInKeyOrderInAlignedBlocks() throws Exception {
+        try (SiteStore store =
+                new Disks(root).open(rows(LongStream.range(0, 2500).map(i -> i * 7 % 2500), key -> key))) {
+            Table table = store.current().tables().get(LOANS);
+            assertThat(table.blocks()).isEqualTo(3);
+            assertThat(table.block(2).byteSize()).isEqualTo((2500 - 2048) * 16);
+            for (int row = 0; row < 2500; row++) {
+                MemorySegment block = table.block(row / 1024);
+                assertThat(block.address() % 64).isZero();
+                assertThat(block.getAtIndex(ValueLayout.JAVA_DOUBLE, row % 1024 * 2))
+                        .isEqualTo((double) row);
+            }
+        }
+    }
+
+    @Test
+    void statisticsSkipMissingCellsAndSurviveALargeMean() throws Exception {
+        RowSource source = rows(LongStream.range(0, 4010), key -> key < 10 ? Double.NaN : 1e12 + key % 2 * 2);
+        try (SiteStore store = new Disks(root).open(source)) {
+            Table table = store.current().tables().get(LOANS);
+            ColumnStatistics a = table.statistics(0);
+            assertThat(List.of(a.min(), a.max(), a.mean())).containsExactly(1e12, 1e12 + 2, 1e12 + 1);
+            assertThat(a.deviation()).isCloseTo(1, within(1e-6));
+            assertThat(a.nonFinite()).isEqualTo(10);
+            assertThat(table.statistics(1)).isEqualTo(new ColumnStatistics(0, 0, 0, 0, 0, 0));
+        }
+    }
+
+    @Test
+    void lendersDigestsAddUpToThePartnersUnlessOneKeyDiffers() throws Exception {
+        KeyDigest lenders = holding("one", LongStream.range(0, 1500))
+                .keys()
+                .plus(holding("two", LongStream.range(1500, 2000)).keys());
+        assertThat(holding("partner", LongStream.range(0, 2000).map(i -> 1999 - i))
+                        .keys())
+                .isEqualTo(lenders);
+        assertThat(holding("other", LongStream.range(0, 2000).map(i -> i == 7 ? 2007 : i))
+                        .keys())
+                .isNotEqualTo(lenders);
+    }
+
+    @Test
+    void theMeanKeyDoesNotOverflow() throws Exception {
+        assertThat(holding("high", LongStream.range(0, 3000).map(i -> Long.MAX_VALUE - i * (1L << 20)))
+                        .meanKey())
+                .isEqualTo(0x1p63 - 1499.5 * (1L << 20));
+        assertThat(holding("low", LongStream.range(-100, 0)).meanKey()).isEqualTo(-50.5);
+    }
+
+    @Test
+    void aTableBelowTheThresholdSaysNothingOfItsKeys() throws Exception {
+        Holding few = holding("few", LongStream.range(1, 50));
+        assertThat(few.meanKey()).isZero();
+        assertThat(few.keys()).isEqualTo(KeyDigest.EMPTY);
+        assertThat(holding("enough", LongStream.range(1, 51)).meanKey()).isEqualTo(25.5);
+    }
+
+    @Test
+    void duplicateKeysAndEmptyTablesAreRefused() {
+        assertThatThrownBy(() -> holding("twice", LongStream.of(5, 1, 9, 5)))
+                .hasMessageContaining("loans: column 'key' has a duplicate");
+        assertThatThrownBy(() -> holding("none", LongStream.empty())).hasMessageContaining("loans: it has no rows");
+    }
+
+    /** The file is sparse, so its 24 GB cost no disk. */
+    @Test
+    void rowsAndOffsetsBeyondTheLargestInt() throws IOException {
+        long rows = 3_000_000_001L;
+        int[] checksums = new int[(int) Math.ceilDiv(rows, Table.BLOCK_ROWS)];
+        var statistics = List.of(new ColumnStatistics(0, 0, 0, 0, 0, 0));
+        Footer footer =
+                new Footer(new TableId("large"), List.of("a"), rows, 0, KeyDigest.EMPTY, 0, statistics, checksums);
+        Path path = root.resolve("large");
+        try (FileChannel file = FileChannel.open(
+                path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, StandardOpenOption.SPARSE)) {
+            file.write(ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN).putDouble(0, 42), (rows - 1) * 8);
+            file.write(footer.encode(), rows * 8);
+        }
+        try (TableFile file = TableFile.map(path).orElseThrow()) {
+            Table table = new MappedTable(new SiteId("s"), LOANS, file, 50);
+            int last = table.blocks() - 1;
+            assertThat(table.rows()).isEqualTo(rows);
+            assertThat(table.block(last).getAtIndex(ValueLayout.JAVA_DOUBLE, table.rowsIn(last) - 1))
+                    .isEqualTo(42);
+        }
+    }
+
+    private Holding holding(String site, LongStream keys) throws IOException, ImportException {
+        try (SiteStore store = new Disks(root.resolve(site)).open(rows(keys, key -> 1))) {
+            return store.current().tables().get(LOANS).holding();
+        }
+    }
+}
