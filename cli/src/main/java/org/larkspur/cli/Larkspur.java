@@ -10,6 +10,7 @@ import org.larkspur.cli.generate.GenerateCommand;
 import org.larkspur.cli.node.AuthorityCommand;
 import org.larkspur.cli.node.CoordinatorCommand;
 import org.larkspur.cli.node.EnrolCommand;
+import org.larkspur.cli.node.PublishCommand;
 import org.larkspur.cli.node.SiteCommand;
 import org.larkspur.cli.node.TokenCommand;
 import picocli.AutoComplete;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             SiteCommand.class,
             CoordinatorCommand.class,
+            PublishCommand.class,
             AuthorityCommand.class,
             EnrolCommand.class,
             TokenCommand.class,

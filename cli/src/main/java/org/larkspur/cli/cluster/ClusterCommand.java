@@ -2,6 +2,7 @@ package org.larkspur.cli.cluster;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -46,6 +47,15 @@ public final class ClusterCommand {
     void heal(@Mixin FolderOption dir, @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
         dir.cluster().setCut(node, false);
+    }
+
+    @Command(description = "Publishes FOLDER/<dataset>.parquet or .csv as a site's new data version.")
+    void publish(
+            @Mixin FolderOption dir,
+            @Parameters(paramLabel = "SITE") String site,
+            @Parameters(paramLabel = "FOLDER") Path source)
+            throws IOException {
+        out().println(site + " now serves version " + dir.cluster().publish(site, source) + ".");
     }
 
     @Command(description = "Prints the bytes that each site has sent and received, counted on its link, as JSON.")
