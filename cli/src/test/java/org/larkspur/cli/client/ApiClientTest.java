@@ -1,0 +1,95 @@
+package org.larkspur.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Exit;
+
+class ApiClientTest {
+    private static final JobRequest REQUEST = new JobRequest("print(1)", Map.of(), null, Map.of());
+
+    private final List<HttpServer> servers = new ArrayList<>();
+    private final List<String> requests = new CopyOnWriteArrayList<>();
+
+    private record Reply(int status, String text) {}
+
+    @AfterEach
+    void stopServers() {
+        servers.forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void submitsTheSameRequestUntilALeaderTakesIt() throws Exception {
+        URI dead = coordinator();
+        servers.getFirst().stop(0);
+        URI leader = coordinator(new Reply(503, "{}"), new Reply(202, "{\"id\": \"j1\"}"));
+        Reply redirect = new Reply(307, leader + "/v1/jobs");
+        URI follower = coordinator(redirect, redirect);
+
+        assertThat(client(Duration.ofMinutes(1), dead, follower).submit(REQUEST))
+                .isEqualTo("j1");
+        assertThat(requests).hasSize(4).containsOnly(requests.getFirst());
+        assertThat(requests.getFirst()).startsWith("Bearer t0k3n ").contains(REQUEST.requestId());
+    }
+
+    @Test
+    void aRefusalKeepsItsCodeLineAndHint() throws Exception {
+        URI api = coordinator(new Reply(400, """
+            {"error": {"code": "TOO_FEW_ROWS", "message": "few", "line": 7, "hint": "widen"}}"""));
+        assertThatThrownBy(() -> client(Duration.ZERO, api).submit(REQUEST))
+                .isInstanceOfSatisfying(
+                        LarkspurException.class,
+                        failure -> assertThat(List.of(failure.code(), failure.line(), failure.hint()))
+                                .isEqualTo(List.of(ErrorCode.TOO_FEW_ROWS, 7, "widen")));
+    }
+
+    @Test
+    void givesUpWhenNobodyLeads() throws Exception {
+        URI api = coordinator(new Reply(503, "{}"));
+        assertThatThrownBy(() -> client(Duration.ZERO, api).submit(REQUEST))
+                .isInstanceOfSatisfying(
+                        CommandFailure.class,
+                        failure -> assertThat(failure.exit()).isEqualTo(Exit.UNAVAILABLE));
+    }
+
+    private static ApiClient client(Duration patience, URI... coordinators) {
+        return new ApiClient(HttpClient.newHttpClient(), List.of(coordinators), "t0k3n", patience);
+    }
+
+    private URI coordinator(Reply... replies) throws IOException {
+        Iterator<Reply> next = List.of(replies).iterator();
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        server.createContext("/", exchange -> {
+            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+            requests.add(exchange.getRequestHeaders().getFirst("Authorization") + " " + body);
+            Reply reply = next.next();
+            if (reply.status() == 307) {
+                exchange.getResponseHeaders().add("Location", reply.text());
+            }
+            exchange.sendResponseHeaders(reply.status(), 0);
+            exchange.getResponseBody().write(reply.text().getBytes(StandardCharsets.UTF_8));
+            exchange.close();
+        });
+        server.start();
+        servers.add(server);
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+}

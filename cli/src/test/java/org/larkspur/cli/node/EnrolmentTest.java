@@ -1,0 +1,91 @@
+package org.larkspur.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Base64;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.cli.Exit;
+import org.larkspur.cli.Invocation;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.protocol.identity.Identity;
+import org.larkspur.protocol.identity.Role;
+import org.larkspur.protocol.identity.SigningRequest;
+
+class EnrolmentTest {
+    @TempDir
+    private Path scratch;
+
+    private Path authority;
+    private Path keys;
+    private Path request;
+
+    @BeforeEach
+    void askToJoin() {
+        authority = scratch.resolve("ca");
+        keys = scratch.resolve("keys");
+        request = keys.resolve(SigningRequest.FILE);
+        Invocation.of("authority", "create", authority).succeeded();
+        Invocation.of("enrol", "request", "bank", "--keys", keys).succeeded();
+    }
+
+    @Test
+    void aSiteGetsACertificateForTheKeyThatItKept() throws IOException, GeneralSecurityException {
+        sign("bank").succeeded();
+        Credentials credentials = Credentials.load(keys);
+        credentials.certificate().verify(credentials.authority().getPublicKey());
+        assertThat(credentials.identity()).isEqualTo(new Identity("bank", Role.SITE));
+        assertThat(credentials.certificate().getPublicKey())
+                .isEqualTo(SigningRequest.read(request).key());
+    }
+
+    @Test
+    void oneNodesRequestCannotEarnAnothersName() {
+        sign("rival").failed(Exit.FAILED, "from bank, not from rival");
+    }
+
+    @Test
+    void aRequestThatWasAlteredIsRefused() throws IOException {
+        byte[] der = Base64.getMimeDecoder().decode(Files.readString(request).replaceAll("-----[A-Z ]+-----", ""));
+        byte[] altered = new String(der, StandardCharsets.ISO_8859_1)
+                .replace("bank", "tank")
+                .getBytes(StandardCharsets.ISO_8859_1);
+        Files.writeString(
+                request,
+                "-----BEGIN CERTIFICATE REQUEST-----\n%s\n-----END CERTIFICATE REQUEST-----\n"
+                        .formatted(Base64.getMimeEncoder().encodeToString(altered)));
+        sign("tank").failed(Exit.FAILED, "not signed with the key");
+    }
+
+    @Test
+    void keysAreNeverOverwritten() {
+        Invocation.of("authority", "create", authority).failed(Exit.FAILED, "already");
+        Invocation.of("enrol", "request", "bank", "--keys", keys).failed(Exit.FAILED, "already");
+    }
+
+    @Test
+    void tokensAreStoredAsHashesAndRevokedByAnalyst() throws IOException {
+        Path file = scratch.resolve("tokens");
+        String token =
+                Invocation.of("token", "issue", file, "ada").succeeded().out().strip();
+        Invocation.of("token", "issue", file, "nevada").succeeded();
+        assertThat(file)
+                .content()
+                .matches("[0-9a-f]{64} ada\n[0-9a-f]{64} nevada\n")
+                .doesNotContain(token);
+
+        Invocation.of("token", "revoke", file, "ada").succeeded();
+        assertThat(file).content().matches("[0-9a-f]{64} nevada\n");
+        Invocation.of("token", "revoke", file, "ada").failed(Exit.FAILED, "no token");
+    }
+
+    private Invocation sign(String name) {
+        return Invocation.of("enrol", "sign", "site", name, request, "--authority", authority, "--out", keys);
+    }
+}
