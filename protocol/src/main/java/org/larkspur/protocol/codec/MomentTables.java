@@ -10,13 +10,12 @@ import org.larkspur.protocol.Wire;
 public final class MomentTables {
     private MomentTables() {}
 
-    public static ByteString encode(MomentTable table) {
+    public static Wire.MomentTable encode(MomentTable table) {
         return Wire.MomentTable.newBuilder()
                 .setLeftPivot(Matrices.aggregate(table.leftPivot()))
                 .setRightPivot(Matrices.aggregate(table.rightPivot()))
                 .setCells(Matrices.aggregate(table.cells()))
-                .build()
-                .toByteString();
+                .build();
     }
 
     public static MomentTable decode(ByteString bytes) {

@@ -15,6 +15,9 @@ public interface Link {
         /** Throwing closes the link. */
         void received(ByteString message);
 
+        /** Some bytes have come, perhaps only part of a message: a long one on a slow link is not silence. */
+        default void stirred() {}
+
         /** Called once, whichever end closed it, and also if it never came up. */
         void closed();
     }

@@ -2,6 +2,7 @@ package org.larkspur.protocol.link;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -48,7 +49,7 @@ public final class LinkDialer implements Dialer {
                 .flowControlWindow(GrpcLink.WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_FRAME_BYTES)
                 .build();
-        Outgoing link = new Outgoing(coordinator, channel, lane);
+        Outgoing link = new Outgoing(coordinator, channel, channel.newCall(lane.method(), reportingTo(listener)));
         link.onLoop(() -> link.start(listener));
         return link;
     }
@@ -58,17 +59,31 @@ public final class LinkDialer implements Dialer {
         loop.shutdownGracefully(50, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
+    private static CallOptions reportingTo(Link.Listener listener) {
+        return CallOptions.DEFAULT.withStreamTracerFactory(new ClientStreamTracer.Factory() {
+            @Override
+            public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
+                return new ClientStreamTracer() {
+                    @Override
+                    public void inboundWireSize(long bytes) {
+                        listener.stirred();
+                    }
+                };
+            }
+        });
+    }
+
     private final class Outgoing extends GrpcLink {
         private final Identity expected;
         private final ManagedChannel channel;
         private final ClientCall<Wire.Frame, Wire.Frame> call;
         private volatile boolean verified;
 
-        Outgoing(Endpoint coordinator, ManagedChannel channel, Lane lane) {
+        Outgoing(Endpoint coordinator, ManagedChannel channel, ClientCall<Wire.Frame, Wire.Frame> call) {
             super(coordinator.name(), loop, MAX_QUEUED_BYTES);
             this.expected = new Identity(coordinator.name(), Role.COORDINATOR);
             this.channel = channel;
-            this.call = channel.newCall(lane.method(), CallOptions.DEFAULT);
+            this.call = call;
         }
 
         void start(Link.Listener listener) {

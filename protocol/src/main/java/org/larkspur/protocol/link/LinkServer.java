@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class LinkServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LinkServer.class);
     private static final int THREADS = 2;
-    private static final int MAX_FRAME_BYTES = 80 << 20;
+    private static final int MAX_FRAME_BYTES = 48 << 20;
     /** Generous, because the sites' queues share the bytes of a step. */
     private static final long MAX_QUEUED_BYTES = 1L << 30;
     /** Clears away connections whose site has abandoned them; longer than any pause that a job survives. */

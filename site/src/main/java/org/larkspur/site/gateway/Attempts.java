@@ -1,0 +1,201 @@
+package org.larkspur.site.gateway;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.protocol.link.AwakeClock;
+import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.scan.Evaluator;
+import org.larkspur.site.store.Pin;
+import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.store.Snapshot;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The attempts that this site serves, all of one leader. What an attempt holds is freed when it is closed, when its
+ * leader is fenced off, or when the site stops hearing of it.
+ */
+final class Attempts {
+    /** Kept values are only a cache, and memory is scarce. */
+    static final Duration VALUES_LAPSE = Duration.ofSeconds(30);
+    /** A version cannot be had back, so its pin outlasts any outage that a job survives. */
+    static final Duration PIN_LAPSES = Duration.ofMinutes(3);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Attempts.class);
+    private static final int MAX_ATTEMPTS = 8192;
+    private static final long MAX_BYTES_IN_HAND = 256L << 20;
+    private static final int STEP_BYTES = 32 << 10;
+    private static final long MAX_REMEMBERED_CELLS = 8192;
+    private static final long MAX_REPLY_CELLS = 4L << 20;
+
+    sealed interface Outcome<T> {}
+
+    record Granted<T>(Lease lease, T value) implements Outcome<T> {}
+
+    record Refused<T>(Refusal refusal) implements Outcome<T> {}
+
+    record Busy<T>() implements Outcome<T> {}
+
+    /** A deposed leader is told nothing but the fence, which is in every heartbeat. */
+    record Fenced<T>() implements Outcome<T> {}
+
+    private final Fence fence;
+    private final SiteStore store;
+    private final PolicyFile policy;
+    private final Evaluator evaluator;
+    private final AwakeClock clock;
+    private final Map<AttemptId, Lease> leases = new HashMap<>();
+    /** Not under the lock, which scan threads must never wait for. */
+    private final AtomicLong bytesInHand = new AtomicLong();
+
+    Attempts(Fence fence, SiteStore store, PolicyFile policy, Evaluator evaluator, AwakeClock clock) {
+        this.fence = fence;
+        this.store = store;
+        this.policy = policy;
+        this.evaluator = evaluator;
+        this.clock = clock;
+    }
+
+    long fence() {
+        return fence.term();
+    }
+
+    synchronized Outcome<Snapshot> open(long term, AttemptId attempt, AnalystId analyst, Set<DatasetName> datasets) {
+        if (!leads(term)) {
+            return new Fenced<>();
+        }
+        Lease lease = leases.get(attempt);
+        if (lease == null && leases.size() >= MAX_ATTEMPTS) {
+            return new Busy<>();
+        }
+        if (lease != null && !lease.analyst().equals(analyst)) {
+            return new Refused<>(Refusal.MALFORMED);
+        }
+        Snapshot snapshot = lease == null ? store.current() : lease.snapshot();
+        SitePolicy terms = policy.current();
+        if (!terms.admits(analyst)
+                || !datasets.stream().filter(snapshot.tables()::containsKey).allMatch(terms::admits)) {
+            return new Refused<>(Refusal.NOT_ADMITTED);
+        }
+        if (lease == null) {
+            lease = new Lease(analyst, store.pinCurrent());
+            leases.put(attempt, lease);
+        }
+        lease.renew(clock.nanos());
+        return new Granted<>(lease, lease.snapshot());
+    }
+
+    /** Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart. */
+    synchronized Outcome<CompletableFuture<List<Verdict>>> step(long term, Purpose purpose, DecodedWork request) {
+        if (!leads(term)) {
+            return new Fenced<>();
+        }
+        SitePolicy terms = policy.current();
+        if (!terms.admits(purpose.analyst()) || !request.datasets().stream().allMatch(terms::admits)) {
+            return new Refused<>(Refusal.NOT_ADMITTED);
+        }
+        if (request.resultCells() > MAX_REPLY_CELLS) {
+            return new Refused<>(Refusal.TOO_LARGE);
+        }
+        AttemptId attempt = purpose.stamp().attempt();
+        if (bytesInHand.get() > MAX_BYTES_IN_HAND || (leases.size() >= MAX_ATTEMPTS && !leases.containsKey(attempt))) {
+            return new Busy<>();
+        }
+        Lease lease = leases.computeIfAbsent(
+                attempt,
+                _ -> store.pin(purpose.version())
+                        .map(pin -> new Lease(purpose.analyst(), pin))
+                        .orElse(null));
+        if (lease == null || !lease.snapshot().version().equals(purpose.version())) {
+            return new Refused<>(Refusal.VERSION_GONE);
+        }
+        if (!lease.analyst().equals(purpose.analyst())) {
+            return new Refused<>(Refusal.MALFORMED);
+        }
+        lease.renew(clock.nanos());
+        Lease.Question question = new Lease.Question(purpose.stamp().step(), terms.threshold(), request.lineages());
+        return new Granted<>(
+                lease, lease.verdictsOn(question).orElseGet(() -> evaluate(attempt, lease, question, request)));
+    }
+
+    synchronized void renew(long term, List<AttemptId> running) {
+        if (leads(term)) {
+            running.stream().map(leases::get).filter(Objects::nonNull).forEach(lease -> lease.renew(clock.nanos()));
+        }
+    }
+
+    synchronized void close(long term, AttemptId attempt) {
+        if (leads(term)) {
+            end(attempt);
+        }
+    }
+
+    synchronized void closeAll() {
+        List.copyOf(leases.keySet()).forEach(this::end);
+    }
+
+    synchronized void expire() {
+        List<AttemptId> over = new ArrayList<>();
+        leases.forEach((attempt, lease) -> {
+            if (clock.hasPassed(PIN_LAPSES, lease.renewedAt())) {
+                over.add(attempt);
+            } else if (clock.hasPassed(VALUES_LAPSE, lease.renewedAt()) && lease.lapse()) {
+                evaluator.discard(attempt);
+            }
+        });
+        over.forEach(this::end);
+    }
+
+    private boolean leads(long term) {
+        if (fence.raise(term)) {
+            LOG.info("Following the leader of term {}, and discarding {} older attempts", term, leases.size());
+            closeAll();
+        }
+        return term > 0 && term == fence.term();
+    }
+
+    private void end(AttemptId attempt) {
+        Lease lease = leases.remove(attempt);
+        if (lease != null) {
+            lease.end();
+            evaluator.discard(attempt);
+        }
+    }
+
+    /** The step has a pin of its own, because the lease may end while the scan is still reading. */
+    private CompletableFuture<List<Verdict>> evaluate(
+            AttemptId attempt, Lease lease, Lease.Question question, DecodedWork request) {
+        Pin reading = store.pin(lease.snapshot().version()).orElseThrow();
+        long bytes = STEP_BYTES + request.bytes();
+        bytesInHand.addAndGet(bytes);
+        CompletableFuture<List<Verdict>> verdicts;
+        try {
+            verdicts = evaluator.evaluate(
+                    attempt, lease.analyst(), reading.snapshot(), question.threshold(), request.work());
+        } catch (RuntimeException e) {
+            verdicts = CompletableFuture.failedFuture(e);
+        }
+        verdicts.whenComplete((_, _) -> {
+            reading.close();
+            bytesInHand.addAndGet(-bytes);
+        });
+        if (request.resultCells() <= MAX_REMEMBERED_CELLS) {
+            lease.remember(question, verdicts);
+        }
+        return verdicts;
+    }
+}

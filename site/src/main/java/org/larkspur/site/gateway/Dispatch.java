@@ -1,0 +1,200 @@
+package org.larkspur.site.gateway;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.Stamp;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.codec.Matrices;
+import org.larkspur.protocol.codec.MomentTables;
+import org.larkspur.protocol.link.Lane;
+import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.boundary.Release;
+import org.larkspur.site.gate.Cleared;
+import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.scan.ScanGauges;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/**
+ * One message on its way out, cut into the parts that each get a line in the boundary log. The factories below are all
+ * that a site can say. Cells get into one only from a {@link Cleared}, and free text not at all.
+ */
+final class Dispatch {
+    /** A larger reply would delay the iterations behind it by more than half a millisecond. */
+    private static final int BULK_BYTES = 64 << 10;
+
+    private final Lane lane;
+    private final List<Release> releases;
+
+    private Dispatch(Lane lane, List<Release> releases) {
+        this.lane = lane;
+        this.releases = releases;
+    }
+
+    static Dispatch announcement(String to, Snapshot snapshot, LogHead head) {
+        Wire.FromSite message = Wire.FromSite.newBuilder()
+                .setAnnouncement(announce(snapshot, head))
+                .build();
+        return control(Release.control(to, "announcement", message.toByteArray()));
+    }
+
+    static Dispatch heartbeat(String to, long echo, long fence, LogHead head, ScanGauges gauges) {
+        Wire.Heartbeat.Builder heartbeat = Wire.Heartbeat.newBuilder()
+                .setEcho(echo)
+                .setFence(fence)
+                .setLogHead(Wire.Anchor.newBuilder().setSeq(head.seq()).setHash(head.hash()))
+                .setScanBytesPerSecond(gauges.scanBytesPerSecond())
+                .setFlopsPerSecond(gauges.flopsPerSecond())
+                .setMemoryBytes(gauges.rowMemoryBudgetBytes())
+                .setRiders(gauges.riders());
+        Wire.FromSite message =
+                Wire.FromSite.newBuilder().setHeartbeat(heartbeat).build();
+        return control(Release.control(to, "heartbeat", message.toByteArray()));
+    }
+
+    /** @param unannounced the pinned version, unless it is the one that the coordinator last heard of */
+    static Dispatch opened(String to, Purpose purpose, Optional<Snapshot> unannounced, LogHead head) {
+        Wire.Opened.Builder opened = Wire.Opened.newBuilder();
+        unannounced.ifPresent(snapshot -> opened.setPinned(announce(snapshot, head)));
+        return control(
+                to,
+                "opened",
+                purpose,
+                stamped(purpose.stamp()).setVersion(purpose.version().name()).setOpened(opened));
+    }
+
+    static Dispatch refusal(String to, Purpose purpose, Refusal refusal) {
+        return control(to, refusal.name(), purpose, stamped(purpose.stamp()).setRefused(refusal.name()));
+    }
+
+    /** For a request that does not even name an analyst and a version. */
+    static Dispatch unreadable(String to, Stamp stamp) {
+        String refusal = Refusal.MALFORMED.name();
+        return control(Release.control(to, refusal, bytesOf(stamped(stamp).setRefused(refusal))));
+    }
+
+    static Dispatch busy(String to, Purpose purpose) {
+        return control(to, "busy", purpose, stamped(purpose.stamp()).setBusy(Wire.Nothing.getDefaultInstance()));
+    }
+
+    /**
+     * Each verdict is a part that parses by itself, and the parts one after another parse as the whole reply. Tables
+     * and their confirmations all take the bulk link, so that no confirmation overtakes its table.
+     */
+    static Dispatch answers(
+            String to,
+            Purpose purpose,
+            List<Lineage> fragments,
+            List<Verdict> verdicts,
+            SentTables sent,
+            boolean inFull) {
+        List<Release> releases = new ArrayList<>(verdicts.size());
+        boolean tables = false;
+        long bytes = 0;
+        for (int i = 0; i < verdicts.size(); i++) {
+            Part part = new Part(to, purpose, fragments.get(i), i == 0);
+            Release release = switch (verdicts.get(i)) {
+                case Cleared cleared -> part.aggregate(cleared, sent, inFull);
+                case Verdict.Refused(Refusal refusal) ->
+                    part.control(refusal.name(), Wire.Answer.newBuilder().setRefused(refusal.name()));
+                case Verdict.Forgotten _ ->
+                    part.control("forgotten", Wire.Answer.newBuilder().setForgotten(Wire.Nothing.getDefaultInstance()));
+            };
+            releases.add(release);
+            bytes += release.payload().length;
+            tables |= verdicts.get(i).answer() instanceof MomentTable;
+        }
+        if (releases.isEmpty()) {
+            Wire.Reply.Builder reply =
+                    stamped(purpose.stamp()).setVersion(purpose.version().name());
+            return control(to, "done", purpose, reply.setAnswers(Wire.Answers.getDefaultInstance()));
+        }
+        return new Dispatch(tables || bytes > BULK_BYTES ? Lane.BULK : Lane.MAIN, releases);
+    }
+
+    Lane lane() {
+        return lane;
+    }
+
+    List<Release> releases() {
+        return releases;
+    }
+
+    /** @param first carries the reply's stamp and version */
+    private record Part(String to, Purpose purpose, Lineage fragment, boolean first) {
+        Release aggregate(Cleared cleared, SentTables sent, boolean inFull) {
+            Wire.Answer.Builder answer = Wire.Answer.newBuilder();
+            switch (cleared.partial()) {
+                case Cells(Matrix values) -> {
+                    Wire.Matrix cells = Matrices.aggregate(values);
+                    return aggregate(cleared, answer.setCells(cells), cells);
+                }
+                case MomentTable table -> {
+                    Optional<ByteString> digest = sent.digestOf(table);
+                    if (digest.isPresent() && !inFull) {
+                        return control("confirmation", answer.setConfirmed(digest.get()));
+                    }
+                    Wire.MomentTable wire = MomentTables.encode(table);
+                    answer.setMoments(wire.toByteString());
+                    sent.add(table, MomentTables.digest(answer.getMoments()));
+                    return aggregate(cleared, answer, wire.getLeftPivot(), wire.getRightPivot(), wire.getCells());
+                }
+            }
+        }
+
+        Release control(String what, Wire.Answer.Builder answer) {
+            return Release.control(to, what, purpose, Optional.of(fragment), payload(answer));
+        }
+
+        private Release aggregate(Cleared cleared, Wire.Answer.Builder answer, Wire.Matrix... contents) {
+            long cells = 0;
+            for (Wire.Matrix matrix : contents) {
+                cells += matrix.getValues().size() / Double.BYTES;
+            }
+            return Release.aggregate(to, purpose, fragment, cells, cleared.minRows(), payload(answer));
+        }
+
+        private byte[] payload(Wire.Answer.Builder answer) {
+            Wire.Reply.Builder reply = first
+                    ? stamped(purpose.stamp()).setVersion(purpose.version().name())
+                    : Wire.Reply.newBuilder();
+            return bytesOf(reply.setAnswers(Wire.Answers.newBuilder().addEach(answer)));
+        }
+    }
+
+    private static Wire.Announcement announce(Snapshot snapshot, LogHead head) {
+        List<Holding> holdings = snapshot.tables().values().stream()
+                .map(Table::holding)
+                .sorted(Comparator.comparing(Holding::dataset))
+                .toList();
+        return new Announcement(snapshot.version(), holdings, head.seq()).encode();
+    }
+
+    private static Dispatch control(String to, String what, Purpose purpose, Wire.Reply.Builder reply) {
+        return control(Release.control(to, what, purpose, Optional.empty(), bytesOf(reply)));
+    }
+
+    private static Dispatch control(Release release) {
+        return new Dispatch(Lane.MAIN, List.of(release));
+    }
+
+    private static Wire.Reply.Builder stamped(Stamp stamp) {
+        return Wire.Reply.newBuilder().setStamp(Identifiers.encode(stamp));
+    }
+
+    private static byte[] bytesOf(Wire.Reply.Builder reply) {
+        return Wire.FromSite.newBuilder().setReply(reply).build().toByteArray();
+    }
+}

@@ -1,0 +1,90 @@
+package org.larkspur.site.gateway;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.larkspur.protocol.link.AwakeClock;
+import org.larkspur.protocol.link.Dialer;
+import org.larkspur.protocol.link.Endpoint;
+import org.larkspur.protocol.link.Scheduler;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.scan.Evaluator;
+import org.larkspur.site.store.SiteStore;
+
+/** Keeps a session open to every coordinator. The site always dials, since a bank opens no inbound port. */
+public final class Gateway implements AutoCloseable {
+    private static final Duration BETWEEN_CALLS = Duration.ofMillis(500);
+
+    private record Call(Session session, long dialledAt) {}
+
+    private final BoundaryLog log;
+    private final Scheduler scheduler;
+    private final AwakeClock clock;
+    private final Attempts attempts;
+    private final Condition condition;
+    private final Map<Endpoint, Call> calls = new ConcurrentHashMap<>();
+    private Runnable stopDialling = () -> {};
+    private boolean closed;
+
+    /** @param markFolder outlives the state disk */
+    public Gateway(
+            Path markFolder,
+            SiteStore store,
+            PolicyFile policy,
+            BoundaryLog log,
+            Evaluator evaluator,
+            Scheduler scheduler)
+            throws IOException {
+        this.log = log;
+        this.scheduler = scheduler;
+        this.clock = new AwakeClock(scheduler);
+        this.attempts = new Attempts(new Fence(markFolder), store, policy, evaluator, clock);
+        this.condition = new Condition(store, log, evaluator);
+        store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
+    }
+
+    /** Call it once. It returns without waiting for any coordinator, and closing the gateway closes the dialer. */
+    public synchronized void dial(Dialer dialer, List<Endpoint> coordinators) {
+        coordinators.forEach(coordinator -> call(dialer, coordinator));
+        Scheduler.Repetition ticking = scheduler.every(AwakeClock.TICK, () -> tick(dialer));
+        stopDialling = () -> {
+            ticking.cancel();
+            dialer.close();
+        };
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        calls.values().forEach(call -> call.session().close());
+        stopDialling.run();
+        attempts.closeAll();
+    }
+
+    private synchronized void tick(Dialer dialer) {
+        if (closed) {
+            return;
+        }
+        clock.tick();
+        attempts.expire();
+        calls.forEach((coordinator, call) -> {
+            if (call.session().isOver()) {
+                call.session().close();
+                if (clock.hasPassed(BETWEEN_CALLS, call.dialledAt()) && condition.mayServe()) {
+                    call(dialer, coordinator);
+                }
+            }
+        });
+    }
+
+    private void call(Dialer dialer, Endpoint coordinator) {
+        Outbox outbox = new Outbox(log);
+        Session session = new Session(coordinator.name(), attempts, condition, outbox, clock);
+        calls.put(coordinator, new Call(session, clock.nanos()));
+        outbox.dial(dialer, coordinator, session::listen);
+    }
+}

@@ -1,0 +1,78 @@
+package org.larkspur.site.gateway;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.store.Pin;
+import org.larkspur.site.store.Snapshot;
+
+/** One attempt's claim on this site: a pinned version, and whatever the scan keeps for it. */
+final class Lease {
+    /** What determines a step's verdicts, given the lease's version. */
+    record Question(long step, int threshold, List<Lineage> fragments) {}
+
+    private record Evaluation(Question question, CompletableFuture<List<Verdict>> verdicts) {}
+
+    private final AnalystId analyst;
+    private final Pin pin;
+    private Optional<Evaluation> last = Optional.empty();
+    private long renewedAt;
+    private boolean lapsed;
+    private volatile boolean ended;
+
+    Lease(AnalystId analyst, Pin pin) {
+        this.analyst = analyst;
+        this.pin = pin;
+    }
+
+    AnalystId analyst() {
+        return analyst;
+    }
+
+    Snapshot snapshot() {
+        return pin.snapshot();
+    }
+
+    long renewedAt() {
+        return renewedAt;
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    void renew(long now) {
+        renewedAt = now;
+        lapsed = false;
+    }
+
+    /**
+     * When another site restarts, this one is asked the same step again. By then it may have freed the values that the
+     * step recalls, so without these verdicts every site would have to replay its recipes.
+     */
+    Optional<CompletableFuture<List<Verdict>>> verdictsOn(Question question) {
+        return last.filter(evaluation -> evaluation.question().equals(question))
+                .map(Evaluation::verdicts)
+                .filter(verdicts -> !verdicts.isCompletedExceptionally());
+    }
+
+    void remember(Question question, CompletableFuture<List<Verdict>> verdicts) {
+        last = Optional.of(new Evaluation(question, verdicts));
+    }
+
+    /** @return false if it had lapsed already */
+    boolean lapse() {
+        boolean was = lapsed;
+        lapsed = true;
+        last = Optional.empty();
+        return !was;
+    }
+
+    void end() {
+        ended = true;
+        pin.close();
+    }
+}
