@@ -5,12 +5,17 @@ import static org.larkspur.kernels.gram.GramShape.BLOCK_HEIGHT;
 import static org.larkspur.kernels.gram.GramShape.BLOCK_WIDTH;
 import static org.larkspur.kernels.gram.Panel.LANES;
 import static org.larkspur.kernels.gram.Panel.SPECIES;
-import static org.larkspur.kernels.gram.Panel.STRIP;
+import static org.larkspur.kernels.gram.Panel.STRIP_LENGTH;
 
 import jdk.incubator.vector.DoubleVector;
 
 /** {@code sums += t(left) %*% right}, for two panels of the same rows. */
 final class GramKernel {
+    // Offsets that the compiler knows share one address register and one range check.
+    private static final int SECOND = Panel.start(1);
+    private static final int THIRD = Panel.start(2);
+    private static final int FOURTH = Panel.start(3);
+
     private GramKernel() {}
 
     static void add(GramShape shape, Panel left, Panel right, double[] sums) {
@@ -20,7 +25,14 @@ final class GramKernel {
         for (int across = 0; across < shape.wide(); across += BLOCK_WIDTH) {
             int height = shape.heightAt(across);
             for (int down = 0; down < height; down += BLOCK_HEIGHT) {
-                addBlock(narrow.cells, Panel.start(down), wide.cells, across, left.rows() * STRIP, sums, at);
+                addBlock(
+                        narrow.cells,
+                        Panel.start(down),
+                        wide.cells,
+                        Panel.start(across),
+                        left.rows() * LANES,
+                        sums,
+                        at);
                 at += BLOCK_CELLS;
             }
         }
@@ -47,29 +59,26 @@ final class GramKernel {
 
     /** Twelve sums, three operands and a broadcast: the sixteen registers of AVX2, and enough to keep AVX-512 busy. */
     private static void addBlock(double[] a, int down, double[] b, int across, int length, double[] sums, int at) {
-        int first = Panel.start(across);
-        int second = Panel.start(across + LANES);
-        int third = Panel.start(across + 2 * LANES);
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector s00 = zero, s01 = zero, s02 = zero, s10 = zero, s11 = zero, s12 = zero;
         DoubleVector s20 = zero, s21 = zero, s22 = zero, s30 = zero, s31 = zero, s32 = zero;
-        for (int k = 0; k < length; k += STRIP) {
-            DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, first + k);
-            DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, second + k);
-            DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, third + k);
+        for (int k = 0; k < length; k += LANES) {
+            DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, across + k);
+            DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, across + k + STRIP_LENGTH);
+            DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, across + k + 2 * STRIP_LENGTH);
             DoubleVector a0 = DoubleVector.broadcast(SPECIES, a[down + k]);
             s00 = a0.fma(b0, s00);
             s01 = a0.fma(b1, s01);
             s02 = a0.fma(b2, s02);
-            DoubleVector a1 = DoubleVector.broadcast(SPECIES, a[down + k + 1]);
+            DoubleVector a1 = DoubleVector.broadcast(SPECIES, a[down + k + SECOND]);
             s10 = a1.fma(b0, s10);
             s11 = a1.fma(b1, s11);
             s12 = a1.fma(b2, s12);
-            DoubleVector a2 = DoubleVector.broadcast(SPECIES, a[down + k + 2]);
+            DoubleVector a2 = DoubleVector.broadcast(SPECIES, a[down + k + THIRD]);
             s20 = a2.fma(b0, s20);
             s21 = a2.fma(b1, s21);
             s22 = a2.fma(b2, s22);
-            DoubleVector a3 = DoubleVector.broadcast(SPECIES, a[down + k + 3]);
+            DoubleVector a3 = DoubleVector.broadcast(SPECIES, a[down + k + FOURTH]);
             s30 = a3.fma(b0, s30);
             s31 = a3.fma(b1, s31);
             s32 = a3.fma(b2, s32);

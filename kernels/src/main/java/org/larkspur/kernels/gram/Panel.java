@@ -5,7 +5,7 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Up to {@link #ROWS} rows, packed so that a strip of adjacent columns is contiguous, row after row. Columns past the
+ * Up to {@link #ROWS} rows, packed so that a strip of adjacent columns, one vector wide, is contiguous, row after row. Columns past the
  * last are zero.
  */
 public final class Panel {
@@ -17,13 +17,11 @@ public final class Panel {
     /** The number of doubles in a vector. */
     public static final int LANES = SPECIES.length();
 
-    static final int STRIP = Math.max(LANES, 4);
-
     /** A spare row keeps the strips from falling on the same cache sets. */
-    private static final int STRIP_LENGTH = (ROWS + 1) * STRIP;
+    static final int STRIP_LENGTH = (ROWS + 1) * LANES;
 
-    /** A large array begins 16 bytes into a heap region, so its seventh double begins a cache line. */
-    private static final int ORIGIN = 6;
+    /** Both the height and the width of a register block divide it. */
+    private static final int PADDING = 3 * Math.max(LANES, 4);
 
     final double[] cells;
     private final int cols;
@@ -33,18 +31,18 @@ public final class Panel {
     public Panel(int cols) {
         this.cols = cols;
         this.width = widthFor(cols);
-        this.cells = new double[ORIGIN + width / STRIP * STRIP_LENGTH];
+        this.cells = new double[width / LANES * STRIP_LENGTH];
     }
 
     /** The length of the arrays that {@link #add} takes: the columns, padded to whole register blocks. */
     public static int widthFor(int cols) {
-        return Math.ceilDiv(cols, 3 * STRIP) * 3 * STRIP;
+        return Math.ceilDiv(cols, PADDING) * PADDING;
     }
 
     /** Appends {@code scale * (row - pivot)}. */
     public void add(double[] row, double[] pivot, double scale) {
         Objects.checkIndex(rows, ROWS);
-        int to = rows++ * STRIP;
+        int to = rows++ * LANES;
         for (int col = 0; col < width; col += LANES) {
             DoubleVector.fromArray(SPECIES, row, col)
                     .sub(DoubleVector.fromArray(SPECIES, pivot, col))
@@ -54,7 +52,7 @@ public final class Panel {
     }
 
     public double get(int row, int col) {
-        return cells[start(col) + row * STRIP];
+        return cells[start(col) + row * LANES];
     }
 
     public int rows() {
@@ -75,6 +73,6 @@ public final class Panel {
 
     /** Where a column's first row lies. */
     static int start(int col) {
-        return ORIGIN + col / STRIP * STRIP_LENGTH + col % STRIP;
+        return col / LANES * STRIP_LENGTH + col % LANES;
     }
 }

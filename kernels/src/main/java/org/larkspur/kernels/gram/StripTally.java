@@ -32,7 +32,7 @@ public final class StripTally {
         DoubleVector leader = DoubleVector.fromArray(SPECIES, state, LEADER);
         DoubleVector lead = DoubleVector.fromArray(SPECIES, state, LEAD);
         for (int k = 0; k < count; k++) {
-            DoubleVector term = DoubleVector.fromArray(SPECIES, cells, start + rows[k] * Panel.STRIP)
+            DoubleVector term = DoubleVector.fromArray(SPECIES, cells, start + rows[k] * LANES)
                     .mul(factors[k]);
             DoubleVector magnitude = term.abs();
             DoubleVector counts = DoubleVector.zero(SPECIES).blend(one, term.compare(NE, 0.0));
