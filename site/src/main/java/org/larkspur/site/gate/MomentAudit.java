@@ -1,0 +1,123 @@
+package org.larkspur.site.gate;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.kernels.gram.Tally;
+
+/**
+ * Judges every cell of a table of moments by its raw terms, in a second look at the rows. The first look gave bounds on
+ * every term, so most cells are settled by a hundred rows, and the audit is over when all are. Only a cell that fails, or
+ * nearly does, is followed to the last row. Any thread may add rows, in any order.
+ */
+public final class MomentAudit {
+    private final TallyRules rules;
+    private final MomentSums sums;
+    private final List<ColumnAudit> leftColumns;
+    private final List<ColumnAudit> rightColumns;
+    private final List<ColumnAudit> openColumnsLeft;
+    private final List<ColumnAudit> openColumnsRight;
+    private final Map<Integer, CellAudit> openCells = new LinkedHashMap<>();
+    private final Suppression suppression;
+    private final int[] scratchRows = new int[Panel.ROWS];
+    private final double[] scratchFactors = new double[Panel.ROWS];
+    private long rowsSeen;
+    private volatile boolean settled;
+
+    public MomentAudit(Rules rules, MomentSums sums) {
+        this.rules = new TallyRules(rules);
+        this.sums = sums;
+        this.suppression = new Suppression(sums);
+        this.leftColumns = auditsOf(sums.left());
+        this.rightColumns = sums.symmetric() ? leftColumns : auditsOf(sums.right());
+        this.openColumnsLeft = new ArrayList<>(leftColumns);
+        this.openColumnsRight = new ArrayList<>(sums.symmetric() ? List.of() : rightColumns);
+        for (int i = 0; i < leftColumns.size(); i++) {
+            if (!leftColumns.get(i).failed()) {
+                openCells.put(i, doubtsOf(i));
+            }
+        }
+        dropSettled();
+    }
+
+    private List<ColumnAudit> auditsOf(MomentSide side) {
+        return IntStream.rangeClosed(0, side.ones())
+                .mapToObj(col -> new ColumnAudit(rules, side, sums.weights(), col))
+                .toList();
+    }
+
+    private CellAudit doubtsOf(int i) {
+        long weighted = sums.left().rows();
+        boolean levelPasses = rules.passes(
+                new Tally(weighted, weighted, Math.min(weighted, 2), 0),
+                sums.weights().rows());
+        CellAudit audit = new CellAudit(rules, sums, i);
+        for (int j = 0; j < rightColumns.size(); j++) {
+            if (!answersFor(i, j) || rightColumns.get(j).failed()) {
+                continue;
+            }
+            if (!Double.isFinite(sums.about(i, 0, j, 0)) || (sums.level(i, j) && !levelPasses)) {
+                suppression.cellFails(i, j);
+            } else if (!sums.level(i, j) && !sums.surelyEmpty(i, j)) {
+                audit.doubt(j);
+            }
+        }
+        return audit;
+    }
+
+    /** Of a symmetric pair of cells one is audited, by a sparse column if there is one, since it skips its zeros. */
+    private boolean answersFor(int i, int j) {
+        if (!sums.symmetric()) {
+            return true;
+        }
+        boolean sparse = sums.left().sparse(i);
+        return sparse == sums.left().sparse(j) ? i <= j : sparse;
+    }
+
+    /** Whether the remaining rows can change nothing. */
+    public boolean settled() {
+        return settled;
+    }
+
+    /** Adds rows as they are, with no pivot or weight applied, and with the column of ones. */
+    public synchronized void add(Panel left, Panel right, double[] weights) {
+        rowsSeen += left.rows();
+        openColumnsLeft.forEach(column -> column.add(left, weights));
+        openColumnsRight.forEach(column -> column.add(right, weights));
+        for (CellAudit cells : openCells.values()) {
+            cells.add(left, right, weights, rowsSeen, scratchRows, scratchFactors);
+        }
+        dropSettled();
+    }
+
+    private void dropSettled() {
+        openColumnsLeft.removeIf(column -> !column.open());
+        openColumnsRight.removeIf(column -> !column.open());
+        openCells.values().removeIf(cells -> !cells.open());
+        settled = openColumnsLeft.isEmpty() && openColumnsRight.isEmpty() && openCells.isEmpty();
+    }
+
+    MomentSums sums() {
+        return sums;
+    }
+
+    Rules rules() {
+        return rules.rules();
+    }
+
+    /** What must be withheld. */
+    synchronized Suppression conclude() {
+        if (!settled && rowsSeen != sums.weights().rows()) {
+            throw new IllegalStateException("the audit has doubts, and has not seen every row");
+        }
+        openColumnsLeft.forEach(ColumnAudit::close);
+        openColumnsRight.forEach(ColumnAudit::close);
+        openCells.forEach((i, cells) -> cells.failures(rowsSeen).forEach(j -> suppression.cellFails(i, j)));
+        suppression.cover(
+                i -> leftColumns.get(i).failed(), j -> rightColumns.get(j).failed());
+        return suppression;
+    }
+}

@@ -1,0 +1,50 @@
+package org.larkspur.site.gate;
+
+/** The range of a table's weights that are not zero, and whether they amount to a row filter. */
+public final class WeightProfile {
+    private long rows;
+    private long nonZero;
+    private double low = Double.POSITIVE_INFINITY;
+    private double high = Double.NEGATIVE_INFINITY;
+
+    public void add(double weight) {
+        rows++;
+        if (weight != 0) {
+            nonZero++;
+            low = Math.min(low, weight);
+            high = Math.max(high, weight);
+        }
+    }
+
+    /** Adds what was seen on other rows. */
+    public void merge(WeightProfile other) {
+        rows += other.rows;
+        nonZero += other.nonZero;
+        low = Math.min(low, other.low);
+        high = Math.max(high, other.high);
+    }
+
+    /** All the cohort's rows, weighted or not. */
+    public long rows() {
+        return rows;
+    }
+
+    /** The largest magnitude. */
+    public double peak() {
+        return Math.max(0, Math.max(high, -low));
+    }
+
+    public boolean oneSigned() {
+        return low > 0 || high < 0;
+    }
+
+    /** Whether all the weights that are not zero are the same. */
+    boolean level() {
+        return low == high;
+    }
+
+    /** Rule 5, for a weight that only selects rows. */
+    public boolean narrowFilter(Rules rules) {
+        return level() && rules.narrow(nonZero, rows);
+    }
+}
