@@ -2,7 +2,14 @@ package org.larkspur.site;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.protocol.identity.Identity;
+import org.larkspur.protocol.identity.Role;
+import org.larkspur.protocol.link.Endpoint;
+import org.larkspur.protocol.link.LinkDialer;
+import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.gateway.Gateway;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.scan.Evaluator;
 import org.larkspur.site.source.ImportException;
@@ -13,7 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A site's parts, put together: the store feeds the scan, whose verdicts the gateway logs and then sends. */
-public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log) implements AutoCloseable {
+public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Gateway gateway)
+        implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
     /** Longer than the 120 s for which a job waits for a site. */
     private static final Duration GRACE = Duration.ofMinutes(3);
@@ -24,6 +32,11 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log) im
 
     /** Returns once the site can serve, which may take an import. It does not wait for a coordinator. */
     public static SiteNode start(SiteConfig config) throws IOException, ImportException {
+        SiteConfig.Tls tls = config.tls();
+        Credentials credentials = Credentials.load(tls.authority(), tls.certificate(), tls.privateKey());
+        if (!credentials.identity().equals(new Identity(config.name(), Role.SITE))) {
+            throw new IOException(tls.certificate() + " is not the certificate of the site " + config.name());
+        }
         PolicyFile policy = new PolicyFile(config.policyFile());
         StoreSettings settings = new StoreSettings(
                 config.site(),
@@ -37,7 +50,13 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log) im
         SiteStore store = SiteStore.open(settings, config.sourceDir());
         Evaluator evaluator = new Evaluator(
                 config.scanThreads(), config.memoryBytes(), config.stateDir().resolve("spill"));
-        return new SiteNode(store, evaluator, log);
+        Gateway gateway = new Gateway(config.markDir(), store, policy, log, evaluator, Scheduler.system());
+        gateway.dial(
+                new LinkDialer(credentials),
+                config.coordinators().stream()
+                        .map(at -> new Endpoint(at.name(), at.host(), at.port()))
+                        .toList());
+        return new SiteNode(store, evaluator, log, gateway);
     }
 
     /** Does the store's upkeep on the calling thread, and returns only if the store can no longer be trusted. */
@@ -50,6 +69,7 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log) im
 
     /** All that must happen before the process ends: nothing more leaves, and the log is sealed. */
     void silence() {
+        gateway.close();
         try {
             log.close();
         } catch (IOException e) {
