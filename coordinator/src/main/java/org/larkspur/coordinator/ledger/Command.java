@@ -1,0 +1,34 @@
+package org.larkspur.coordinator.ledger;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+
+/** A change to the ledger. It carries its own time, so that every replica comes to the same state. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Command {
+    /** Has no effect if the analyst has used the {@code requestId} before. */
+    record Accept(JobId job, AnalystId analyst, String requestId, long time) implements Command {}
+
+    /** Supersedes every earlier attempt, and drops the outputs that they left. */
+    record Start(AttemptId attempt, long time) implements Command {}
+
+    /** Adds to the documents of the current attempt, for outputs that do not fit in one entry. */
+    record Extend(AttemptId attempt) implements Command {}
+
+    /** Has no effect if the job has ended, or the attempt has been superseded. */
+    record Complete(AttemptId attempt, long time) implements Command {}
+
+    /** Has no effect if the job has ended. */
+    record Fail(JobId job, long time) implements Command {}
+
+    /** Keeps a small value on behalf of the sites: what one has announced, or the head of its boundary log. */
+    record Put(String key, byte[] value) implements Command {}
+
+    /** Opens a tenure, whose term is greater than any before it and no less than {@code leastTerm}. */
+    record Inaugurate(long leastTerm) implements Command {}
+
+    /** Changes nothing. That it commits proves that its writer still leads. */
+    record Confirm() implements Command {}
+}

@@ -1,0 +1,9 @@
+package org.larkspur.coordinator.ledger;
+
+/** The bulky parts of a job. The ledger keeps them on disk, and does not look inside. */
+public enum Document {
+    REQUEST,
+    PLAN,
+    REPORT,
+    OUTPUTS
+}

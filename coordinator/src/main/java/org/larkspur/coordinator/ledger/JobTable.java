@@ -1,0 +1,188 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.ledger.Job.Outcome;
+
+/** The replicated state: what the entries of the log add up to. One thread applies them, and any may read. */
+final class JobTable {
+    /** A job and where its documents lie. */
+    record Row(Job job, Map<Document, List<Extent>> documents) {
+        Stream<Extent> extents() {
+            return documents.values().stream().flatMap(List::stream);
+        }
+
+        long bytes() {
+            return extents().mapToLong(Extent::length).sum();
+        }
+
+        Row without(Document document) {
+            Map<Document, List<Extent>> rest = new HashMap<>(documents);
+            rest.remove(document);
+            return new Row(job, rest);
+        }
+    }
+
+    /** @param rows the ended jobs in the order that they ended, then the others in the order that they came */
+    record Image(long term, List<Row> rows, Map<String, byte[]> values) {
+        static final Image EMPTY = new Image(0, List.of(), Map.of());
+    }
+
+    private record RequestKey(AnalystId analyst, String requestId) {}
+
+    private final Retention retention;
+    private final Packs packs;
+    private final LinkedHashMap<JobId, Row> unfinished = new LinkedHashMap<>();
+    private final LinkedHashMap<JobId, Row> ended = new LinkedHashMap<>();
+    private final Map<RequestKey, JobId> requests = new HashMap<>();
+    private final Map<String, byte[]> values;
+    private long term;
+    private long endedBytes;
+
+    JobTable(Image image, Retention retention, Packs packs) {
+        this.retention = retention;
+        this.packs = packs;
+        term = image.term();
+        values = new HashMap<>(image.values());
+        image.rows().forEach(this::store);
+    }
+
+    /** @return false if the entry is void, because its tenure is over */
+    synchronized boolean apply(Entry entry) throws IOException {
+        if (entry.term() != term && !(entry.command() instanceof Command.Inaugurate)) {
+            return false;
+        }
+        switch (entry.command()) {
+            case Command.Accept(JobId id, AnalystId analyst, String requestId, long time) -> {
+                if (row(id).isEmpty() && requested(analyst, requestId).isEmpty()) {
+                    write(new Job(id, analyst, requestId, time, 0, 0, null, 0), Map.of(), entry);
+                }
+            }
+            case Command.Start(AttemptId attempt, long time) -> {
+                Row row = unfinished.get(attempt.job());
+                if (row != null && attempt.number() > row.job().attempt()) {
+                    write(
+                            row.job().started(attempt.number(), time),
+                            row.without(Document.OUTPUTS).documents(),
+                            entry);
+                }
+            }
+            case Command.Extend(AttemptId attempt) -> {
+                Row row = current(attempt);
+                if (row != null) {
+                    write(row.job(), row.documents(), entry);
+                }
+            }
+            case Command.Complete(AttemptId attempt, long time) -> {
+                Row row = current(attempt);
+                if (row != null) {
+                    write(row.job().ended(Outcome.COMPLETED, time), row.documents(), entry);
+                    forgetOldJobs(time);
+                }
+            }
+            case Command.Fail(JobId id, long time) -> {
+                Row row = unfinished.get(id);
+                if (row != null) {
+                    write(
+                            row.job().ended(Outcome.FAILED, time),
+                            row.without(Document.OUTPUTS).documents(),
+                            entry);
+                    forgetOldJobs(time);
+                }
+            }
+            case Command.Put(String key, byte[] value) -> values.put(key, value);
+            case Command.Inaugurate(long leastTerm) -> term = Math.max(term + 1, leastTerm);
+            case Command.Confirm() -> {}
+        }
+        return true;
+    }
+
+    synchronized long term() {
+        return term;
+    }
+
+    synchronized Optional<Row> row(JobId id) {
+        return Optional.ofNullable(unfinished.getOrDefault(id, ended.get(id)));
+    }
+
+    synchronized Optional<Job> requested(AnalystId analyst, String requestId) {
+        return Optional.ofNullable(requests.get(new RequestKey(analyst, requestId)))
+                .flatMap(this::row)
+                .map(Row::job);
+    }
+
+    synchronized List<Job> unfinished() {
+        return unfinished.values().stream().map(Row::job).toList();
+    }
+
+    synchronized List<Job> jobsOf(AnalystId analyst) {
+        return rows().map(Row::job).filter(job -> job.analyst().equals(analyst)).toList();
+    }
+
+    synchronized Map<String, byte[]> valuesWithPrefix(String prefix) {
+        Map<String, byte[]> found = new HashMap<>(values);
+        found.keySet().removeIf(key -> !key.startsWith(prefix));
+        return found;
+    }
+
+    synchronized Image image() {
+        return new Image(term, rows().toList(), Map.copyOf(values));
+    }
+
+    private Stream<Row> rows() {
+        return Stream.concat(ended.values().stream(), unfinished.values().stream());
+    }
+
+    private Row current(AttemptId attempt) {
+        Row row = unfinished.get(attempt.job());
+        return row != null && row.job().attempt() == attempt.number() ? row : null;
+    }
+
+    private void write(Job job, Map<Document, List<Extent>> before, Entry entry) throws IOException {
+        Map<Document, List<Extent>> documents = new HashMap<>(before);
+        for (Map.Entry<Document, byte[]> attachment : entry.attachments().entrySet()) {
+            List<Extent> extents = new ArrayList<>(documents.getOrDefault(attachment.getKey(), List.of()));
+            extents.add(packs.append(attachment.getValue()));
+            documents.put(attachment.getKey(), List.copyOf(extents));
+        }
+        store(new Row(job, Map.copyOf(documents)));
+    }
+
+    private void store(Row row) {
+        Job job = row.job();
+        if (job.requestId() != null) {
+            requests.put(new RequestKey(job.analyst(), job.requestId()), job.id());
+        }
+        if (job.hasEnded()) {
+            unfinished.remove(job.id());
+            ended.put(job.id(), row);
+            endedBytes += row.bytes();
+        } else {
+            unfinished.put(job.id(), row);
+        }
+    }
+
+    /** Spares the job that has just ended, whatever its size. */
+    private void forgetOldJobs(long now) {
+        while (ended.size() > 1) {
+            Row oldest = ended.firstEntry().getValue();
+            if (ended.size() <= retention.jobs()
+                    && endedBytes <= retention.bytes()
+                    && now - oldest.job().endedAt() <= retention.age().toMillis()) {
+                return;
+            }
+            ended.pollFirstEntry();
+            endedBytes -= oldest.bytes();
+            requests.remove(new RequestKey(oldest.job().analyst(), oldest.job().requestId()));
+        }
+    }
+}

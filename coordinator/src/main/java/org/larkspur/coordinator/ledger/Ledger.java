@@ -1,0 +1,176 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.JobId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The durable record of jobs, on one coordinator or replicated over several.
+ *
+ * <p>Reads are local and may lag, so only two kinds are to be believed: that a job has ended, which never changes, and
+ * whatever is read after {@link Tenure#confirm}. Writes go through a {@link Tenure}.
+ */
+public final class Ledger implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
+    private static final Duration WATCH_PERIOD = Duration.ofMillis(50);
+
+    private final Replica replica;
+    private final boolean alone;
+    private Thread watcher;
+    private volatile boolean closed;
+    private volatile Tenure tenure;
+
+    public Ledger(LedgerConfig config) throws IOException {
+        replica = new Replica(config);
+        alone = config.isAlone();
+    }
+
+    /** To be called once. Until then this coordinator replicates, but takes up no tenure. */
+    public void start(Leadership leadership) {
+        watcher = Thread.ofPlatform().name("ledger-watch").daemon().start(() -> watch(leadership));
+    }
+
+    public Standing standing() {
+        DivisionInfo raft = replica.info();
+        Optional<String> leader = Optional.ofNullable(raft.getLeaderId())
+                .filter(_ -> !raft.isLeader())
+                .map(RaftPeerId::toString);
+        if (!raft.isAlive()) {
+            return new Standing(Standing.Role.STOPPED, Optional.empty());
+        }
+        if (!replica.hasCaughtUp()) {
+            return new Standing(Standing.Role.CATCHING_UP, leader);
+        }
+        return new Standing(tenure != null && raft.isLeader() ? Standing.Role.LEADER : Standing.Role.FOLLOWER, leader);
+    }
+
+    public Optional<Job> job(JobId id) {
+        return table().row(id).map(JobTable.Row::job);
+    }
+
+    /** The job that the analyst submitted under that request id, which may be null. */
+    public Optional<Job> requested(AnalystId analyst, String requestId) {
+        return table().requested(analyst, requestId);
+    }
+
+    /** In the order that they were accepted. */
+    public List<Job> unfinished() {
+        return table().unfinished();
+    }
+
+    public List<Job> jobsOf(AnalystId analyst) {
+        return table().jobsOf(analyst);
+    }
+
+    /** What has been {@linkplain Command.Put put} under keys that begin so. */
+    public Map<String, byte[]> valuesWithPrefix(String prefix) {
+        return table().valuesWithPrefix(prefix);
+    }
+
+    public byte[] read(JobId id, Document document) throws IOException {
+        List<Extent> extents = extents(id, document);
+        return read(extents, 0, extents.stream().mapToInt(Extent::length).sum());
+    }
+
+    /** Reads from the disk only the extents that hold that range. */
+    public byte[] read(JobId id, Document document, long from, int length) throws IOException {
+        return read(extents(id, document), from, length);
+    }
+
+    @Override
+    public void close() throws IOException {
+        closed = true;
+        try {
+            if (watcher != null) {
+                watcher.interrupt();
+                watcher.join();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } finally {
+            replica.close();
+        }
+    }
+
+    private JobTable table() {
+        return replica.machine().table();
+    }
+
+    private List<Extent> extents(JobId id, Document document) throws IOException {
+        return table().row(id)
+                .map(row -> row.documents().get(document))
+                .orElseThrow(() -> new IOException("the ledger holds no " + document + " of job " + id));
+    }
+
+    private byte[] read(List<Extent> extents, long from, int length) throws IOException {
+        ByteBuffer out = ByteBuffer.allocate(length);
+        long skip = from;
+        for (Extent extent : extents) {
+            if (skip < extent.length() && out.hasRemaining()) {
+                int taken = (int) Math.min(extent.length() - skip, out.remaining());
+                out.put(replica.machine().packs().read(extent), (int) skip, taken);
+            }
+            skip = Math.max(0, skip - extent.length());
+        }
+        if (out.hasRemaining()) {
+            throw new EOFException("the document ends before byte " + (from + length));
+        }
+        return out.array();
+    }
+
+    /** Polls, since the state of the server is the truth and its events come on threads that hold its lock. */
+    private void watch(Leadership leadership) {
+        String trouble = null;
+        while (!closed) {
+            try {
+                Thread.sleep(WATCH_PERIOD);
+                replica.checkProbation();
+                if (replica.info().isLeaderReady()) {
+                    hold(leadership);
+                }
+            } catch (InterruptedException _) {
+                return;
+            } catch (IOException | ExecutionException | RuntimeException e) {
+                if (!closed && !e.toString().equals(trouble)) {
+                    LOG.warn("the ledger is not ready: {}", e.toString());
+                }
+                trouble = e.toString();
+            }
+        }
+    }
+
+    private void hold(Leadership leadership) throws IOException, ExecutionException, InterruptedException {
+        long raftTerm = replica.info().getCurrentTerm();
+        // The mark survives a lost disk, and the clock a lost machine.
+        long leastTerm = Math.max(replica.mark().ledTerm() + 1, System.currentTimeMillis());
+        long term = replica.append(new Entry(0, new Command.Inaugurate(leastTerm), Map.of()))
+                .get();
+        replica.mark().led(term);
+        Tenure held = new Tenure(replica, term, alone);
+        LOG.info("leading, in term {}", term);
+        try {
+            leadership.lead(held);
+            tenure = held;
+            while (!held.isOver() && replica.info().isLeader() && replica.info().getCurrentTerm() == raftTerm) {
+                Thread.sleep(WATCH_PERIOD);
+            }
+        } finally {
+            tenure = null;
+            held.end();
+            leadership.stepDown();
+            LOG.info("no longer leading, after term {}", term);
+        }
+    }
+}

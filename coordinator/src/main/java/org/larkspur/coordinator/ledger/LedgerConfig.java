@@ -1,0 +1,31 @@
+package org.larkspur.coordinator.ledger;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import org.larkspur.protocol.identity.Credentials;
+
+/**
+ * @param address where the other coordinators call this one; not opened if there are none
+ * @param peers the other coordinators, by the names in their certificates
+ */
+public record LedgerConfig(
+        Credentials credentials,
+        Path stateDir,
+        Path markDir,
+        InetSocketAddress address,
+        Map<String, InetSocketAddress> peers,
+        Retention retention) {
+
+    public LedgerConfig {
+        peers = Map.copyOf(peers);
+    }
+
+    String name() {
+        return credentials.identity().name();
+    }
+
+    boolean isAlone() {
+        return peers.isEmpty();
+    }
+}

@@ -1,0 +1,75 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+
+/**
+ * The documents of all jobs, appended to a few large files. A snapshot seals the open pack and then simply names the
+ * packs, so a result is written once however many snapshots it outlives.
+ *
+ * <p>Appending does not sync: until the next snapshot the Raft log holds the same bytes, and a restart replays it.
+ */
+final class Packs implements Closeable {
+    private static final String PREFIX = "pack-";
+
+    private final Path folder;
+    private String openName;
+    private RandomAccessFile open;
+
+    Packs(Path folder) {
+        this.folder = folder;
+    }
+
+    Extent append(byte[] bytes) throws IOException {
+        if (open == null) {
+            openName = PREFIX + UUID.randomUUID();
+            open = new RandomAccessFile(path(openName).toFile(), "rw");
+        }
+        Extent extent = new Extent(openName, open.getFilePointer(), bytes.length, checksum(bytes));
+        open.write(bytes);
+        return extent;
+    }
+
+    /** Safe on any thread. */
+    byte[] read(Extent extent) throws IOException {
+        byte[] bytes = new byte[extent.length()];
+        try (RandomAccessFile pack = new RandomAccessFile(path(extent.pack()).toFile(), "r")) {
+            pack.seek(extent.offset());
+            pack.readFully(bytes);
+        }
+        if (checksum(bytes) != extent.checksum()) {
+            throw new IOException(path(extent.pack()) + " is damaged at byte " + extent.offset());
+        }
+        return bytes;
+    }
+
+    /** Makes all that has been appended durable, and leaves its file unchanged from now on. */
+    void seal() throws IOException {
+        if (open != null) {
+            open.getFD().sync();
+        }
+        close();
+    }
+
+    Path path(String pack) {
+        return folder.resolve(pack);
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (open != null) {
+            open.close();
+            open = null;
+        }
+    }
+
+    static int checksum(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+}

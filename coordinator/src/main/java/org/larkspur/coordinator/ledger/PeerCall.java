@@ -1,0 +1,31 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+
+/** What one coordinator can ask of another. On the wire a call is its ordinal, a length and that many bytes. */
+enum PeerCall {
+    VOTE,
+    APPEND,
+    SNAPSHOT,
+    WORD;
+
+    private static final int MAX_BYTES = 16 << 20;
+
+    static void writeFrame(DataOutputStream out, byte[] body) throws IOException {
+        out.writeInt(body.length);
+        out.write(body);
+        out.flush();
+    }
+
+    static byte[] readFrame(DataInputStream in) throws IOException {
+        int length = in.readInt();
+        if (length < 0 || length > MAX_BYTES) {
+            throw new IOException("a frame of " + length + " bytes");
+        }
+        byte[] body = new byte[length];
+        in.readFully(body);
+        return body;
+    }
+}

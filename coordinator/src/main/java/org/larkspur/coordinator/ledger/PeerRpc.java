@@ -1,0 +1,165 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Map;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+
+/** Carries Ratis's messages between coordinators, and submits each, coming or going, to the {@link Probation}. */
+final class PeerRpc implements RaftServerRpc {
+    private final RaftServer server;
+    private final Map<String, PeerLine> lines;
+    private final Probation probation;
+    private final LedgerMachine machine;
+
+    PeerRpc(RaftServer server, Map<String, PeerLine> lines, Probation probation, LedgerMachine machine) {
+        this.server = server;
+        this.lines = lines;
+        this.probation = probation;
+        this.machine = machine;
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        return probation.mayVote(request)
+                ? RequestVoteReplyProto.parseFrom(
+                        send(request.getServerRequest(), PeerCall.VOTE, request.toByteArray()))
+                : denyVote(request);
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        return AppendEntriesReplyProto.parseFrom(
+                send(request.getServerRequest(), PeerCall.APPEND, request.toByteArray()));
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        return InstallSnapshotReplyProto.parseFrom(
+                send(request.getServerRequest(), PeerCall.SNAPSHOT, request.toByteArray()));
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        throw new IOException("leadership is never handed over");
+    }
+
+    /** Where all the other coordinators stand, taken together. */
+    Position askWordOfPeers() throws IOException {
+        Position furthest = Position.START;
+        for (PeerLine line : lines.values()) {
+            furthest = furthest.orLater(Position.read(ByteBuffer.wrap(line.call(PeerCall.WORD, new byte[0]))));
+        }
+        return furthest;
+    }
+
+    byte[] respond(PeerCall call, byte[] request) throws IOException, InterruptedException {
+        byte[] reply = switch (call) {
+            case VOTE -> vote(RequestVoteRequestProto.parseFrom(request)).toByteArray();
+            case APPEND -> append(AppendEntriesRequestProto.parseFrom(request)).toByteArray();
+            case SNAPSHOT ->
+                install(InstallSnapshotRequestProto.parseFrom(request)).toByteArray();
+            case WORD ->
+                probation.word().writeTo(ByteBuffer.allocate(Position.BYTES)).array();
+        };
+        probation.keepMark();
+        return reply;
+    }
+
+    private byte[] send(RaftRpcRequestProto envelope, PeerCall call, byte[] request) throws IOException {
+        probation.keepMark();
+        return lines.get(envelope.getReplyId().toStringUtf8()).call(call, request);
+    }
+
+    private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+        return probation.mayVote(request) ? server.requestVote(request) : denyVote(request);
+    }
+
+    private RequestVoteReplyProto denyVote(RequestVoteRequestProto request) throws IOException {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(denial(request.getServerRequest()))
+                .setTerm(probation.leastRaftTerm())
+                .build();
+    }
+
+    private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+        if (request.getLeaderTerm() >= probation.leastRaftTerm()) {
+            return server.appendEntries(request);
+        }
+        return AppendEntriesReplyProto.newBuilder()
+                .setServerReply(denial(request.getServerRequest()))
+                .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                .setTerm(probation.leastRaftTerm())
+                .build();
+    }
+
+    private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+            throws IOException, InterruptedException {
+        if (request.getLeaderTerm() < probation.leastRaftTerm()) {
+            throw new IOException("the snapshot comes from a deposed leader");
+        }
+        // Ratis swaps the snapshot's folder without a thought for entries that are being applied in it.
+        if (machine.getLastAppliedTermIndex().getIndex()
+                < server.getDivision(machine.getGroupId()).getRaftLog().getLastCommittedIndex()) {
+            throw new IOException("committed entries are still being applied");
+        }
+        InstallSnapshotReplyProto reply = server.installSnapshot(request);
+        if (request.getSnapshotChunk().getDone() && reply.getServerReply().getSuccess()) {
+            machine.awaitSnapshot();
+        }
+        return reply;
+    }
+
+    private static RaftRpcReplyProto denial(RaftRpcRequestProto request) {
+        return RaftRpcReplyProto.newBuilder()
+                .setRequestorId(request.getRequestorId())
+                .setReplyId(request.getReplyId())
+                .setRaftGroupId(request.getRaftGroupId())
+                .setCallId(request.getCallId())
+                .setSuccess(false)
+                .build();
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new PeerRpcType();
+    }
+
+    /** Ratis only prints this. Peers are known by name, since each coordinator may have its own route to another. */
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    }
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+    /** A line that fails redials by itself. */
+    @Override
+    public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+    /** The port and the lines outlive Ratis's server, so the {@link Replica} opens and closes them. */
+    @Override
+    public void start() {}
+
+    @Override
+    public void close() {}
+}

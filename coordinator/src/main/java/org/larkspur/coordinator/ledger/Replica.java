@@ -1,0 +1,185 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This coordinator's Ratis server, with its mark, its port and its lines to the others. */
+final class Replica implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final RaftGroupId GROUP =
+            RaftGroupId.valueOf(UUID.nameUUIDFromBytes("larkspur".getBytes(StandardCharsets.UTF_8)));
+
+    private final LedgerConfig config;
+    private final Deque<Closeable> opened = new ArrayDeque<>();
+    private final Map<String, PeerLine> lines = new HashMap<>();
+    private final ClientId client = ClientId.randomId();
+    private final Mark mark;
+    private final Probation probation;
+    private LedgerMachine machine;
+    private RaftServer server;
+    private RaftServer.Division raft;
+
+    Replica(LedgerConfig config) throws IOException {
+        this.config = config;
+        mark = own(new Mark(config.markDir()));
+        probation = new Probation(mark);
+        try {
+            if (config.isAlone()) {
+                startAlone();
+            } else {
+                startAmongPeers();
+            }
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    LedgerMachine machine() {
+        return machine;
+    }
+
+    DivisionInfo info() {
+        return raft.getInfo();
+    }
+
+    Mark mark() {
+        return mark;
+    }
+
+    boolean hasCaughtUp() {
+        return probation.isOver();
+    }
+
+    /** Asks the peers for their word if there is no mark to go by, and notices when the log has caught up. */
+    void checkProbation() throws IOException {
+        if (probation.hasFloor()) {
+            probation.keepMark();
+        } else {
+            probation.takeWordOfPeers(rpc().askWordOfPeers());
+        }
+    }
+
+    /** @return the term in force once the entry has been applied; fails if the entry is void or its fate unknown */
+    CompletableFuture<Long> append(Entry entry) {
+        try {
+            return server.submitClientRequestAsync(RaftClientRequest.newBuilder()
+                            .setClientId(client)
+                            .setServerId(server.getId())
+                            .setGroupId(GROUP)
+                            .setCallId(CallId.getAndIncrement())
+                            .setMessage(Message.valueOf(entry.encode()))
+                            .setType(RaftClientRequest.writeRequestType())
+                            .build())
+                    .thenApply(Replica::termIn);
+        } catch (IOException | RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        while (!opened.isEmpty()) {
+            opened.pop().close();
+        }
+    }
+
+    private static long termIn(RaftClientReply reply) {
+        if (!reply.isSuccess() || reply.getMessage() == LedgerMachine.VOID) {
+            throw new CompletionException("the entry did not take effect", reply.getException());
+        }
+        return Long.parseLong(reply.getMessage().getContent().toStringUtf8());
+    }
+
+    /** With nobody to catch up from, waiting would never end; so it says what is lost and carries on. */
+    private void startAlone() throws IOException {
+        startRatis();
+        Position disk = Position.of(raft);
+        mark.position()
+                .filter(promised -> !disk.hasLogAsLateAs(promised))
+                .ifPresent(promised -> LOG.error(
+                        "{} ends at entry {}, but once reached {}. The jobs in between are lost, since no other"
+                                + " coordinator holds a copy.",
+                        config.stateDir(),
+                        disk.lastEntry().getIndex(),
+                        promised.lastEntry().getIndex()));
+        probation.takeWordOfPeers(Position.START);
+    }
+
+    private void startAmongPeers() throws IOException {
+        SSLContext tls = config.credentials().sslContext();
+        // The port comes first, so that a second process with the same settings stops before it touches the disk.
+        PeerPort port = own(new PeerPort(config.address(), tls, config.peers().keySet()));
+        config.peers().forEach((name, address) -> lines.put(name, own(new PeerLine(name, address, tls))));
+        try {
+            startRatis();
+        } catch (IOException | CompletionException e) {
+            Path damaged = config.stateDir().resolve("damaged-" + System.currentTimeMillis());
+            LOG.error("the log cannot be read; moving it to {}, to catch up from the others", damaged, e);
+            Files.move(folder(), damaged);
+            startRatis();
+        }
+        probation.keepMark();
+        port.serve(rpc()::respond);
+    }
+
+    private void startRatis() throws IOException {
+        List<RaftPeer> members = Stream.concat(Stream.of(config.name()), config.peers().keySet().stream())
+                .sorted()
+                .map(name -> RaftPeer.newBuilder().setId(name).build())
+                .toList();
+        machine = new LedgerMachine(config.retention(), probation);
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(config.name()))
+                .setGroup(RaftGroup.valueOf(GROUP, members))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.of(config, folder()))
+                .setParameters(PeerRpcType.parameters(built -> new PeerRpc(built, lines, probation, machine)))
+                .setStateMachine(machine)
+                .build();
+        own(server);
+        raft = server.getDivision(GROUP);
+        probation.watch(() -> Position.of(raft));
+        server.start();
+    }
+
+    private Path folder() {
+        return config.stateDir().toAbsolutePath().resolve("ledger");
+    }
+
+    private PeerRpc rpc() {
+        return (PeerRpc) server.getServerRpc();
+    }
+
+    private <T extends Closeable> T own(T resource) {
+        opened.push(resource);
+        return resource;
+    }
+}

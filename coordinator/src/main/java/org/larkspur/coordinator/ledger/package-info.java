@@ -1,0 +1,7 @@
+/**
+ * Accepted jobs and their results, in a Raft log kept by Apache Ratis.
+ *
+ * <p>{@link org.larkspur.coordinator.ledger.Ledger} is the way in. {@code JobTable} is the replicated state, and
+ * {@code Probation} keeps a coordinator whose disk has gone back in time from doing harm.
+ */
+package org.larkspur.coordinator.ledger;
