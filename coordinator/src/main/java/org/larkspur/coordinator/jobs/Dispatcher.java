@@ -1,0 +1,172 @@
+package org.larkspur.coordinator.jobs;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.driver.Engine;
+import org.larkspur.coordinator.ledger.Job;
+import org.larkspur.coordinator.ledger.Tenure;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the unfinished jobs for the length of one tenure. Nothing in it outlives the tenure, or needs to. */
+final class Dispatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+
+    private static final class Tracked {
+        final Job job;
+        /** Opens when the job has ended, or the tenure has. */
+        final CountDownLatch settled = new CountDownLatch(1);
+
+        Attempt attempt;
+        Future<?> deadline;
+
+        Tracked(Job job) {
+            this.job = job;
+        }
+    }
+
+    private final Tenure tenure;
+    private final Archive archive;
+    private final Engine engine;
+    private final JobLimits limits;
+    private final FairQueue queue;
+    private final Map<JobId, Tracked> tracked = new HashMap<>();
+    private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("job-deadlines").daemon().factory());
+    private boolean stopped;
+
+    Dispatcher(Tenure tenure, Archive archive, Engine engine, JobLimits limits) {
+        this.tenure = tenure;
+        this.archive = archive;
+        this.engine = engine;
+        this.limits = limits;
+        queue = new FairQueue(limits);
+        deadlines.setRemoveOnCancelPolicy(true);
+    }
+
+    Tenure tenure() {
+        return tenure;
+    }
+
+    /** Submissions that are still on their way into the ledger are not counted, so the limits are not exact. */
+    synchronized void checkRoomFor(AnalystId analyst) {
+        if (queue.unfinished(analyst) >= limits.unfinishedPerAnalyst()) {
+            throw new Overloaded("you have %d unfinished jobs, the most allowed".formatted(queue.unfinished(analyst)));
+        }
+        if (tracked.size() >= limits.unfinished()) {
+            throw new Overloaded("the coordinator has %d unfinished jobs, the most allowed".formatted(tracked.size()));
+        }
+    }
+
+    /** Does nothing for a job that it has already. */
+    synchronized void enqueue(List<Job> jobs) {
+        for (Job job : jobs) {
+            if (!stopped && !job.hasEnded() && tracked.putIfAbsent(job.id(), new Tracked(job)) == null) {
+                queue.add(job.analyst(), job.id());
+            }
+        }
+        startWhatFits();
+    }
+
+    /** Records the failure first and stops the thread second, so the job ends at once whatever the thread is at. */
+    void fail(JobId id, Failure failure) {
+        Archive.fail(tenure, id, progress(id).failed(failure));
+        LOG.info("job {}: told to end with {}", id, failure.code());
+        synchronized (this) {
+            Tracked job = tracked.get(id);
+            if (job != null && job.attempt != null) {
+                job.attempt.abandon();
+                job.settled.countDown();
+            } else if (job != null) {
+                release(job);
+            }
+        }
+    }
+
+    void awaitEnd(JobId id, Duration patience) throws InterruptedException {
+        Optional<CountDownLatch> settled = find(id).map(job -> job.settled);
+        if (settled.isPresent()) {
+            settled.get().await(patience.toMillis(), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    Report progress(JobId id) {
+        return attempt(id).map(Attempt::progress).orElse(Report.BLANK);
+    }
+
+    synchronized Optional<String> reasonToWait(Job job) {
+        return queue.reasonToWait(job.analyst(), job.id());
+    }
+
+    synchronized int running() {
+        return queue.running();
+    }
+
+    synchronized int waiting() {
+        return queue.waiting();
+    }
+
+    synchronized void stop() {
+        stopped = true;
+        deadlines.shutdownNow();
+        for (Tracked job : tracked.values()) {
+            job.settled.countDown();
+            if (job.attempt != null) {
+                job.attempt.abandon();
+            }
+        }
+    }
+
+    private synchronized Optional<Tracked> find(JobId id) {
+        return Optional.ofNullable(tracked.get(id));
+    }
+
+    private synchronized Optional<Attempt> attempt(JobId id) {
+        return find(id).map(job -> job.attempt);
+    }
+
+    private void startWhatFits() {
+        while (!stopped) {
+            Optional<JobId> next = queue.next();
+            if (next.isEmpty()) {
+                return;
+            }
+            Tracked job = tracked.get(next.get());
+            job.attempt =
+                    new Attempt(new AttemptId(job.job.id(), job.job.attempt() + 1), tenure, archive, engine, limits);
+            job.deadline = deadlines.schedule(
+                    () -> fail(job.job.id(), outOfTime()), limits.runTime().toMillis(), TimeUnit.MILLISECONDS);
+            job.attempt.start(() -> release(job));
+        }
+    }
+
+    /** A cancelled job keeps its place until its thread has really gone. */
+    private synchronized void release(Tracked job) {
+        if (job.deadline != null) {
+            job.deadline.cancel(false);
+        }
+        tracked.remove(job.job.id());
+        queue.remove(job.job.analyst(), job.job.id());
+        job.settled.countDown();
+        startWhatFits();
+    }
+
+    private Failure outOfTime() {
+        return new Failure(
+                ErrorCode.LIMIT_EXCEEDED,
+                "the job ran for %d minutes, the longest allowed"
+                        .formatted(limits.runTime().toMinutes()),
+                "Check that its loops end, or give them fewer iterations.");
+    }
+}

@@ -1,0 +1,91 @@
+package org.larkspur.coordinator.jobs;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.coordinator.driver.Engine;
+import org.larkspur.planner.Explanation;
+
+/** Runs {@link Engine#explain}, which is all arithmetic, on a few threads with room for deep scripts. */
+final class Explainer implements AutoCloseable {
+    private static final int MAX_PENDING = 4000;
+    private static final Duration TIME_LIMIT = Duration.ofSeconds(60);
+
+    private final Engine engine;
+    private final int threads = Math.max(2, Runtime.getRuntime().availableProcessors());
+    private final ExecutorService workers = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .name("explain-", 1)
+            .stackSize(Attempt.STACK_BYTES)
+            .daemon()
+            .factory());
+    private final Semaphore places = new Semaphore(MAX_PENDING);
+    private final Semaphore turns = new Semaphore(threads, true);
+    /** One analyst can take half the threads at most, and so never stands between the others and their turn. */
+    private final Map<AnalystId, Semaphore> shares = new ConcurrentHashMap<>();
+
+    Explainer(Engine engine) {
+        this.engine = engine;
+    }
+
+    /** @throws LarkspurException if the engine refuses the script */
+    Explanation explain(JobRequest request) throws InterruptedException {
+        Semaphore share = shares.computeIfAbsent(request.submission().analyst(), _ -> new Semaphore(threads / 2, true));
+        try (Permit _ = Permit.ifFree(places);
+                Permit _ = Permit.await(share);
+                Permit _ = Permit.await(turns)) {
+            return run(request);
+        }
+    }
+
+    @Override
+    public void close() {
+        workers.shutdownNow();
+    }
+
+    private Explanation run(JobRequest request) throws InterruptedException {
+        Future<Explanation> plan = workers.submit(() -> engine.explain(request.submission(), request.options()));
+        try {
+            return plan.get(TIME_LIMIT.toSeconds(), TimeUnit.SECONDS);
+        } catch (TimeoutException _) {
+            throw new LarkspurException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the script could not be planned in %d seconds".formatted(TIME_LIMIT.toSeconds()),
+                    "Split it into smaller scripts.");
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof LarkspurException refusal
+                    ? refusal
+                    : new IllegalStateException("planning failed", e.getCause());
+        } finally {
+            plan.cancel(true);
+        }
+    }
+
+    private record Permit(Semaphore from) implements AutoCloseable {
+        static Permit ifFree(Semaphore semaphore) {
+            if (!semaphore.tryAcquire()) {
+                throw new Overloaded("too many scripts are waiting to be checked");
+            }
+            return new Permit(semaphore);
+        }
+
+        static Permit await(Semaphore semaphore) throws InterruptedException {
+            semaphore.acquire();
+            return new Permit(semaphore);
+        }
+
+        @Override
+        public void close() {
+            from.release();
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package org.larkspur.coordinator.jobs;
+
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+
+/** The {@code error} object of the API. */
+public record Failure(String code, String message, Integer line, String hint) {
+    private static final int MAX_CHARACTERS = 10_000;
+
+    /** Says nothing of the cause, whose text nobody has checked for what it reveals. */
+    public static final Failure INTERNAL = new Failure(
+            ErrorCode.INTERNAL, "the coordinator met an unexpected fault", "This is a bug. Its log has the details.");
+
+    public Failure(ErrorCode code, String message, String hint) {
+        this(code.name(), message, null, hint);
+    }
+
+    public static Failure of(LarkspurException e) {
+        Integer line = e.line() == LarkspurException.NO_LINE ? null : e.line();
+        return new Failure(e.code().name(), shorten(e.getMessage()), line, shorten(e.hint()));
+    }
+
+    /** A script's own {@code stop} can say anything, at any length. */
+    private static String shorten(String text) {
+        return text == null || text.length() <= MAX_CHARACTERS ? text : text.substring(0, MAX_CHARACTERS) + "...";
+    }
+}

@@ -1,0 +1,24 @@
+package org.larkspur.coordinator.jobs;
+
+import java.time.Duration;
+
+/**
+ * What keeps one analyst, or all together, from exhausting the coordinator.
+ *
+ * @param running jobs beyond this wait in the queue
+ * @param unfinished submissions beyond this are turned away
+ * @param attempts a job that has seen this many leaders go may be what brings them down
+ * @param runTime of one attempt
+ * @param outputCells in all of a job's outputs
+ */
+public record JobLimits(
+        int running,
+        int runningPerAnalyst,
+        int unfinished,
+        int unfinishedPerAnalyst,
+        int attempts,
+        Duration runTime,
+        long outputCells) {
+
+    public static final JobLimits STANDARD = new JobLimits(1000, 250, 10_000, 1000, 20, Duration.ofHours(48), 1 << 23);
+}

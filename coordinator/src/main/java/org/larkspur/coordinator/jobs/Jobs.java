@@ -1,0 +1,194 @@
+package org.larkspur.coordinator.jobs;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.driver.Engine;
+import org.larkspur.coordinator.ledger.Job;
+import org.larkspur.coordinator.ledger.Leadership;
+import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.coordinator.ledger.NotLeading;
+import org.larkspur.coordinator.ledger.Standing;
+import org.larkspur.coordinator.ledger.Tenure;
+import org.larkspur.planner.Explanation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What analysts can do with jobs. A job that has ended is served by any coordinator that knows of it. All else is for
+ * the leader, and any method throws {@link NotLeading} rather than answer from a state that may be stale.
+ */
+public final class Jobs implements Leadership, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
+    private static final Failure CANCELLED =
+            new Failure(ErrorCode.CANCELLED, "the job was cancelled", "Submit it again to run it.");
+
+    private final Ledger ledger;
+    private final Engine engine;
+    private final JobLimits limits;
+    private final Function<AttemptId, Optional<String>> holdUps;
+    private final Archive archive;
+    private final Explainer explainer;
+    private volatile Dispatcher dispatcher;
+
+    /** @param holdUps says what a running attempt is waiting for, if anything */
+    public Jobs(Ledger ledger, Engine engine, JobLimits limits, Function<AttemptId, Optional<String>> holdUps) {
+        this.ledger = ledger;
+        this.engine = engine;
+        this.limits = limits;
+        this.holdUps = holdUps;
+        archive = new Archive(ledger);
+        explainer = new Explainer(engine);
+    }
+
+    @Override
+    public void lead(Tenure tenure) {
+        Dispatcher next = new Dispatcher(tenure, archive, engine, limits);
+        try {
+            next.enqueue(ledger.unfinished());
+        } finally {
+            dispatcher = next;
+        }
+    }
+
+    @Override
+    public void stepDown() {
+        Dispatcher last = dispatcher;
+        dispatcher = null;
+        if (last != null) {
+            last.stop();
+        }
+    }
+
+    /**
+     * Returns once the job is durable.
+     *
+     * @param requestId may be null; if the analyst has used it before, that job is returned and nothing else is done
+     * @throws LarkspurException if the script is refused
+     * @throws Overloaded if there is no room for it
+     */
+    public JobId submit(JobRequest request, String requestId) throws InterruptedException {
+        AnalystId analyst = request.submission().analyst();
+        Dispatcher leading = leading();
+        Optional<Job> earlier = ledger.requested(analyst, requestId);
+        if (earlier.isPresent()) {
+            return earlier.get().id();
+        }
+        leading.checkRoomFor(analyst);
+        JobId id = new JobId(UUID.randomUUID().toString());
+        Archive.accept(leading.tenure(), id, requestId, request, explain(request));
+        Optional<Job> accepted = ledger.job(id);
+        if (accepted.isEmpty()) {
+            return ledger.requested(analyst, requestId).orElseThrow().id();
+        }
+        LOG.info("job {}: accepted from {}", id, analyst);
+        leading.enqueue(List.of(accepted.get()));
+        return id;
+    }
+
+    /** @throws LarkspurException if the script is refused */
+    public Explanation explain(JobRequest request) throws InterruptedException {
+        Dispatcher leading = leading();
+        try {
+            return explainer.explain(request);
+        } catch (LarkspurException refusal) {
+            // A deposed leader's catalog may lack what the script reads.
+            leading.tenure().confirm();
+            throw refusal;
+        }
+    }
+
+    /** Empty if there is no such job, or it is another analyst's. */
+    public Optional<JobStatus> status(AnalystId analyst, JobId id, Duration patience)
+            throws IOException, InterruptedException {
+        if (ledger.standing().role() != Standing.Role.CATCHING_UP) {
+            Optional<Job> ended = own(analyst, id).filter(Job::hasEnded);
+            if (ended.isPresent()) {
+                return Optional.of(finalStatus(ended.get()));
+            }
+        }
+        Dispatcher leading = leading();
+        if (own(analyst, id).isPresent()) {
+            leading.awaitEnd(id, patience);
+        }
+        if (own(analyst, id).filter(Job::hasEnded).isEmpty()) {
+            leading.tenure().confirm();
+        }
+        // Before the job is read, since an attempt's figures are dropped once it has ended.
+        Report progress = leading.progress(id);
+        Job job = own(analyst, id).orElse(null);
+        if (job == null) {
+            return Optional.empty();
+        }
+        return Optional.of(job.hasEnded() ? finalStatus(job) : new JobStatus(job, progress, waitingFor(job, leading)));
+    }
+
+    /** A job that has already ended stays as it is. */
+    public Optional<JobStatus> cancel(AnalystId analyst, JobId id) throws IOException, InterruptedException {
+        if (own(analyst, id).filter(job -> !job.hasEnded()).isPresent()) {
+            leading().fail(id, CANCELLED);
+        }
+        return status(analyst, id, Duration.ZERO);
+    }
+
+    /** The newest first. */
+    public List<Job> list(AnalystId analyst, int limit) {
+        confirmLead();
+        return ledger.jobsOf(analyst).stream()
+                .sorted(Comparator.comparingLong(Job::acceptedAt).reversed())
+                .limit(limit)
+                .toList();
+    }
+
+    /** For anything else that only a leader knows. */
+    public void confirmLead() {
+        leading().tenure().confirm();
+    }
+
+    /** To be read only for a job that {@link #status} has shown to be the analyst's. */
+    public Archive archive() {
+        return archive;
+    }
+
+    public int running() {
+        return Optional.ofNullable(dispatcher).map(Dispatcher::running).orElse(0);
+    }
+
+    public int queued() {
+        return Optional.ofNullable(dispatcher).map(Dispatcher::waiting).orElse(0);
+    }
+
+    @Override
+    public void close() {
+        explainer.close();
+    }
+
+    private Dispatcher leading() {
+        Dispatcher current = dispatcher;
+        if (current == null) {
+            throw new NotLeading();
+        }
+        return current;
+    }
+
+    private Optional<Job> own(AnalystId analyst, JobId id) {
+        return ledger.job(id).filter(job -> job.analyst().equals(analyst));
+    }
+
+    private JobStatus finalStatus(Job job) throws IOException {
+        return new JobStatus(job, archive.report(job.id()), Optional.empty());
+    }
+
+    private Optional<String> waitingFor(Job job, Dispatcher leading) {
+        return leading.reasonToWait(job).or(() -> holdUps.apply(new AttemptId(job.id(), job.attempt())));
+    }
+}
