@@ -1,0 +1,13 @@
+package org.larkspur.coordinator.api;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+
+/**
+ * @param tokensFile see {@link Tokens}
+ * @param coordinators where each one's API is to be found, by name
+ */
+public record ApiConfig(InetSocketAddress address, SSLContext tls, Path tokensFile, Map<String, URI> coordinators) {}

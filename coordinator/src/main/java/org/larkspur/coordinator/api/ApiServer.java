@@ -1,0 +1,131 @@
+package org.larkspur.coordinator.api;
+
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.coordinator.jobs.Jobs;
+import org.larkspur.coordinator.jobs.Overloaded;
+import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.coordinator.ledger.NotLeading;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The routes, and what each kind of failure becomes. Requests run on virtual threads, so a long poll costs little. */
+public final class ApiServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+
+    private final ApiConfig config;
+    private final Ledger ledger;
+    private final Javalin javalin;
+
+    public ApiServer(ApiConfig config, Ledger ledger, Jobs jobs, Sites sites, PrometheusMeterRegistry meters)
+            throws IOException {
+        this.config = config;
+        this.ledger = ledger;
+        Doorkeeper door = new Doorkeeper(new Tokens(config.tokensFile()));
+        javalin = Javalin.start(settings -> {
+            settings.startup.showJavalinBanner = false;
+            settings.startup.showOldJavalinVersionWarning = false;
+            settings.concurrency.useVirtualThreads = true;
+            settings.http.prefer405over404 = true;
+            // Exact doubles hardly compress.
+            settings.http.compressionStrategy = CompressionStrategy.NONE;
+            settings.jetty.addConnector((jetty, http) -> Listener.open(jetty, http, config));
+            settings.requestLogger.http((http, millis) -> meters.timer(
+                            "larkspur.api.requests", "status", Integer.toString(http.statusCode()))
+                    .record(Duration.ofNanos((long) (millis * 1e6))));
+            route(settings.routes, door, new JobRoutes(jobs, sites), new ConsortiumRoutes(ledger, jobs, sites));
+            settings.routes.get(
+                    "/metrics",
+                    http -> http.contentType("text/plain; version=0.0.4").result(meters.scrape()));
+            settings.routes.exception(Exception.class, this::fail);
+            settings.routes.exception(HttpResponseException.class, this::fail);
+        });
+    }
+
+    public int port() {
+        return javalin.port();
+    }
+
+    /** Each as a method and a path, such as {@code GET /v1/jobs/{id}}. */
+    List<String> routes() {
+        return javalin.unsafe.internalRouter.allHttpHandlers().stream()
+                .map(route -> route.endpoint.method + " " + route.endpoint.path)
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        javalin.stop();
+    }
+
+    private static void route(RoutesConfig routes, Doorkeeper door, JobRoutes jobs, ConsortiumRoutes consortium) {
+        routes.post("/v1/jobs", door.guard(jobs::submit));
+        routes.post("/v1/explain", door.guard(jobs::explain));
+        routes.get("/v1/jobs", door.guard(jobs::list));
+        routes.get("/v1/jobs/{id}", door.guard(jobs::show));
+        routes.delete("/v1/jobs/{id}", door.guard(jobs::cancel));
+        routes.get("/v1/jobs/{id}/plan", door.guard(jobs::plan));
+        // Angle brackets let the name hold slashes: scripts written for files name their outputs with paths.
+        routes.get("/v1/jobs/{id}/outputs/<name>", door.guard(jobs::output));
+        routes.get("/v1/datasets", door.guard((_, http) -> consortium.datasets(http)));
+        routes.get("/v1/sites", door.guard((_, http) -> consortium.sites(http)));
+        routes.get("/v1/sites/{site}/anchor", door.guard((_, http) -> consortium.anchor(http)));
+        routes.get("/v1/anchors", door.guard((_, http) -> consortium.anchors(http)));
+        routes.get("/health", consortium::health);
+        routes.get(
+                "/openapi.yaml",
+                http -> http.contentType("application/yaml")
+                        .result(ApiServer.class.getResourceAsStream("openapi.yaml")));
+    }
+
+    private void fail(Exception failure, Context http) {
+        if (http.res().isCommitted()) {
+            LOG.info("the reply to {} broke off: {}", http.path(), failure.toString());
+            return;
+        }
+        Optional<URI> leader = ledger.standing().leader().map(config.coordinators()::get);
+        if (failure instanceof NotLeading && leader.isPresent()) {
+            String query = http.queryString() == null ? "" : "?" + http.queryString();
+            http.status(307)
+                    .header("Location", leader.get().resolve("/") + http.path().substring(1) + query);
+            return;
+        }
+        Rejection rejection = rejection(failure, http);
+        switch (rejection.status()) {
+            case 401 -> http.header("WWW-Authenticate", "Bearer");
+            case 429, 503 -> http.header("Retry-After", "1");
+            default -> {}
+        }
+        http.status(rejection.status()).contentType(Json.TYPE).result(rejection.body());
+    }
+
+    private static Rejection rejection(Exception failure, Context http) {
+        return switch (failure) {
+            case Rejection rejection -> rejection;
+            case LarkspurException refusal -> Rejection.of(refusal);
+            case Overloaded overloaded -> Rejection.overloaded(overloaded.getMessage());
+            case NotLeading _, InterruptedException _ -> Rejection.unavailable("no leader is known just now");
+            case HttpResponseException unrouted when unrouted.getStatus() == 404 -> Rejection.notFound("path");
+            case HttpResponseException unrouted ->
+                Rejection.malformed(unrouted.getStatus(), "that path does not take such a request");
+            case IOException unreadable -> {
+                LOG.error("{} could not be read from the ledger", http.path(), unreadable);
+                yield Rejection.unavailable("this coordinator cannot read its copy of the job");
+            }
+            default -> {
+                LOG.error("unexpected fault in {} {}", http.method(), http.path(), failure);
+                yield Rejection.internal();
+            }
+        };
+    }
+}

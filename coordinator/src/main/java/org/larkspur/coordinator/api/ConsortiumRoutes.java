@@ -1,0 +1,125 @@
+package org.larkspur.coordinator.api;
+
+import io.javalin.http.Context;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.coordinator.federation.Anchor;
+import org.larkspur.coordinator.federation.SiteHealth;
+import org.larkspur.coordinator.jobs.Jobs;
+import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.coordinator.ledger.Standing;
+
+/** The catalog, the sites, and whether jobs can run. */
+final class ConsortiumRoutes {
+    private record Dataset(String name, long rows, List<String> columns, List<Range> federationMap) {}
+
+    /** Positions count from 0. Mean keys and key digests stay with the coordinator. */
+    private record Range(String site, String version, long firstRow, long rows) {}
+
+    private record Site(
+            String name,
+            boolean reachable,
+            double silentSeconds,
+            String version,
+            SiteRates rates,
+            long bytesFromSite,
+            long bytesToSite,
+            Anchor anchor) {}
+
+    private record Health(boolean ready, String role, String leader, List<String> missingSites) {}
+
+    private final Ledger ledger;
+    private final Jobs jobs;
+    private final Sites sites;
+
+    ConsortiumRoutes(Ledger ledger, Jobs jobs, Sites sites) {
+        this.ledger = ledger;
+        this.jobs = jobs;
+        this.sites = sites;
+    }
+
+    void datasets(Context http) {
+        jobs.confirmLead();
+        sites.requireCatalog();
+        Map<String, String> versions = new HashMap<>();
+        describeSites().forEach(site -> versions.put(site.name(), site.version()));
+        List<Dataset> datasets = sites.catalog().get().datasets().stream()
+                .map(map -> describe(map, versions))
+                .toList();
+        Json.reply(http, Map.of("datasets", datasets));
+    }
+
+    void sites(Context http) {
+        jobs.confirmLead();
+        Json.reply(http, Map.of("sites", describeSites()));
+    }
+
+    void anchors(Context http) {
+        Json.reply(http, knownAnchors());
+    }
+
+    void anchor(Context http) {
+        String site = http.pathParam("site");
+        Anchor anchor = knownAnchors().get(site);
+        if (anchor == null) {
+            throw Rejection.notFound("site with an anchor");
+        }
+        Json.reply(http, Map.of(site, anchor));
+    }
+
+    void health(Context http) {
+        Standing standing = ledger.standing();
+        boolean leads = standing.role() == Standing.Role.LEADER;
+        List<String> missing = describeSites().stream()
+                .filter(site -> !site.reachable() || site.version() == null)
+                .map(Site::name)
+                .toList();
+        boolean ready = leads && missing.isEmpty();
+        String role = standing.role().name().toLowerCase(Locale.ROOT);
+        Json.reply(
+                http.status(ready ? 200 : 503),
+                new Health(ready, role, standing.leader().orElse(null), missing));
+    }
+
+    /** In the form that {@code larkspur audit --anchor} reads. */
+    private SortedMap<String, Anchor> knownAnchors() {
+        jobs.confirmLead();
+        SortedMap<String, Anchor> anchors = new TreeMap<>();
+        for (SiteHealth site : sites.health().get()) {
+            site.anchor().ifPresent(anchor -> anchors.put(site.site().name(), anchor));
+        }
+        return anchors;
+    }
+
+    private List<Site> describeSites() {
+        return sites.health().get().stream()
+                .map(site -> new Site(
+                        site.site().name(),
+                        site.reachable(),
+                        site.silence().toMillis() / 1000.0,
+                        site.version().map(DataVersion::name).orElse(null),
+                        site.rates(),
+                        site.bytesFrom(),
+                        site.bytesTo(),
+                        site.anchor().orElse(null)))
+                .toList();
+    }
+
+    private static Dataset describe(FederationMap map, Map<String, String> versions) {
+        List<Range> ranges = map.holdings().stream()
+                .map(holding -> new Range(
+                        holding.site().name(),
+                        versions.get(holding.site().name()),
+                        map.firstRowAt(holding.site()),
+                        holding.rows()))
+                .toList();
+        return new Dataset(map.dataset().name(), map.rows(), map.columns(), ranges);
+    }
+}

@@ -1,0 +1,127 @@
+package org.larkspur.coordinator.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.coordinator.driver.RunOptions;
+import org.larkspur.coordinator.jobs.JobRequest;
+
+/**
+ * The body of a submission, checked field by field.
+ *
+ * @param requestId null if none was given
+ */
+record JobBody(JobRequest request, String requestId) {
+    static final int MAX_BYTES = 512 << 10;
+    static final int MAX_SCRIPT_CHARACTERS = 256 << 10;
+    static final int MAX_ENTRIES = 256;
+    static final int MAX_TEXT_CHARACTERS = 8192;
+    static final int MAX_NAME_CHARACTERS = 256;
+
+    private static final List<String> FIELDS = List.of("script", "args", "request_id", "tolerance", "force");
+
+    static JobBody read(AnalystId analyst, Context http) {
+        JsonNode body = parse(http);
+        body.fieldNames().forEachRemaining(field -> {
+            if (!FIELDS.contains(field)) {
+                throw Rejection.malformed("the body may have only the fields " + FIELDS);
+            }
+        });
+        String script = text(body.path("script"), "script", MAX_SCRIPT_CHARACTERS);
+        SortedMap<String, Object> args = entries(body, "args", JobBody::argument);
+        Map<String, String> force = entries(body, "force", (name, value) -> text(value, name, MAX_NAME_CHARACTERS));
+        return new JobBody(
+                new JobRequest(new Submission(analyst, script, args), new RunOptions(tolerance(body), force)),
+                requestId(body));
+    }
+
+    private static JsonNode parse(Context http) {
+        try {
+            byte[] bytes = http.req().getInputStream().readNBytes(MAX_BYTES + 1);
+            if (bytes.length > MAX_BYTES) {
+                throw Rejection.tooLarge("the body is longer than " + MAX_BYTES + " bytes");
+            }
+            JsonNode body = Json.MAPPER.readTree(bytes);
+            if (!body.isObject()) {
+                throw Rejection.malformed("the body must be a JSON object");
+            }
+            return body;
+        } catch (IOException _) {
+            throw Rejection.malformed("the body is not valid JSON, or names a field twice");
+        }
+    }
+
+    private static <V> SortedMap<String, V> entries(JsonNode body, String field, BiFunction<String, JsonNode, V> read) {
+        JsonNode object = body.path(field);
+        if (body.hasNonNull(field) && !object.isObject()) {
+            throw Rejection.malformed("'" + field + "' must be an object");
+        }
+        if (object.size() > MAX_ENTRIES) {
+            throw Rejection.tooLarge("'" + field + "' has more than " + MAX_ENTRIES + " entries");
+        }
+        SortedMap<String, V> entries = new TreeMap<>();
+        for (Map.Entry<String, JsonNode> entry : object.properties()) {
+            if (entry.getKey().length() > MAX_NAME_CHARACTERS) {
+                throw Rejection.tooLarge(
+                        "a name in '" + field + "' is longer than " + MAX_NAME_CHARACTERS + " characters");
+            }
+            entries.put(entry.getKey(), read.apply(entry.getKey(), entry.getValue()));
+        }
+        return entries;
+    }
+
+    private static Object argument(String name, JsonNode value) {
+        if (value.isIntegralNumber() && value.canConvertToLong()) {
+            return value.longValue();
+        }
+        if (value.isNumber() && Double.isFinite(value.doubleValue())) {
+            return value.doubleValue();
+        }
+        if (value.isBoolean()) {
+            return value.booleanValue();
+        }
+        if (value.isTextual()) {
+            return text(value, name, MAX_TEXT_CHARACTERS);
+        }
+        throw Rejection.malformed("the argument '" + name + "' must be a finite number, a boolean or a string");
+    }
+
+    private static double tolerance(JsonNode body) {
+        if (!body.hasNonNull("tolerance")) {
+            return RunOptions.DEFAULT_TOLERANCE;
+        }
+        double tolerance = body.get("tolerance").doubleValue();
+        if (tolerance <= 0 || !Double.isFinite(tolerance)) {
+            throw Rejection.malformed("'tolerance' must be a number greater than 0");
+        }
+        return tolerance;
+    }
+
+    private static String requestId(JsonNode body) {
+        if (!body.hasNonNull("request_id")) {
+            return null;
+        }
+        String requestId = text(body.get("request_id"), "request_id", MAX_NAME_CHARACTERS);
+        if (requestId.isEmpty()) {
+            throw Rejection.malformed("'request_id' must not be empty");
+        }
+        return requestId;
+    }
+
+    private static String text(JsonNode value, String name, int maxCharacters) {
+        if (!value.isTextual()) {
+            throw Rejection.malformed("'" + name + "' must be a string");
+        }
+        if (value.textValue().length() > maxCharacters) {
+            throw Rejection.tooLarge("'" + name + "' is longer than " + maxCharacters + " characters");
+        }
+        return value.textValue();
+    }
+}

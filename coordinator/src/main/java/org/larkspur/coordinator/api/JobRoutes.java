@@ -1,0 +1,132 @@
+package org.larkspur.coordinator.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.jobs.JobStatus;
+import org.larkspur.coordinator.jobs.Jobs;
+import org.larkspur.coordinator.jobs.Report;
+import org.larkspur.coordinator.ledger.Job;
+
+/** Submitting, watching and cancelling jobs, and fetching what they wrote. */
+final class JobRoutes {
+    private static final int MAX_WAIT_SECONDS = 600;
+    private static final int DEFAULT_LISTED = 100;
+    private static final int MAX_LISTED = 10_000;
+    private static final int CELLS_AT_A_TIME = 3 << 16;
+
+    private final Jobs jobs;
+    private final Sites sites;
+
+    JobRoutes(Jobs jobs, Sites sites) {
+        this.jobs = jobs;
+        this.sites = sites;
+    }
+
+    void submit(AnalystId analyst, Context http) throws InterruptedException {
+        JobBody body = JobBody.read(analyst, http);
+        sites.requireCatalog();
+        JobId id = jobs.submit(body.request(), body.requestId());
+        Json.reply(http.status(202).header("Location", "/v1/jobs/" + id), Map.of("id", id.name()));
+    }
+
+    void explain(AnalystId analyst, Context http) throws InterruptedException {
+        JobBody body = JobBody.read(analyst, http);
+        sites.requireCatalog();
+        Json.reply(http, jobs.explain(body.request()));
+    }
+
+    void list(AnalystId analyst, Context http) {
+        int limit = (int) number(http, "limit", DEFAULT_LISTED, MAX_LISTED);
+        Json.reply(
+                http,
+                Map.of(
+                        "jobs",
+                        jobs.list(analyst, limit).stream()
+                                .map(JobView.Summary::of)
+                                .toList()));
+    }
+
+    void show(AnalystId analyst, Context http) throws IOException, InterruptedException {
+        Duration patience = Duration.ofMillis((long) (1000 * number(http, "wait", 0, MAX_WAIT_SECONDS)));
+        reply(http, found(jobs.status(analyst, id(http), patience)));
+    }
+
+    void cancel(AnalystId analyst, Context http) throws IOException, InterruptedException {
+        reply(http, found(jobs.cancel(analyst, id(http))));
+    }
+
+    void plan(AnalystId analyst, Context http) throws IOException, InterruptedException {
+        Job job = found(jobs.status(analyst, id(http), Duration.ZERO)).job();
+        http.contentType(Json.TYPE).result(jobs.archive().plan(job.id()));
+    }
+
+    void output(AnalystId analyst, Context http) throws IOException, InterruptedException {
+        JobStatus status = found(jobs.status(analyst, id(http), Duration.ZERO));
+        if (!status.job().hasEnded()) {
+            throw Rejection.notEnded();
+        }
+        Report.Output output = status.report().outputs().reversed().stream()
+                .filter(candidate -> candidate.name().equals(http.pathParam("name")))
+                .findFirst()
+                .orElseThrow(() -> Rejection.notFound("output"));
+        stream(status.job().id(), output, http);
+    }
+
+    /** A piece at a time, so that many large downloads at once need little memory. */
+    private void stream(JobId id, Report.Output output, Context http) throws IOException {
+        int total = output.rows() * output.cols();
+        // Read before the reply begins, while a damaged disk can still be reported as such.
+        double[] cells = jobs.archive().cells(id, output, 0, Math.min(total, CELLS_AT_A_TIME));
+        try (JsonGenerator json =
+                Json.MAPPER.createGenerator(http.contentType(Json.TYPE).outputStream())) {
+            json.writeStartObject();
+            json.writeNumberField("rows", output.rows());
+            json.writeNumberField("cols", output.cols());
+            json.writeArrayFieldStart("values");
+            int written = 0;
+            while (cells.length > 0) {
+                for (double cell : cells) {
+                    json.writeNumber(cell);
+                }
+                written += cells.length;
+                cells = jobs.archive().cells(id, output, written, Math.min(total - written, CELLS_AT_A_TIME));
+            }
+            json.writeEndArray();
+            json.writeEndObject();
+        }
+    }
+
+    private void reply(Context http, JobStatus status) throws IOException {
+        Json.reply(http, JobView.of(status, jobs.archive().request(status.job().id())));
+    }
+
+    private static JobStatus found(Optional<JobStatus> status) {
+        return status.orElseThrow(() -> Rejection.notFound("job"));
+    }
+
+    private static JobId id(Context http) {
+        try {
+            return new JobId(http.pathParam("id"));
+        } catch (IllegalArgumentException _) {
+            throw Rejection.notFound("job");
+        }
+    }
+
+    /** A value above the maximum is taken as the maximum. */
+    private static double number(Context http, String name, int fallback, int maximum) {
+        String text = http.queryParam(name);
+        if (text == null) {
+            return fallback;
+        }
+        if (!text.matches("\\d{1,18}(\\.\\d{1,30})?")) {
+            throw Rejection.malformed("'" + name + "' must be a number, 0 or more");
+        }
+        return Math.min(Double.parseDouble(text), maximum);
+    }
+}

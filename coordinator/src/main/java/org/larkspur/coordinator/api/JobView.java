@@ -1,0 +1,72 @@
+package org.larkspur.coordinator.api;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.jobs.Failure;
+import org.larkspur.coordinator.jobs.JobRequest;
+import org.larkspur.coordinator.jobs.JobStatus;
+import org.larkspur.coordinator.jobs.Report;
+import org.larkspur.coordinator.ledger.Job;
+
+/** A job as the API shows it. */
+record JobView(
+        @JsonUnwrapped Summary summary,
+        String waitingFor,
+        Map<String, String> versions,
+        List<String> outputs,
+        Map<String, Double> estimatedError,
+        List<String> printed,
+        Federation.Traffic stats,
+        Failure error,
+        String script,
+        Map<String, Object> args,
+        double tolerance) {
+
+    /** What can be said of a job without reading the disk. */
+    record Summary(
+            String id,
+            JobStatus.State state,
+            int attempt,
+            String requestId,
+            String acceptedAt,
+            String startedAt,
+            String endedAt) {
+
+        static Summary of(Job job) {
+            return new Summary(
+                    job.id().name(),
+                    JobStatus.stateOf(job),
+                    job.attempt(),
+                    job.requestId(),
+                    time(job.acceptedAt()),
+                    time(job.startedAt()),
+                    time(job.endedAt()));
+        }
+
+        private static String time(long millis) {
+            return millis == 0 ? null : Instant.ofEpochMilli(millis).toString();
+        }
+    }
+
+    static JobView of(JobStatus status, JobRequest request) {
+        Report report = status.report();
+        Map<String, Double> estimatedError = new LinkedHashMap<>();
+        report.outputs().forEach(output -> estimatedError.put(output.name(), output.estimatedError()));
+        return new JobView(
+                Summary.of(status.job()),
+                status.waitingFor().orElse(null),
+                report.versions(),
+                List.copyOf(estimatedError.keySet()),
+                estimatedError,
+                report.printed(),
+                report.stats(),
+                report.error(),
+                request.submission().script(),
+                request.submission().args(),
+                request.options().tolerance());
+    }
+}

@@ -1,0 +1,52 @@
+package org.larkspur.coordinator.api;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Connector;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+
+/** Jetty's part: TLS, the limits on connections, and errors in requests too broken to reach a route. */
+final class Listener {
+    private static final int MAX_CONNECTIONS = 16_384;
+    /** A whole burst connects at once, and a dropped SYN costs a second. */
+    private static final int BACKLOG = 2048;
+
+    private static final Duration IDLE = Duration.ofSeconds(120);
+
+    private Listener() {}
+
+    static Connector open(Server jetty, HttpConfiguration http, ApiConfig config) {
+        SslContextFactory.Server tls = new SslContextFactory.Server();
+        tls.setSslContext(config.tls());
+        http.setSendServerVersion(false);
+        // Clients that dial an address send no server name.
+        http.addCustomizer(new SecureRequestCustomizer(false));
+        ServerConnector connector = new ServerConnector(jetty, tls, new HttpConnectionFactory(http));
+        connector.setHost(config.address().getHostString());
+        connector.setPort(config.address().getPort());
+        connector.setAcceptQueueSize(BACKLOG);
+        connector.setIdleTimeout(IDLE.toMillis());
+        jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, connector));
+        jetty.setErrorHandler(Listener::reject);
+        return connector;
+    }
+
+    private static boolean reject(Request request, Response response, Callback callback) {
+        Rejection rejection = response.getStatus() == 500
+                ? Rejection.internal()
+                : Rejection.malformed(response.getStatus(), "the request is not one that HTTP allows");
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, Json.TYPE);
+        response.write(true, ByteBuffer.wrap(rejection.body()), callback);
+        return true;
+    }
+}

@@ -1,0 +1,79 @@
+package org.larkspur.coordinator.api;
+
+import java.util.Map;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.coordinator.jobs.Failure;
+
+/** A request that gets an error object instead of its answer. */
+final class Rejection extends RuntimeException {
+    private final int status;
+    private final transient Failure failure;
+
+    private Rejection(int status, Failure failure) {
+        super(failure.message(), null, false, false);
+        this.status = status;
+        this.failure = failure;
+    }
+
+    static Rejection of(LarkspurException refusal) {
+        int status = switch (refusal.code()) {
+            case INTERNAL -> 500;
+            case POLICY_DENIED -> 403;
+            default -> 422;
+        };
+        return new Rejection(status, Failure.of(refusal));
+    }
+
+    static Rejection malformed(int status, String message) {
+        return new Rejection(status, new Failure(ErrorCode.SCRIPT_ERROR, message, "/openapi.yaml describes the API."));
+    }
+
+    static Rejection malformed(String message) {
+        return malformed(400, message);
+    }
+
+    static Rejection tooLarge(String message) {
+        return new Rejection(413, new Failure(ErrorCode.LIMIT_EXCEEDED, message, "Send less."));
+    }
+
+    static Rejection overloaded(String message) {
+        return new Rejection(429, new Failure(ErrorCode.LIMIT_EXCEEDED, message, "Try again when some have ended."));
+    }
+
+    static Rejection unauthorized() {
+        return of(
+                401,
+                "UNAUTHORIZED",
+                "the token is missing, unknown or revoked",
+                "Send 'Authorization: Bearer <token>'.");
+    }
+
+    static Rejection notFound(String what) {
+        return of(404, "NOT_FOUND", "there is no such " + what, "Check its name.");
+    }
+
+    static Rejection notEnded() {
+        return of(409, "NOT_READY", "the job has not ended", "Wait for it with ?wait=30 on the job.");
+    }
+
+    static Rejection unavailable(String message) {
+        return of(503, "UNAVAILABLE", message, "Try again, here or at another coordinator, with the same request_id.");
+    }
+
+    static Rejection internal() {
+        return new Rejection(500, Failure.INTERNAL);
+    }
+
+    int status() {
+        return status;
+    }
+
+    byte[] body() {
+        return Json.encode(Map.of("error", failure));
+    }
+
+    private static Rejection of(int status, String code, String message, String hint) {
+        return new Rejection(status, new Failure(code, message, null, hint));
+    }
+}

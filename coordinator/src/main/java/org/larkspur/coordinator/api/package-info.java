@@ -1,0 +1,2 @@
+/** The HTTP API, as {@code openapi.yaml} describes it. */
+package org.larkspur.coordinator.api;

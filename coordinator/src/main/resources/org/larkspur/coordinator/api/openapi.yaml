@@ -1,0 +1,443 @@
+openapi: 3.1.0
+info:
+  title: Larkspur
+  version: "1"
+  description: |
+    Runs matrix scripts over data that cannot be pooled.
+
+    Any coordinator answers, or redirects to the leader with 307, or says 503. Send the token again when you
+    follow a redirect. After a 503 or a broken connection a submission may or may not have been accepted: send it
+    again with the same `request_id`.
+
+    A job that has ended never changes. It is kept for 30 days, or until 100,000 jobs or 64 GiB of results have
+    come after it.
+security:
+  - token: []
+
+paths:
+  /v1/jobs:
+    post:
+      summary: Submit a script
+      requestBody: {$ref: "#/components/requestBodies/Submission"}
+      responses:
+        "202":
+          description: The job is durable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id]
+                additionalProperties: false
+                properties:
+                  id: {type: string}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: List your jobs, newest first
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
+      responses:
+        "200":
+          description: Your jobs.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [jobs]
+                properties:
+                  jobs:
+                    type: array
+                    items: {$ref: "#/components/schemas/JobSummary", unevaluatedProperties: false}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/explain:
+    post:
+      summary: Plan a script without reading a row
+      requestBody: {$ref: "#/components/requestBodies/Submission"}
+      responses:
+        "200": {$ref: "#/components/responses/Plan"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/{id}:
+    parameters:
+      - $ref: "#/components/parameters/JobId"
+    get:
+      summary: Show a job, or wait for it to end
+      parameters:
+        - name: wait
+          in: query
+          description: Seconds to wait for the job to end. More than 600 counts as 600.
+          schema: {type: number, minimum: 0, default: 0}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Cancel a job
+      description: The job fails with `CANCELLED`. One that has already ended stays as it is.
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/{id}/plan:
+    parameters:
+      - $ref: "#/components/parameters/JobId"
+    get:
+      summary: The plan that the job had when it was accepted
+      responses:
+        "200": {$ref: "#/components/responses/Plan"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/{id}/outputs/{name}:
+    parameters:
+      - $ref: "#/components/parameters/JobId"
+      - {name: name, in: path, required: true, schema: {type: string}}
+    get:
+      summary: Fetch an output
+      responses:
+        "200":
+          description: The cells in row-major order. Each reads back as the very double that was computed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, cols, values]
+                additionalProperties: false
+                properties:
+                  rows: {type: integer}
+                  cols: {type: integer}
+                  values: {type: array, items: {type: number}}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/datasets:
+    get:
+      summary: The catalog
+      responses:
+        "200":
+          description: Every dataset, as its sites last announced it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [datasets]
+                properties:
+                  datasets: {type: array, items: {$ref: "#/components/schemas/Dataset"}}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sites:
+    get:
+      summary: The sites' health and traffic
+      responses:
+        "200":
+          description: Every site of the consortium.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sites]
+                properties:
+                  sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sites/{site}/anchor:
+    parameters:
+      - {name: site, in: path, required: true, schema: {type: string}}
+    get:
+      summary: The last known head of a site's boundary log
+      responses:
+        "200": {$ref: "#/components/responses/Anchors"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/anchors:
+    get:
+      summary: The last known head of every site's boundary log
+      responses:
+        "200": {$ref: "#/components/responses/Anchors"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /health:
+    get:
+      summary: Whether jobs can run here
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        "503": {$ref: "#/components/responses/Health"}
+
+  /metrics:
+    get:
+      summary: Metrics
+      security: []
+      responses:
+        "200":
+          description: Prometheus text.
+          content:
+            text/plain: {}
+
+  /openapi.yaml:
+    get:
+      summary: This description
+      security: []
+      responses:
+        "200":
+          description: OpenAPI 3.1.
+          content:
+            application/yaml: {}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    JobId:
+      name: id
+      in: path
+      required: true
+      description: Another analyst's job is 404, like one that does not exist.
+      schema: {type: string}
+
+  requestBodies:
+    Submission:
+      required: true
+      description: At most 512 KiB.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [script]
+            additionalProperties: false
+            properties:
+              script: {type: string, maxLength: 262144}
+              args:
+                description: What `$name` stands for. A number written without a point or an exponent is an integer.
+                type: [object, "null"]
+                maxProperties: 256
+                propertyNames: {maxLength: 256}
+                additionalProperties: {type: [number, boolean, string], maxLength: 8192}
+              request_id:
+                description: If you have used it before you get that job again, whatever else the body says.
+                type: [string, "null"]
+                minLength: 1
+                maxLength: 256
+              tolerance:
+                description: The relative error that you accept.
+                type: [number, "null"]
+                exclusiveMinimum: 0
+                default: 1.0e-9
+              force:
+                description: Alternatives that the planner must take, by the name of the choice.
+                type: [object, "null"]
+                maxProperties: 256
+                propertyNames: {maxLength: 256}
+                additionalProperties: {type: string, maxLength: 256}
+
+  responses:
+    Redirect:
+      description: Ask the leader.
+      headers:
+        Location: {schema: {type: string}}
+    Error:
+      description: |
+        400 a malformed request; 401 no valid token; 403 denied by policy; 404 no such thing; 409 the job has not
+        ended; 413 too large; 422 the script is refused; 429 too much at once; 500 a bug; 503 try again.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            additionalProperties: false
+            properties:
+              error: {$ref: "#/components/schemas/Error"}
+    Job:
+      description: The job.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Job"}
+    Plan:
+      description: Where each operator runs, what that should cost, and what was rejected.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Plan"}
+    Anchors:
+      description: The file that `larkspur audit --anchor` takes, keyed by the site's name.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: {$ref: "#/components/schemas/Anchor"}
+    Health:
+      description: 200 at the leader while every site is connected, and 503 otherwise.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [ready, role]
+            additionalProperties: false
+            properties:
+              ready: {type: boolean}
+              role: {enum: [leader, follower, catching_up, stopped]}
+              leader: {type: string, description: The coordinator that this one follows.}
+              missing_sites: {type: array, items: {type: string}}
+
+  schemas:
+    Error:
+      type: object
+      required: [code, message]
+      additionalProperties: false
+      properties:
+        code:
+          description: The last four concern a request, and never a job.
+          enum: [SCRIPT_ERROR, UNSUPPORTED, ROW_DATA_RELEASE, TOO_FEW_ROWS, CROSS_SITE_ROWS, KEY_MISMATCH,
+                 POLICY_DENIED, NUMERICALLY_UNSTABLE, SITE_UNREACHABLE, VERSION_UNAVAILABLE, LIMIT_EXCEEDED,
+                 CANCELLED, INTERNAL, UNAUTHORIZED, NOT_FOUND, NOT_READY, UNAVAILABLE]
+        message: {type: string}
+        line: {type: integer}
+        hint: {type: string}
+
+    JobSummary:
+      type: object
+      required: [id, state, attempt, accepted_at]
+      properties:
+        id: {type: string}
+        state: {enum: [QUEUED, RUNNING, COMPLETED, FAILED]}
+        attempt: {type: integer, description: "0 until the job starts, and one more under each new leader."}
+        request_id: {type: string}
+        accepted_at: {type: string, format: date-time}
+        started_at: {type: string, format: date-time}
+        ended_at: {type: string, format: date-time}
+
+    Job:
+      $ref: "#/components/schemas/JobSummary"
+      required: [versions, outputs, estimated_error, printed, stats, script, args, tolerance]
+      unevaluatedProperties: false
+      properties:
+        waiting_for: {type: string, description: "Why the job is queued, or held up."}
+        versions:
+          description: The data version pinned at each site.
+          type: object
+          additionalProperties: {type: string}
+        outputs: {type: array, items: {type: string}}
+        estimated_error:
+          description: The relative error that rounding may have left in each output.
+          type: object
+          additionalProperties: {type: number}
+        printed: {type: array, items: {type: string}}
+        stats:
+          description: Of the current attempt, and live while it runs.
+          type: object
+          required: [round_trips, bytes_from_sites, bytes_to_sites]
+          additionalProperties: {type: integer}
+        error: {$ref: "#/components/schemas/Error"}
+        script: {type: string}
+        args: {type: object}
+        tolerance: {type: number}
+
+    Plan:
+      type: object
+      required: [estimate, operators, choices, text]
+      additionalProperties: false
+      properties:
+        estimate: {$ref: "#/components/schemas/Estimate"}
+        operators:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              id: {type: integer}
+              line: {type: integer}
+              name: {type: string}
+              shape: {type: string}
+              place: {enum: [central, push-down, keep-remote, combine]}
+              inputs: {type: array, items: {type: integer}}
+              sites: {type: array, items: {type: string}}
+              times: {type: integer}
+        choices:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              line: {type: integer}
+              subject: {type: string}
+              alternatives:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  properties:
+                    name: {type: string}
+                    chosen: {type: boolean}
+                    estimate: {$ref: "#/components/schemas/Estimate"}
+        text: {type: string, description: The same plan for a terminal.}
+
+    Estimate:
+      type: object
+      additionalProperties: false
+      properties:
+        round_trips: {type: integer}
+        bytes_from_sites: {type: integer}
+        bytes_to_sites: {type: integer}
+        passes: {type: integer, description: At the busiest site.}
+        memory_bytes: {type: integer, description: At the busiest site.}
+        seconds: {type: number}
+
+    Dataset:
+      type: object
+      required: [name, rows, columns, federation_map]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        rows: {type: integer}
+        columns: {type: array, items: {type: string}}
+        federation_map:
+          description: Which site holds which rows, by position from 0.
+          type: array
+          items:
+            type: object
+            required: [site, first_row, rows]
+            additionalProperties: false
+            properties:
+              site: {type: string}
+              version: {type: string}
+              first_row: {type: integer}
+              rows: {type: integer}
+
+    Site:
+      type: object
+      required: [name, reachable]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        reachable: {type: boolean}
+        silent_seconds: {type: number}
+        version: {type: string}
+        rates:
+          type: object
+          properties:
+            round_trip_seconds: {type: number}
+            link_bytes_per_second: {type: number}
+            scan_bytes_per_second: {type: number}
+            flops_per_second: {type: number}
+            memory_bytes: {type: integer}
+            riders: {type: integer, description: How many jobs share its scan.}
+        bytes_from_site: {type: integer}
+        bytes_to_site: {type: integer}
+        anchor: {$ref: "#/components/schemas/Anchor"}
+
+    Anchor:
+      type: object
+      required: [seq, hash]
+      additionalProperties: false
+      properties:
+        seq: {type: integer}
+        hash: {type: string}
