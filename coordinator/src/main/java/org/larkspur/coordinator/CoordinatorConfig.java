@@ -6,9 +6,16 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.larkspur.coordinator.api.ApiConfig;
+import org.larkspur.coordinator.ledger.LedgerConfig;
+import org.larkspur.coordinator.ledger.Retention;
+import org.larkspur.protocol.identity.Credentials;
 
 /**
  * One coordinator's settings, as a JSON file whose keys are these names in snake case.
@@ -46,7 +53,12 @@ public record CoordinatorConfig(
      * @param api where analysts are sent when it leads
      * @param ledger the host and port at which this coordinator reaches its ledger port; each may have its own route
      */
-    public record Peer(String name, URI api, String ledger) {}
+    public record Peer(String name, URI api, String ledger) {
+        InetSocketAddress ledgerAddress() {
+            URI parsed = URI.create("tcp://" + ledger);
+            return InetSocketAddress.createUnresolved(parsed.getHost(), parsed.getPort());
+        }
+    }
 
     public CoordinatorConfig {
         sites = List.copyOf(sites);
@@ -67,5 +79,21 @@ public record CoordinatorConfig(
 
     public void write(Path file) throws IOException {
         JSON.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), this);
+    }
+
+    LedgerConfig ledger(Credentials credentials) {
+        Map<String, InetSocketAddress> peers = coordinators.stream()
+                .filter(peer -> !peer.name().equals(name))
+                .collect(Collectors.toMap(Peer::name, Peer::ledgerAddress));
+        return new LedgerConfig(
+                credentials, stateDir, markDir, new InetSocketAddress(bindHost, ledgerPort), peers, Retention.STANDARD);
+    }
+
+    ApiConfig api(Credentials credentials) {
+        return new ApiConfig(
+                new InetSocketAddress(bindHost, apiPort),
+                credentials.sslContext(),
+                tokensFile,
+                coordinators.stream().collect(Collectors.toMap(Peer::name, Peer::api)));
     }
 }

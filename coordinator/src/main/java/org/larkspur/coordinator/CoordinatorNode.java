@@ -1,0 +1,123 @@
+package org.larkspur.coordinator;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.api.ApiServer;
+import org.larkspur.coordinator.api.Sites;
+import org.larkspur.coordinator.driver.Driver;
+import org.larkspur.coordinator.federation.Hub;
+import org.larkspur.coordinator.federation.SiteHealth;
+import org.larkspur.coordinator.jobs.JobLimits;
+import org.larkspur.coordinator.jobs.Jobs;
+import org.larkspur.coordinator.ledger.Leadership;
+import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.coordinator.ledger.Standing;
+import org.larkspur.coordinator.ledger.Tenure;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.protocol.identity.Identity;
+import org.larkspur.protocol.identity.Role;
+import org.larkspur.protocol.link.LinkServer;
+import org.larkspur.protocol.link.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One coordinator, put together: the ledger, the hub for the sites, the jobs and the API. */
+public final class CoordinatorNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+
+    private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+    public CoordinatorNode(CoordinatorConfig config) throws IOException {
+        try {
+            assemble(config);
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        while (!parts.isEmpty()) {
+            try {
+                parts.pop().close();
+            } catch (Exception e) {
+                LOG.warn("a part of the coordinator did not stop cleanly", e);
+            }
+        }
+    }
+
+    private void assemble(CoordinatorConfig config) throws IOException {
+        Credentials credentials = Credentials.load(config.ca(), config.certificate(), config.privateKey());
+        if (!credentials.identity().equals(new Identity(config.name(), Role.COORDINATOR))) {
+            throw new IOException(
+                    config.certificate() + " is not the certificate of a coordinator named " + config.name());
+        }
+        PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        Metrics.addRegistry(meters);
+        parts.push(() -> Metrics.removeRegistry(meters));
+
+        Ledger ledger = own(new Ledger(config.ledger(credentials)));
+        LedgerRegister register = own(new LedgerRegister(ledger));
+        Hub hub = own(new Hub(config.sites().stream().map(SiteId::new).toList(), register, Scheduler.system()));
+        own(LinkServer.listen(new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub));
+        Jobs jobs = own(new Jobs(ledger, new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
+        // The tenure ends before any part goes, so that no job is failed for what stopping does to it.
+        ledger.start(new Succession(register, hub, jobs));
+        parts.push(ledger);
+        own(new ApiServer(config.api(credentials), ledger, jobs, new Sites(hub::catalog, hub::health), meters));
+        measure(meters, ledger, jobs, hub);
+        LOG.info(
+                "{} serves analysts on port {} and sites on port {}",
+                config.name(),
+                config.apiPort(),
+                config.sitePort());
+    }
+
+    private static void measure(MeterRegistry meters, Ledger ledger, Jobs jobs, Hub hub) {
+        new JvmMemoryMetrics().bindTo(meters);
+        Map<String, Supplier<Number>> gauges = Map.of(
+                "leads",
+                () -> ledger.standing().role() == Standing.Role.LEADER ? 1 : 0,
+                "jobs.running",
+                jobs::running,
+                "jobs.queued",
+                jobs::queued,
+                "sites.reachable",
+                () -> hub.health().stream().filter(SiteHealth::reachable).count());
+        gauges.forEach((name, value) ->
+                Gauge.builder("larkspur.coordinator." + name, value).register(meters));
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        parts.push(part);
+        return part;
+    }
+
+    /** Jobs run only while the hub leads, so they start after it and stop before it. */
+    private record Succession(LedgerRegister register, Hub hub, Jobs jobs) implements Leadership {
+        @Override
+        public void lead(Tenure tenure) {
+            register.writeUnder(tenure);
+            hub.lead(tenure.term());
+            jobs.lead(tenure);
+        }
+
+        @Override
+        public void stepDown() {
+            jobs.stepDown();
+            hub.stepDown();
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package org.larkspur.coordinator;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.larkspur.coordinator.federation.SiteRegister;
+import org.larkspur.coordinator.ledger.Command;
+import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.coordinator.ledger.Tenure;
+
+/** Keeps in the ledger what one leader learns of the sites, for the next. */
+final class LedgerRegister implements SiteRegister, AutoCloseable {
+    private final Ledger ledger;
+
+    /** Appending can wait for the disk, which the hub must not. It has one write of each key in flight at most. */
+    private final ExecutorService writer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("site-register").daemon().factory());
+
+    private volatile Tenure tenure;
+
+    LedgerRegister(Ledger ledger) {
+        this.ledger = ledger;
+    }
+
+    void writeUnder(Tenure current) {
+        tenure = current;
+    }
+
+    @Override
+    public Map<String, byte[]> withPrefix(String prefix) {
+        return ledger.valuesWithPrefix(prefix);
+    }
+
+    @Override
+    public CompletableFuture<Void> put(String key, byte[] value) {
+        Tenure current = tenure;
+        return CompletableFuture.supplyAsync(() -> current.submit(new Command.Put(key, value)), writer)
+                .thenCompose(Function.identity());
+    }
+
+    @Override
+    public void close() {
+        writer.shutdownNow();
+    }
+}

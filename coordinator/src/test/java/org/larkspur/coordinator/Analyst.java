@@ -1,0 +1,93 @@
+package org.larkspur.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+
+/** A client of one coordinator, which follows no redirect and retries nothing. */
+public record Analyst(HttpClient http, URI api, String token) {
+    public static final ObjectMapper JSON = new ObjectMapper();
+
+    public record Reply(int status, String body, java.net.http.HttpHeaders headers) {
+        public JsonNode json() {
+            try {
+                return JSON.readTree(body);
+            } catch (IOException e) {
+                throw new AssertionError("not JSON: " + body, e);
+            }
+        }
+
+        public String errorCode() {
+            return json().at("/error/code").asText();
+        }
+    }
+
+    public Reply send(String method, String path, byte[] body) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(api + path))
+                .timeout(Duration.ofSeconds(90))
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+        if (token != null) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        try {
+            HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+            return new Reply(response.statusCode(), response.body(), response.headers());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    public Reply get(String path) {
+        return send("GET", path, new byte[0]);
+    }
+
+    public Reply delete(String path) {
+        return send("DELETE", path, new byte[0]);
+    }
+
+    /** The body may use single quotes. */
+    public Reply post(String path, String body) {
+        return send("POST", path, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    }
+
+    public String submit(String body) {
+        Reply reply = post("/v1/jobs", body);
+        assertThat(reply.status()).as(reply.body()).isEqualTo(202);
+        return reply.json().get("id").asText();
+    }
+
+    /** Runs a job whose output {@link #assertDrawn} can check. */
+    public String complete(int seed, int rows) {
+        String id = submit("{'script': 'draw', 'args': {'seed': %d, 'rows': %d, 'cols': 100}}".formatted(seed, rows));
+        assertThat(awaitEnd(id).get("state").asText()).isEqualTo("COMPLETED");
+        return id;
+    }
+
+    public void assertDrawn(String id, int seed, int rows) {
+        Reply reply = get("/v1/jobs/" + id + "/outputs/drawn");
+        assertThat(reply.status()).as("the output of " + id).isEqualTo(200);
+        double[] values = JSON.convertValue(reply.json().get("values"), double[].class);
+        assertThat(Arrays.mismatch(values, ScriptedEngine.draw(seed, rows * 100)))
+                .isEqualTo(-1);
+    }
+
+    public JsonNode job(String id) {
+        return get("/v1/jobs/" + id).json();
+    }
+
+    public JsonNode awaitEnd(String id) {
+        return get("/v1/jobs/" + id + "?wait=60").json();
+    }
+}

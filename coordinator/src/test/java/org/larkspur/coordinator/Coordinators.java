@@ -1,0 +1,252 @@
+package org.larkspur.coordinator;
+
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.api.ApiConfig;
+import org.larkspur.coordinator.api.ApiServer;
+import org.larkspur.coordinator.api.Sites;
+import org.larkspur.coordinator.federation.Anchor;
+import org.larkspur.coordinator.federation.SiteHealth;
+import org.larkspur.coordinator.jobs.JobLimits;
+import org.larkspur.coordinator.jobs.Jobs;
+import org.larkspur.coordinator.ledger.Leadership;
+import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.coordinator.ledger.LedgerConfig;
+import org.larkspur.coordinator.ledger.Retention;
+import org.larkspur.coordinator.ledger.Standing;
+import org.larkspur.coordinator.ledger.Tenure;
+import org.larkspur.protocol.identity.Authority;
+import org.larkspur.protocol.identity.Credentials;
+
+/** Real ledgers, jobs and APIs on real sockets and disks, with a {@link ScriptedEngine} in place of the sites. */
+public final class Coordinators implements AutoCloseable {
+    public static final Duration PATIENCE = Duration.ofSeconds(60);
+    public static final Authority AUTHORITY = Authority.create();
+
+    private static final SiteId LENDER = new SiteId("lender-01");
+    private static final Holding LOANS =
+            new Holding(LENDER, new DatasetName("loans"), List.of("rate", "term"), 1000, 4242.5, new KeyDigest(77, 88));
+    private static final SiteHealth LENDER_HEALTH = new SiteHealth(
+            LENDER,
+            true,
+            Duration.ZERO,
+            Optional.of(new DataVersion("v1")),
+            SiteRates.ASSUMED,
+            5,
+            6,
+            Optional.of(new Anchor(41, "ab".repeat(32))));
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(new Random().nextInt(10_000, 19_000));
+
+    public final ScriptedEngine engine = new ScriptedEngine();
+    public final List<Node> nodes = new ArrayList<>();
+    /** Of every tenure, in the order that they began. */
+    public final List<Long> terms = new CopyOnWriteArrayList<>();
+
+    public volatile SiteHealth lenderHealth = LENDER_HEALTH;
+
+    private final Path folder;
+    private final JobLimits limits;
+    private final Retention retention;
+    private final Map<List<Node>, Cable> cables = new HashMap<>();
+    private final HttpClient http;
+
+    public Coordinators(Path folder, int count) throws IOException {
+        this(folder, count, JobLimits.STANDARD, Retention.STANDARD);
+    }
+
+    public Coordinators(Path folder, int count, JobLimits limits, Retention retention) throws IOException {
+        this.folder = folder;
+        this.limits = limits;
+        this.retention = retention;
+        admit("ada", "bob", "cy");
+        for (int i = 1; i <= count; i++) {
+            nodes.add(new Node("coordinator-" + i));
+        }
+        for (Node from : nodes) {
+            for (Node to : others(from)) {
+                cables.put(List.of(from, to), new Cable(to.ledgerAddress));
+            }
+        }
+        http = HttpClient.newBuilder()
+                .sslContext(AUTHORITY.issueToSite("client").sslContext())
+                .build();
+        for (Node node : nodes) {
+            node.start();
+        }
+        leader();
+    }
+
+    /** An analyst's token is their name with {@code -token} after it. */
+    public void admit(String... analysts) throws IOException {
+        Files.write(
+                folder.resolve("tokens"),
+                Stream.of(analysts)
+                        .map(name -> sha256(name + "-token") + " " + name)
+                        .toList());
+    }
+
+    public Node leader() {
+        return leaderAmong(nodes);
+    }
+
+    public Node leaderAmong(List<Node> candidates) {
+        return await().atMost(PATIENCE)
+                .until(() -> candidates.stream().filter(Node::leads).findFirst(), Optional::isPresent)
+                .orElseThrow();
+    }
+
+    public List<Node> others(Node node) {
+        return nodes.stream().filter(other -> other != node).toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        http.shutdownNow();
+        for (Node node : nodes) {
+            node.stop();
+        }
+        for (Cable cable : cables.values()) {
+            cable.close();
+        }
+    }
+
+    private static String sha256(String text) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Below the range that the kernel hands out, so that no outgoing connection takes it while its node is down. */
+    private static InetSocketAddress freeAddress() {
+        while (true) {
+            try (ServerSocket probe =
+                    new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
+                return new InetSocketAddress("127.0.0.1", probe.getLocalPort());
+            } catch (IOException _) {
+                // Taken, so on to the next.
+            }
+        }
+    }
+
+    public final class Node implements Leadership {
+        public final String name;
+        public final InetSocketAddress ledgerAddress = freeAddress();
+        public final InetSocketAddress apiAddress = freeAddress();
+        public final Path stateDir;
+        public final Path markDir;
+        public volatile Ledger ledger;
+        public ApiServer api;
+
+        private final Credentials credentials;
+        private Jobs jobs;
+
+        private Node(String name) {
+            this.name = name;
+            stateDir = folder.resolve(name).resolve("state");
+            markDir = folder.resolve(name).resolve("mark");
+            credentials = AUTHORITY.issueToCoordinator(name, List.of("127.0.0.1"));
+        }
+
+        public void start() throws IOException {
+            Map<String, InetSocketAddress> peers = new HashMap<>();
+            others(this)
+                    .forEach(peer ->
+                            peers.put(peer.name, cables.get(List.of(this, peer)).address()));
+            ledger = new Ledger(new LedgerConfig(credentials, stateDir, markDir, ledgerAddress, peers, retention));
+            jobs = new Jobs(ledger, engine, limits, _ -> Optional.empty());
+            Map<String, URI> apis = nodes.stream().collect(Collectors.toMap(node -> node.name, Node::uri));
+            api = new ApiServer(
+                    new ApiConfig(apiAddress, credentials.sslContext(), folder.resolve("tokens"), apis),
+                    ledger,
+                    jobs,
+                    new Sites(() -> new Catalog(List.of(LOANS)), () -> List.of(lenderHealth)),
+                    new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+            ledger.start(this);
+        }
+
+        /** As good as a crash: the ledger writes nothing on its way out. */
+        public void stop() throws IOException {
+            if (ledger != null) {
+                ledger.close();
+                ledger = null;
+                api.close();
+                jobs.close();
+            }
+        }
+
+        public void cut(boolean silent) {
+            cables.forEach((ends, cable) -> {
+                if (ends.contains(this)) {
+                    cable.cut(silent);
+                }
+            });
+        }
+
+        public void awaitRole(Standing.Role role) {
+            await().atMost(PATIENCE).until(() -> ledger.standing().role() == role);
+        }
+
+        public Analyst as(String analyst) {
+            return new Analyst(http, uri(), analyst == null ? null : analyst + "-token");
+        }
+
+        public Analyst ada() {
+            return as("ada");
+        }
+
+        public URI uri() {
+            return URI.create("https://127.0.0.1:" + apiAddress.getPort());
+        }
+
+        public boolean leads() {
+            Ledger running = ledger;
+            return running != null && running.standing().role() == Standing.Role.LEADER;
+        }
+
+        @Override
+        public void lead(Tenure tenure) {
+            terms.add(tenure.term());
+            jobs.lead(tenure);
+        }
+
+        @Override
+        public void stepDown() {
+            jobs.stepDown();
+        }
+    }
+}

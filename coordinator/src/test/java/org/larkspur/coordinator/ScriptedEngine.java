@@ -1,0 +1,127 @@
+package org.larkspur.coordinator;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.driver.Engine;
+import org.larkspur.coordinator.driver.JobResult;
+import org.larkspur.coordinator.driver.RunOptions;
+import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.jobs.JobRequest;
+import org.larkspur.planner.Explanation;
+
+/**
+ * An engine whose scripts are single words. {@code draw} writes a random matrix from the arguments {@code rows},
+ * {@code cols} and {@code seed}; {@code hold} does the same once released; the rest fail in their several ways.
+ */
+public final class ScriptedEngine implements Engine {
+    public static final Explanation.Estimate ESTIMATE = new Explanation.Estimate(3, 100, 50, 1, 64, 0.25);
+
+    public final List<AttemptId> started = new CopyOnWriteArrayList<>();
+    public final List<AttemptId> interrupted = new CopyOnWriteArrayList<>();
+    public final Map<JobId, JobRequest> requests = new ConcurrentHashMap<>();
+    public final CountDownLatch release = new CountDownLatch(1);
+
+    /** Doubles of every magnitude, so that any rounding on the way would show. */
+    public static double[] draw(long seed, int cells) {
+        return new SplittableRandom(seed)
+                .longs()
+                .mapToDouble(Double::longBitsToDouble)
+                .filter(Double::isFinite)
+                .limit(cells)
+                .toArray();
+    }
+
+    @Override
+    public Explanation explain(Submission submission, RunOptions options) {
+        if (submission.script().equals("trip")) {
+            throw new StackOverflowError("a secret");
+        }
+        if (!Set.of("draw", "hold", "stop", "crash").contains(submission.script())) {
+            throw new LarkspurException(ErrorCode.SCRIPT_ERROR, "unknown word", "Try draw.", 7);
+        }
+        return new Explanation(
+                ESTIMATE,
+                List.of(new Explanation.Operator(1, 1, "sum", "1 x 1", "combine", List.of(0), List.of("lender-01"), 1)),
+                List.of(new Explanation.Choice(
+                        "gram", 1, "X", List.of(new Explanation.Alternative("keep", true, ESTIMATE)))),
+                "plan of " + submission.script());
+    }
+
+    @Override
+    public JobResult run(AttemptId attempt, Submission submission, RunOptions options, Consumer<Federation> onPinned)
+            throws InterruptedException {
+        requests.put(attempt.job(), new JobRequest(submission, options));
+        onPinned.accept(new Pinned(attempt));
+        started.add(attempt);
+        switch (submission.script()) {
+            case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
+            case "crash" -> throw new AssertionError("a secret");
+            case "hold" -> hold(attempt);
+            default -> {}
+        }
+        int rows = argument(submission, "rows");
+        int cols = argument(submission, "cols");
+        Matrix drawn = new Matrix(rows, cols, draw(argument(submission, "seed"), rows * cols));
+        return new JobResult(
+                List.of(
+                        new JobResult.Output("attempt", Matrix.scalar(attempt.number()), 0),
+                        new JobResult.Output("drawn", drawn, 1e-13),
+                        new JobResult.Output("out/last", Matrix.row(-0.0, 0.1), 0)),
+                List.of("done"));
+    }
+
+    private void hold(AttemptId attempt) throws InterruptedException {
+        try {
+            release.await();
+        } catch (InterruptedException e) {
+            interrupted.add(attempt);
+            throw e;
+        }
+    }
+
+    private static int argument(Submission submission, String name) {
+        return submission.args().get(name) instanceof Long value ? Math.clamp(value, 0, 10_000) : 2;
+    }
+
+    private record Pinned(AttemptId attempt) implements Federation {
+        @Override
+        public Catalog catalog() {
+            return new Catalog(List.of());
+        }
+
+        @Override
+        public Map<SiteId, DataVersion> versions() {
+            return Map.of(new SiteId("lender-01"), new DataVersion("v" + attempt.number()));
+        }
+
+        @Override
+        public Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) {
+            return Map.of();
+        }
+
+        @Override
+        public Traffic traffic() {
+            return new Traffic(3, 100, 50);
+        }
+
+        @Override
+        public void close() {}
+    }
+}
