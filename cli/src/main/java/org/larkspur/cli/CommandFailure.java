@@ -26,7 +26,7 @@ public final class CommandFailure extends RuntimeException {
     }
 
     /** Words a failure that the user can put right. Anything else is a bug, and keeps its stack trace. */
-    static Optional<CommandFailure> describe(Throwable failure) {
+    public static Optional<CommandFailure> describe(Throwable failure) {
         return switch (failure) {
             case CommandFailure worded -> Optional.of(worded);
             case LarkspurException named -> Optional.of(new CommandFailure(Exit.of(named.code()), word(named)));

@@ -1,11 +1,15 @@
 package org.larkspur.cli;
 
+import org.larkspur.cli.analyst.AnchorCommand;
 import org.larkspur.cli.analyst.CancelCommand;
+import org.larkspur.cli.analyst.DatasetsCommand;
 import org.larkspur.cli.analyst.ExplainCommand;
 import org.larkspur.cli.analyst.FetchCommand;
+import org.larkspur.cli.analyst.JobsCommand;
 import org.larkspur.cli.analyst.RunCommand;
 import org.larkspur.cli.audit.AuditCommand;
 import org.larkspur.cli.cluster.ClusterCommand;
+import org.larkspur.cli.doctor.DoctorCommand;
 import org.larkspur.cli.generate.GenerateCommand;
 import org.larkspur.cli.node.AuthorityCommand;
 import org.larkspur.cli.node.CoordinatorCommand;
@@ -31,6 +35,8 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             RunCommand.class,
             ExplainCommand.class,
+            DatasetsCommand.class,
+            JobsCommand.class,
             FetchCommand.class,
             CancelCommand.class,
             ClusterCommand.class,
@@ -41,6 +47,8 @@ import picocli.CommandLine.ScopeType;
             AuthorityCommand.class,
             EnrolCommand.class,
             TokenCommand.class,
+            DoctorCommand.class,
+            AnchorCommand.class,
             AuditCommand.class,
             GenerateCommand.class,
             AutoComplete.GenerateCompletion.class

@@ -17,7 +17,7 @@ import org.larkspur.cli.cluster.RunFolder;
 import picocli.CommandLine.Option;
 
 /** How a command finds the coordinators, and as whom it speaks. */
-final class Access {
+public final class Access {
     /** Longer than an election, or a coordinator's restart. */
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -56,7 +56,7 @@ final class Access {
             description = "Default: LARKSPUR_TOKEN, which keeps it out of the list of processes.")
     private String token;
 
-    ApiClient connect() throws IOException {
+    public ApiClient connect() throws IOException {
         if (api == null) {
             return connectLocally(new RunFolder(Objects.requireNonNullElse(dir, Path.of("run"))));
         }

@@ -1,0 +1,91 @@
+package org.larkspur.cli.analyst;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Exit;
+import org.larkspur.cli.Json;
+import org.larkspur.cli.TextTable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "datasets",
+        description = "Lists the datasets, or shows one's columns and which site holds which rows.",
+        sortOptions = false,
+        footerHeading = "%nExamples:%n",
+        footer = {"  larkspur datasets", "  larkspur datasets loans"})
+public final class DatasetsCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "DATASET", arity = "0..1")
+    private String name;
+
+    @Option(names = "--json", description = "Print JSON.")
+    private boolean json;
+
+    @Mixin
+    private Access access;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        JsonNode catalog = access.connect().get("/v1/datasets");
+        PrintWriter out = spec.commandLine().getOut();
+        if (name == null) {
+            out.println(json ? Json.pretty(catalog) : overview(catalog.path("datasets")));
+        } else {
+            JsonNode dataset = catalog.path("datasets")
+                    .valueStream()
+                    .filter(candidate -> candidate.path("name").asText().equals(name))
+                    .findAny()
+                    .orElseThrow(() -> new CommandFailure("there is no dataset named " + name));
+            out.println(json ? Json.pretty(dataset) : columns(dataset) + "\n\n" + federationMap(dataset));
+        }
+        return Exit.OK.code();
+    }
+
+    private static TextTable overview(JsonNode datasets) {
+        TextTable table = new TextTable("DATASET", "ROWS", "COLUMNS", "HELD BY");
+        for (JsonNode dataset : datasets) {
+            JsonNode ranges = dataset.path("federation_map");
+            String holders = ranges.size() == 1 ? ranges.get(0).path("site").asText() : ranges.size() + " sites";
+            table.add(
+                    dataset.path("name").asText(),
+                    dataset.path("rows"),
+                    dataset.path("columns").size(),
+                    holders);
+        }
+        return table;
+    }
+
+    private static TextTable columns(JsonNode dataset) {
+        TextTable table = new TextTable("COLUMN", "NAME");
+        int position = 0;
+        for (JsonNode column : dataset.path("columns")) {
+            table.add(++position, column.asText());
+        }
+        return table;
+    }
+
+    /** Positions count from 1, as they do in a script. */
+    private static TextTable federationMap(JsonNode dataset) {
+        TextTable table = new TextTable("SITE", "ROWS", "POSITIONS", "VERSION");
+        for (JsonNode range : dataset.path("federation_map")) {
+            long first = range.path("first_row").asLong();
+            long rows = range.path("rows").asLong();
+            table.add(
+                    range.path("site").asText(),
+                    rows,
+                    (first + 1) + ":" + (first + rows),
+                    range.path("version").asText());
+        }
+        return table;
+    }
+}

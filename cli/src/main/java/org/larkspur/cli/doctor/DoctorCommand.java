@@ -1,0 +1,50 @@
+package org.larkspur.cli.doctor;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.larkspur.cli.Exit;
+import org.larkspur.cli.Json;
+import org.larkspur.cli.TextTable;
+import org.larkspur.cli.analyst.Access;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "doctor",
+        description =
+                "Checks a node's certificates, disks and links, or with no CONFIG the consortium's sites and keys.",
+        sortOptions = false,
+        footerHeading = "%nExamples:%n",
+        footer = {
+            "  larkspur doctor /etc/larkspur/site.json",
+            "  larkspur doctor --api https://hub.example:8443 --ca ca.pem"
+        })
+public final class DoctorCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "CONFIG", arity = "0..1", description = "A site's or a coordinator's.")
+    private Path config;
+
+    @Option(names = "--json", description = "Print JSON.")
+    private boolean json;
+
+    @Mixin
+    private Access access;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        List<Finding> findings = config == null ? ConsortiumExam.of(access.connect()) : NodeExam.of(config);
+        TextTable table = new TextTable("VERDICT", "SUBJECT", "DETAIL");
+        findings.forEach(finding -> table.add(finding.verdict(), finding.subject(), finding.detail()));
+        spec.commandLine().getOut().println(json ? Json.pretty(findings) : table);
+        boolean failed = findings.stream().anyMatch(finding -> finding.verdict() == Finding.Verdict.FAILED);
+        return (failed ? Exit.FAILED : Exit.OK).code();
+    }
+}

@@ -1,0 +1,90 @@
+package org.larkspur.cli.doctor;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.security.GeneralSecurityException;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.protocol.identity.Identity;
+
+/** Whether a node can prove that it is who its configuration says. */
+record KeyChecks(Identity node, Path authority, Path certificate, Path key) {
+    private static final Duration RENEW_WITHIN = Duration.ofDays(30);
+    private static final int LEAST_SECRET_BYTES = 16;
+
+    Credentials credentials() throws IOException {
+        return Credentials.load(authority, certificate, key);
+    }
+
+    List<Finding> run(Instant now) {
+        return List.of(
+                Finding.of("certificate", () -> checkCertificate(credentials(), now)),
+                Finding.of("private key", () -> checkKey(credentials())));
+    }
+
+    private Finding checkCertificate(Credentials credentials, Instant now) {
+        X509Certificate own = credentials.certificate();
+        try {
+            own.verify(credentials.authority().getPublicKey());
+        } catch (GeneralSecurityException e) {
+            return Finding.failed("certificate", "was not signed by the authority in " + authority);
+        }
+        if (!credentials.identity().equals(node)) {
+            return Finding.failed(
+                    "certificate", "is for " + describe(credentials.identity()) + ", not " + describe(node));
+        }
+        Instant start = own.getNotBefore().toInstant();
+        Instant end = Collections.min(List.of(
+                own.getNotAfter().toInstant(),
+                credentials.authority().getNotAfter().toInstant()));
+        if (now.isBefore(start) || now.isAfter(end)) {
+            return Finding.failed(
+                    "certificate", "is valid only from " + start + " to " + end + "; check this machine's clock");
+        }
+        return now.plus(RENEW_WITHIN).isAfter(end)
+                ? Finding.warning("certificate", "must be renewed by " + end)
+                : Finding.ok("certificate", "for " + describe(node) + ", valid until " + end);
+    }
+
+    private Finding checkKey(Credentials credentials) throws GeneralSecurityException, IOException {
+        String algorithm = credentials.key().getAlgorithm();
+        Signature signature = Signature.getInstance(
+                switch (algorithm) {
+                    case "EC" -> "SHA256withECDSA";
+                    case "RSA" -> "SHA256withRSA";
+                    default -> algorithm;
+                });
+        signature.initSign(credentials.key());
+        byte[] signed = signature.sign();
+        signature.initVerify(credentials.certificate().getPublicKey());
+        return signature.verify(signed)
+                ? checkPrivacy("private key", key)
+                : Finding.failed("private key", key + " does not belong to " + certificate);
+    }
+
+    static Finding secret(String subject, Path file) {
+        return Finding.of(
+                subject,
+                () -> Files.size(file) < LEAST_SECRET_BYTES
+                        ? Finding.failed(subject, file + " must hold at least " + LEAST_SECRET_BYTES + " random bytes")
+                        : checkPrivacy(subject, file));
+    }
+
+    private static Finding checkPrivacy(String subject, Path file) throws IOException {
+        return Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)
+                ? Finding.warning(subject, "every user of this machine can read " + file)
+                : Finding.ok(subject, file.toString());
+    }
+
+    private static String describe(Identity identity) {
+        return identity.role().name().toLowerCase(Locale.ROOT) + " " + identity.name();
+    }
+}

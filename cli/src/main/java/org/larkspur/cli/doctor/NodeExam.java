@@ -1,0 +1,80 @@
+package org.larkspur.cli.doctor;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.larkspur.cli.DataFile;
+import org.larkspur.cli.Json;
+import org.larkspur.coordinator.CoordinatorConfig;
+import org.larkspur.protocol.identity.Identity;
+import org.larkspur.protocol.identity.Role;
+import org.larkspur.site.SiteConfig;
+import org.larkspur.site.disk.JsonFile;
+import org.larkspur.site.policy.SitePolicy;
+
+/** The checks that are made on a node's own machine. */
+final class NodeExam {
+    private NodeExam() {}
+
+    static List<Finding> of(Path config) throws IOException {
+        boolean isCoordinator = Json.MAPPER.readTree(Files.readAllBytes(config)).has("ledger_port");
+        return isCoordinator ? ofCoordinator(CoordinatorConfig.read(config)) : ofSite(SiteConfig.read(config));
+    }
+
+    private static List<Finding> ofSite(SiteConfig site) {
+        SiteConfig.Tls tls = site.tls();
+        KeyChecks keys = new KeyChecks(
+                new Identity(site.name(), Role.SITE), tls.authority(), tls.certificate(), tls.privateKey());
+        List<Finding> findings = new ArrayList<>(keys.run(Instant.now()));
+        findings.add(KeyChecks.secret("site secret", site.siteSecret()));
+        findings.add(KeyChecks.secret("key digest secret", site.keyDigestSecret()));
+        findings.add(Finding.of("policy", () -> {
+            SitePolicy policy = JsonFile.read(site.policyFile(), SitePolicy.class);
+            return Finding.ok("policy", "at least " + policy.threshold() + " rows behind every release");
+        }));
+        findings.add(Finding.of("source data", () -> Finding.ok("source data", datasetsIn(site.sourceDir()))));
+        findings.add(Finding.of("state", () -> DiskChecks.room("state", site.stateDir(), sizeOf(site.sourceDir()))));
+        findings.add(DiskChecks.room("boundary log", site.boundaryLog(), 0));
+        findings.add(DiskChecks.apart("boundary log's copy", site.boundaryLogCopy(), site.boundaryLog()));
+        findings.add(DiskChecks.apart("marks", site.markDir(), site.stateDir()));
+        site.coordinators().forEach(peer -> findings.add(Reachability.of(peer.name(), peer.host(), peer.port(), keys)));
+        return findings;
+    }
+
+    private static List<Finding> ofCoordinator(CoordinatorConfig config) {
+        KeyChecks keys = new KeyChecks(
+                new Identity(config.name(), Role.COORDINATOR), config.ca(), config.certificate(), config.privateKey());
+        List<Finding> findings = new ArrayList<>(keys.run(Instant.now()));
+        findings.add(Finding.of(
+                "tokens",
+                () -> Files.size(config.tokensFile()) == 0
+                        ? Finding.warning("tokens", "no analyst has one yet")
+                        : Finding.ok("tokens", config.tokensFile().toString())));
+        findings.add(DiskChecks.room("ledger", config.stateDir(), 0));
+        findings.add(DiskChecks.apart("marks", config.markDir(), config.stateDir()));
+        for (CoordinatorConfig.Peer peer : config.coordinators()) {
+            if (!peer.name().equals(config.name())) {
+                URI address = URI.create("tls://" + peer.ledger());
+                findings.add(Reachability.of(peer.name(), address.getHost(), address.getPort(), keys));
+            }
+        }
+        return findings;
+    }
+
+    private static String datasetsIn(Path folder) throws IOException {
+        return DataFile.inSiteFolder(folder).stream().map(DataFile::dataset).collect(Collectors.joining(", "));
+    }
+
+    private static long sizeOf(Path folder) throws IOException {
+        long bytes = 0;
+        for (DataFile file : DataFile.inSiteFolder(folder)) {
+            bytes += Files.size(file.path());
+        }
+        return bytes;
+    }
+}
