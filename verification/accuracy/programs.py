@@ -20,7 +20,8 @@ def generated(size: int, seed: int) -> list[Case]:
 
 
 def generated_case(seed: int, number: int) -> Case:
-    program = _Program(Random(f"{seed}/{number}"))
+    """Even numbers also run in SystemDS, which rejects these calls when they leave an argument to its default."""
+    program = _Program(Random(f"{seed}/{number}"), uses_defaults=number % 2 == 1)
     statements = program.statements(program.random.randint(2, 6), nesting=2)
     outputs = program.outputs()
     lines = [*program.functions, "A = read($A)", "K = read($K)", *_lines(statements)]
@@ -67,9 +68,9 @@ def _run(statements: list[_Statement], variables: dict) -> None:
 
 
 class _Program(Expressions):
-    def __init__(self, random: Random):
+    def __init__(self, random: Random, uses_defaults: bool):
         super().__init__(random, {}, [Rows("A", "K")])
-        self.functions, self._names = [], 0
+        self.functions, self._names, self._uses_defaults = [], 0, uses_defaults
 
     def statements(self, count: int, nesting: int) -> list[_Statement]:
         made = []
@@ -87,9 +88,10 @@ class _Program(Expressions):
         """One for each variable, so that no statement is dead, and one more that is sure to touch the data."""
         outputs = {"out": self._cross(Shape(self.size(), self.size()), 2)}
         for name, shape in self.scope.items():
-            tall = isinstance(shape.rows, Rows)
-            crossed = apply("t({0}) %*% {1}", lambda x, y: x.T @ y, variable(shape.rows.dense), variable(name)) if tall else None
-            outputs[f"out_{name}"] = crossed or variable(name)
+            value = variable(name)
+            if isinstance(shape.rows, Rows):
+                value = apply("t({0}) %*% {1}", lambda x, y: x.T @ y, variable(shape.rows.dense), value)
+            outputs[f"out_{name}"] = value
         return outputs
 
     def _name(self, prefix: str) -> str:
@@ -151,7 +153,9 @@ class _Program(Expressions):
         inputs = ", ".join([f"{kind} x", *(f"Matrix[Double] {table}" for table in tables), "Double rate = 0.5"])
         self.functions += [f"{function} = function({inputs}) return ({kind} y) {{", f"  y = x + rate * {body.text}", "}"]
         rate = self.random.choice([0.5, 0.25])
-        passed = [f"x = {name}", *(f"{table} = {table}" for table in tables)] + [f"rate = {rate}"] * (rate != 0.5)
+        passed = [f"x = {name}", *(f"{table} = {table}" for table in tables)]
+        if rate != 0.5 or not self._uses_defaults:
+            passed.append(f"rate = {rate}")
 
         def call(variables):
             return variables[name] + rate * body.value(variables | {"x": variables[name]})

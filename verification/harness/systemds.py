@@ -15,6 +15,10 @@ from .command import ROOT
 _PROJECT = ROOT / "verification" / "systemds"
 
 
+class ScriptFailed(Exception):
+    pass
+
+
 @cache
 def classpath() -> str:
     file = _PROJECT / "target" / "classpath"
@@ -38,7 +42,7 @@ def java_17() -> Path | None:
 
 
 def run_pooled(script: str, args: dict, datasets: dict[str, np.ndarray]) -> dict[str, np.ndarray]:
-    """The outputs that it wrote. It exits 0 even when the script fails, so then some are simply missing."""
+    """The outputs that it wrote."""
     with tempfile.TemporaryDirectory() as scratch:
         folder = Path(scratch)
         for name, values in datasets.items():
@@ -49,7 +53,10 @@ def run_pooled(script: str, args: dict, datasets: dict[str, np.ndarray]) -> dict
         command = [java_17(), "-Xmx2g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", classpath()]
         command += ["org.apache.sysds.api.DMLScript", "-exec", "singlenode", "-f", "script.dml", "-nvargs"]
         command += [f"{name}={value}" for name, value in args.items()]
-        subprocess.run(command, cwd=folder, capture_output=True, timeout=600)
+        done = subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=600)
+        # It exits 0 even when the script fails.
+        if done.returncode != 0 or "An Error Occurred" in done.stdout:
+            raise ScriptFailed(done.stdout)
         return {file.stem: _read(file) for file in folder.glob("*.mtd") if file.stem not in datasets}
 
 

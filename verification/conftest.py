@@ -1,0 +1,12 @@
+import os
+
+# The references are many small products, which a pool of BLAS threads only slows.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
+
+
+def pytest_addoption(parser):
+    parser.addoption("--rows", type=int, default=210_000, help="of the generated loans; the stand-in has 2100000")
+    parser.addoption("--rtt-ms", type=float, default=1, help="of the links; the stand-in has 80")
+    parser.addoption("--sweep", type=int, default=120, help="jobs in the accuracy sweep; a whole one has 583")
+    parser.addoption("--scripts", type=int, default=200, help="random scripts")
+    parser.addoption("--seed", type=int, default=1, help="of the data, the sweep and the scripts")
