@@ -14,7 +14,6 @@ import java.util.stream.Collectors;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.cli.analyst.ProgressLine;
 import org.larkspur.cli.client.ApiClient;
-import org.larkspur.cli.client.Https;
 import org.larkspur.cli.client.Job;
 import org.larkspur.cli.client.JobRequest;
 import org.larkspur.cli.cluster.Conditions;
@@ -56,9 +55,7 @@ final class DemoCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(folder)));
         out().printf(Locale.ROOT, "%,d loans at 14 lenders and 3 partners, each behind an 80 ms, 1 Gbps link.%n", rows);
         new Startup(folder, out()).found(new Founding(new Origin.Generated(rows), 1, 1), Conditions.STAND_IN);
-        Manifest cluster = Manifest.read(folder);
-        String token = cluster.tokens().values().iterator().next();
-        ApiClient api = new ApiClient(Https.trusting(cluster.ca()), cluster.api(), token, Duration.ofMinutes(1));
+        ApiClient api = Manifest.read(folder).client(Duration.ofMinutes(1));
         for (Model model : MODELS) {
             fit(api, model);
         }

@@ -1,5 +1,7 @@
 package org.larkspur.cli;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.larkspur.cli.analyst.AnchorCommand;
 import org.larkspur.cli.analyst.CancelCommand;
 import org.larkspur.cli.analyst.DatasetsCommand;
@@ -52,31 +54,25 @@ import picocli.CommandLine.ScopeType;
             AuditCommand.class,
             GenerateCommand.class,
             AutoComplete.GenerateCompletion.class
-        },
-        exitCodeListHeading = "%nExit codes:%n",
-        exitCodeList = {
-            "0:done",
-            "1:failed for another reason",
-            "2:the command line is wrong",
-            "3:the script is wrong or unsupported",
-            "4:refused: privacy rules, policy, mismatched keys or an unknown token",
-            "5:the tolerance cannot be vouched for",
-            "6:a site or the coordinators cannot be reached"
         })
 public final class Larkspur {
     private Larkspur() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        List<String> words = new ArrayList<>(List.of(args));
+        // The benchmark has options, and a --help, of its own.
+        if (words.indexOf("bench") == 0) {
+            words.add(1, "--");
+        }
+        System.exit(commandLine().execute(words.toArray(String[]::new)));
     }
 
     static CommandLine commandLine() {
         CommandLine larkspur = new CommandLine(new Larkspur());
-        // The benchmark has options, and a --help, of its own.
-        larkspur.getSubcommands()
-                .get("bench")
-                .setUnmatchedOptionsArePositionalParams(true)
-                .setStopAtPositional(true);
+        larkspur.getCommandSpec()
+                .usageMessage()
+                .exitCodeListHeading("%nExit codes:%n")
+                .exitCodeList(Exit.meanings());
         return larkspur.registerConverter(ByteSize.class, ByteSize::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

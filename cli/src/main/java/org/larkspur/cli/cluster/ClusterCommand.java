@@ -54,8 +54,9 @@ public final class ClusterCommand {
             @Mixin FolderOption dir,
             @Parameters(paramLabel = "SITE") String site,
             @Parameters(paramLabel = "FOLDER") Path source)
-            throws IOException {
-        out().println(site + " now serves version " + dir.cluster().publish(site, source) + ".");
+            throws IOException, InterruptedException {
+        Publication publication = new Publication(dir.folder(), dir.cluster().layout(), site);
+        out().println(site + " now serves version " + publication.publish(source) + ".");
     }
 
     @Command(description = "Prints the bytes that each site has sent and received, counted on its link, as JSON.")

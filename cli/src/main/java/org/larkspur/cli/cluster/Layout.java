@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * All that the nodes' configurations and {@code cluster.json} are made from.
  *
  * @param origin the options that gave the cluster its data
- * @param shares each site's part, from 0 to 1, of the dataset of which it holds the most
+ * @param shares how much each site has to scan, from 0 to 1, where 1 is all of the largest dataset
  * @param secret for the shaper's control port
  * @param cut the nodes whose links are silent
  */

@@ -3,7 +3,6 @@ package org.larkspur.cli.cluster;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,18 +11,14 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.cli.CommandFailure;
-import org.larkspur.cli.DataFile;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Folders;
 import org.larkspur.cli.Json;
 import org.larkspur.cli.node.JavaCommand;
 import org.larkspur.cli.shaper.ControlPort;
 import org.larkspur.cli.shaper.Traffic;
-import org.larkspur.site.SiteAdmin;
 import org.larkspur.site.SiteConfig;
-import org.larkspur.site.source.ImportException;
 
 /** A cluster that has been laid out in a folder, whatever of it is running. */
 public final class LocalCluster {
@@ -92,25 +87,6 @@ public final class LocalCluster {
         SortedMap<String, Traffic> traffic = shaper().traffic();
         traffic.keySet().retainAll(layout.sites());
         return traffic;
-    }
-
-    /** Returns once the site serves the new version. */
-    DataVersion publish(String site, Path source) throws IOException {
-        if (!layout.sites().contains(site)) {
-            throw new CommandFailure(Exit.USAGE, "there is no site " + site + "; the sites are " + layout.sites());
-        }
-        RunFolder.Node node = folder.node(site);
-        List<DataFile> files = DataFile.inSiteFolder(source.toAbsolutePath().normalize());
-        Path kept = Files.createTempDirectory(Files.createDirectories(node.published()), "version-");
-        for (DataFile file : files) {
-            Files.copy(file.path(), kept.resolve(file.path().getFileName()));
-        }
-        try {
-            return SiteAdmin.publish(SiteConfig.read(node.config()), kept);
-        } catch (ImportException refused) {
-            Folders.delete(kept);
-            throw new CommandFailure(refused.getMessage().replace(kept.toString(), source.toString()));
-        }
     }
 
     void down() throws IOException, InterruptedException {

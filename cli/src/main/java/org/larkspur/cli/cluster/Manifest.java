@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.larkspur.cli.Json;
+import org.larkspur.cli.client.ApiClient;
+import org.larkspur.cli.client.Https;
 
 /** {@code cluster.json}: what other programs need to use a local cluster, and to break it. */
 public record Manifest(List<URI> api, Path ca, Map<String, String> tokens, Map<String, Node> nodes, long shaperPid) {
@@ -19,6 +23,11 @@ public record Manifest(List<URI> api, Path ca, Map<String, String> tokens, Map<S
             throw LocalCluster.noneIn(folder);
         }
         return Json.read(folder.manifest(), Manifest.class);
+    }
+
+    /** Speaks as the first analyst. */
+    public ApiClient client(Duration patience) throws IOException {
+        return new ApiClient(Https.trusting(ca), api, tokens.get(Collections.min(tokens.keySet())), patience);
     }
 
     static void write(RunFolder folder, Layout layout) throws IOException {

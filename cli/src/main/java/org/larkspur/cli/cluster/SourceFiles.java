@@ -3,6 +3,7 @@ package org.larkspur.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,16 +25,16 @@ final class SourceFiles {
         }
     }
 
-    /** Each site's largest share of a dataset, going by the files' sizes. */
+    /** Each site's largest file as a share of the largest dataset, going by the files' sizes. */
     static SortedMap<String, Double> shares(List<DataFile> files) throws IOException {
-        Map<String, Long> totals = new HashMap<>();
+        Map<String, Long> datasets = new HashMap<>();
         for (DataFile file : files) {
-            totals.merge(file.dataset(), Files.size(file.path()), Long::sum);
+            datasets.merge(file.dataset(), Files.size(file.path()), Long::sum);
         }
+        double largest = Math.max(1, Collections.max(datasets.values()));
         SortedMap<String, Double> shares = new TreeMap<>();
         for (DataFile file : files) {
-            double share = Files.size(file.path()) / Math.max(1.0, totals.get(file.dataset()));
-            shares.merge(file.site(), share, Math::max);
+            shares.merge(file.site(), Files.size(file.path()) / largest, Math::max);
         }
         return shares;
     }

@@ -18,7 +18,8 @@ import org.larkspur.coordinator.ledger.Standing;
 
 /** The catalog, the sites, and whether jobs can run. */
 final class ConsortiumRoutes {
-    private record Dataset(String name, long rows, List<String> columns, List<Range> federationMap) {}
+    private record Dataset(
+            String name, long rows, List<String> columns, List<Range> federationMap, List<String> sameKeysAs) {}
 
     /** Positions count from 0. Mean keys and key digests stay with the coordinator. */
     private record Range(String site, String version, long firstRow, long rows) {}
@@ -50,9 +51,9 @@ final class ConsortiumRoutes {
         sites.requireCatalog();
         Map<String, String> versions = new HashMap<>();
         describeSites().forEach(site -> versions.put(site.name(), site.version()));
-        List<Dataset> datasets = sites.catalog().get().datasets().stream()
-                .map(map -> describe(map, versions))
-                .toList();
+        List<FederationMap> maps = List.copyOf(sites.catalog().get().datasets());
+        List<Dataset> datasets =
+                maps.stream().map(map -> describe(map, maps, versions)).toList();
         Json.reply(http, Map.of("datasets", datasets));
     }
 
@@ -112,7 +113,7 @@ final class ConsortiumRoutes {
                 .toList();
     }
 
-    private static Dataset describe(FederationMap map, Map<String, String> versions) {
+    private static Dataset describe(FederationMap map, List<FederationMap> all, Map<String, String> versions) {
         List<Range> ranges = map.holdings().stream()
                 .map(holding -> new Range(
                         holding.site().name(),
@@ -120,6 +121,10 @@ final class ConsortiumRoutes {
                         map.firstRowAt(holding.site()),
                         holding.rows()))
                 .toList();
-        return new Dataset(map.dataset().name(), map.rows(), map.columns(), ranges);
+        List<String> sameKeys = all.stream()
+                .filter(other -> !other.dataset().equals(map.dataset()) && other.hasKeysOf(map))
+                .map(other -> other.dataset().name())
+                .toList();
+        return new Dataset(map.dataset().name(), map.rows(), map.columns(), ranges, sameKeys);
     }
 }

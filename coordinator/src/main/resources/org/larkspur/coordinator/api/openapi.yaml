@@ -399,6 +399,7 @@ components:
         name: {type: string}
         rows: {type: integer}
         columns: {type: array, items: {type: string}}
+        same_keys_as: {type: array, items: {type: string}, description: The datasets that describe the same borrowers.}
         federation_map:
           description: Which site holds which rows, by position from 0.
           type: array
