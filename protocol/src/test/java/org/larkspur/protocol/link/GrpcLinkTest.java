@@ -1,0 +1,159 @@
+package org.larkspur.protocol.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.identity.Authority;
+import org.larkspur.protocol.identity.Credentials;
+
+@Timeout(60)
+class GrpcLinkTest {
+    private static final Authority AUTHORITY = Authority.create();
+    private static final Credentials COORDINATOR =
+            AUTHORITY.issueToCoordinator("coordinator-1", List.of("coordinator-2"));
+    private static final Credentials LENDER = AUTHORITY.issueToSite("lender-01");
+    private static final ByteString HELLO = ByteString.copyFromUtf8("hello");
+
+    private record Call(SiteId site, Lane lane, Link link, Heard heard) {}
+
+    private static final class Heard implements Link.Listener {
+        final BlockingQueue<ByteString> messages = new LinkedBlockingQueue<>();
+        final CompletableFuture<Void> closed = new CompletableFuture<>();
+        final AtomicInteger stirrings = new AtomicInteger();
+
+        @Override
+        public void received(ByteString message) {
+            if (message.isEmpty()) {
+                throw new IllegalArgumentException("empty");
+            }
+            messages.add(message);
+        }
+
+        @Override
+        public void stirred() {
+            stirrings.incrementAndGet();
+        }
+
+        @Override
+        public void closed() {
+            closed.complete(null);
+        }
+    }
+
+    private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
+    private final Heard site = new Heard();
+    private LinkServer server;
+    private LinkDialer dialer;
+
+    @AfterEach
+    void hangUp() {
+        dialer.close();
+        server.close();
+    }
+
+    @Test
+    void messagesOfAnySizeArriveInOrderFromTheSiteThatTheCertificateNames(@TempDir Path folder) throws Exception {
+        LENDER.save(folder);
+        Link link = connect(COORDINATOR, Credentials.load(folder), "coordinator-1");
+        List<ByteString> sent = IntStream.range(1, 3000)
+                .mapToObj(i -> ByteString.copyFrom(new byte[i % 1000 == 0 ? 20 << 20 : i]))
+                .toList();
+        sent.forEach(link::send);
+        Call call = calls.take();
+        assertThat(call.site()).isEqualTo(new SiteId("lender-01"));
+        assertThat(call.lane()).isEqualTo(Lane.BULK);
+        assertThat(site.messages.take()).isEqualTo(HELLO);
+        for (ByteString message : sent) {
+            call.link().send(call.heard().messages.take());
+            assertThat(site.messages.take().size()).isEqualTo(message.size());
+        }
+    }
+
+    @Test
+    void aLongMessageIsASignOfLifeBeforeItIsWhole() throws Exception {
+        connect(COORDINATOR, LENDER, "coordinator-1");
+        site.messages.take();
+        int before = site.stirrings.get();
+        calls.take().link().send(ByteString.copyFrom(new byte[8 << 20]));
+        site.messages.take();
+        assertThat(site.stirrings.get() - before).isGreaterThan(10);
+    }
+
+    @Test
+    void aMessageThatCannotBeHandledClosesBothEnds() throws Exception {
+        connect(COORDINATOR, LENDER, "coordinator-1").send(ByteString.EMPTY);
+        site.closed.get();
+        calls.take().heard().closed.get();
+    }
+
+    @Test
+    void theCoordinatorHearsTheSiteHangUp() throws Exception {
+        Link link = connect(COORDINATOR, LENDER, "coordinator-1");
+        site.messages.take();
+        link.close();
+        calls.take().heard().closed.get();
+        site.closed.get();
+    }
+
+    @Test
+    void aStrangersCertificateIsTurnedAway() throws Exception {
+        Credentials forged = Authority.create().issueToSite("lender-01");
+        assertNothingPasses(
+                COORDINATOR, new Credentials(LENDER.authority(), forged.certificate(), forged.key()), "coordinator-1");
+        assertThat(calls).isEmpty();
+    }
+
+    @Test
+    void aCoordinatorCannotSpeakAsASite() throws Exception {
+        assertNothingPasses(COORDINATOR, AUTHORITY.issueToCoordinator("lender-01", List.of()), "coordinator-1");
+        assertThat(calls).isEmpty();
+    }
+
+    @Test
+    void aSiteCannotSpeakAsACoordinator() throws Exception {
+        assertNothingPasses(AUTHORITY.issueToSite("coordinator-1"), LENDER, "coordinator-1");
+    }
+
+    @Test
+    void oneCoordinatorCannotSpeakAsAnotherEvenIfItsCertificateListsThatHost() throws Exception {
+        assertNothingPasses(COORDINATOR, LENDER, "coordinator-2");
+    }
+
+    private void assertNothingPasses(Credentials answering, Credentials dialling, String expected) throws Exception {
+        connect(answering, dialling, expected).send(HELLO);
+        site.closed.get();
+        assertThat(site.messages).isEmpty();
+        for (Call call : calls) {
+            call.heard().closed.get();
+            assertThat(call.heard().messages).isEmpty();
+        }
+    }
+
+    private Link connect(Credentials answering, Credentials dialling, String expected) throws IOException {
+        server = LinkServer.listen(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), answering, (name, lane, link) -> {
+                    Heard heard = new Heard();
+                    calls.add(new Call(name, lane, link, heard));
+                    link.send(HELLO);
+                    return Optional.of(heard);
+                });
+        dialer = new LinkDialer(dialling);
+        return dialer.dial(new Endpoint(expected, "127.0.0.1", server.port()), Lane.BULK, site);
+    }
+}
