@@ -12,21 +12,12 @@ from ..benchmark import figures
 from ..benchmark.burst import run_burst
 from ..benchmark.cohorts import shared_cohorts
 from ..benchmark.jobs import Logistic, Pca, Ridge
-from ..benchmark.mixes import mix
+from ..benchmark.mixes import MIXES, mix
 from ..benchmark.pooled import pooled_batch
 from ..benchmark.scripts import submission
+from ..harness.data import LoanData
 from ..harness.error import worst_error
 from . import references
-
-
-@pytest.fixture(scope="module")
-def arrivals(seed):
-    return mix("burst", seed, count=40, iterations=12)
-
-
-@pytest.fixture(scope="module")
-def pooled(book, arrivals):
-    return pooled_batch(book, [arrival.job for arrival in arrivals], reuse=False)
 
 
 @pytest.mark.parametrize("name", ["burst", "unshared", "staggered"])
@@ -42,7 +33,7 @@ def test_a_mix_is_80_cg_40_pca_and_80_distinct_logistic_jobs_of_300_columns_or_m
 
 
 def test_the_mixes_are_frozen():
-    text = repr([(submission(each.job), each.at) for name in ("burst", "unshared", "staggered", "descent") for each in mix(name, 1, 200, 300)])
+    text = repr([(submission(each.job), each.at) for name in MIXES for each in mix(name, 1, 200, 300)])
     assert hashlib.sha256(text.encode()).hexdigest()[:16] == "778fae96277c1ded", "figures would no longer compare with the baseline's"
 
 
@@ -70,12 +61,17 @@ def plain_numpy(job, book) -> dict:
             return {"beta": beta} | ({"losses": losses} if job.monitored else {})
 
 
-def test_the_pooled_batch_agrees_with_one_job_at_a_time(book, arrivals, pooled):
-    errors = [worst_error(answer, plain_numpy(each.job, book)) for each, answer in zip(arrivals, pooled.answers)]
+def test_the_pooled_batch_agrees_with_one_job_at_a_time(tmp_path, seed):
+    book = LoanData.generate(tmp_path, 8_000, seed)
+    jobs = [arrival.job for arrival in mix("burst", seed, count=100, iterations=20)]
+    answers = pooled_batch(book, jobs, reuse=False).answers
+    errors = [worst_error(answer, plain_numpy(job, book)) for job, answer in zip(jobs, answers, strict=True)]
     assert max(errors) < 1e-11
 
 
-def test_a_short_burst_has_every_answer_right_and_the_referee_notices_a_wrong_one(consortium, book, arrivals, pooled):
+def test_a_short_burst_has_every_answer_right_and_the_referee_notices_a_wrong_one(consortium, book, seed):
+    arrivals = mix("burst", seed, count=40, iterations=12)
+    pooled = pooled_batch(book, [arrival.job for arrival in arrivals], reuse=False)
     burst = run_burst(consortium, arrivals, kill=None, timeout=1200)
 
     result = figures.figures(arrivals, burst, pooled, book, consortium.failed_audits())

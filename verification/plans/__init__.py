@@ -1,0 +1,1 @@
+"""Times the plan that the planner chooses against each plan that can be forced."""

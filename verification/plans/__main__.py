@@ -1,0 +1,66 @@
+"""Times the planner's choice against every forced alternative. The choice should be within 1.25 times the best."""
+
+import argparse
+import math
+import statistics
+import sys
+import tempfile
+from itertools import count
+from pathlib import Path
+
+from ..harness.api import Api
+from ..harness.cluster import running_cluster
+from ..harness.data import LoanData
+from .pairs import PAIRS, Pair
+
+TARGET = 1.25
+CHOSEN = "chosen"
+
+_limits = (0.9 + run * 1e-7 for run in count())
+
+
+def median_seconds(api: Api, pair: Pair, repeats: int) -> dict[str, float]:
+    """The plans take turns, after one round that warms the nodes. A plan that is refused takes for ever."""
+    plans = {CHOSEN: {}} | {value: force for force in pair.alternatives for value in force.values()}
+    seconds = {name: [] for name in plans}
+    for _ in range(repeats + 1):
+        for name, force in plans.items():
+            outcome = api.run(pair.script, pair.args | {"limit": next(_limits)}, force=force)
+            seconds[name].append(outcome.seconds if outcome.completed else math.inf)
+    return {name: statistics.median(runs[1:]) for name, runs in seconds.items()}
+
+
+def choices(api: Api, pair: Pair) -> str:
+    plan = api.explain(pair.script, pair.args | {"limit": next(_limits)}).body
+    taken = {each["name"] for choice in plan.get("choices", []) for each in choice["alternatives"] if each["chosen"]}
+    return " ".join(sorted(taken))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m verification.plans", description=__doc__)
+    parser.add_argument("--rows", type=int, default=2_100_000)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--data", type=Path, metavar="FOLDER", help="keep the data there, and reuse it")
+    options = parser.parse_args()
+
+    ratios = []
+    print("| Links | Script | Explained | Chosen, s | Forced, s | Chosen / best |\n|---|---|---|---|---|---|")
+    with tempfile.TemporaryDirectory(prefix="larkspur-plans-") as scratch:
+        data = LoanData.generate(options.data or Path(scratch, "data"), options.rows, options.seed)
+        for links, pairs in PAIRS.items():
+            with running_cluster(Path(scratch, "run"), data.sites, **vars(links)) as cluster, cluster.analyst() as api:
+                for pair in pairs:
+                    forced = median_seconds(api, pair, options.repeats)
+                    chosen = forced.pop(CHOSEN)
+                    ratios.append(chosen / min(forced.values()))
+                    times = ", ".join(f"{name} {seconds:.2f}" for name, seconds in forced.items())
+                    setting = f"{links.rtt_ms} ms, {links.mbit} Mbit/s | {pair.title} | {choices(api, pair)}"
+                    print(f"| {setting} | {chosen:.2f} | {times} | {ratios[-1]:.2f} |", flush=True)
+    within = sum(ratio <= TARGET for ratio in ratios)
+    print(f"\nwithin {TARGET} of the best: {within} of {len(ratios)}\nworst ratio: {max(ratios):.2f}")
+    return 0 if within == len(ratios) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

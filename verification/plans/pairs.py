@@ -1,0 +1,61 @@
+"""Pairs of script and setting, picked so that each alternative should win somewhere."""
+
+from dataclasses import dataclass
+
+# `limit` gives every run a cohort of its own, so that none finds another's X'X in a cache.
+_READ = """
+loans = read("loans"); inside = loans[, 361] < $limit
+X = removeEmpty(target = loans[, $first:$last], margin = "rows", select = inside)
+y = removeEmpty(target = read($Y), margin = "rows", select = inside)
+n = nrow(X); w = matrix(0.01, rows = ncol(X), cols = 1)
+"""
+_LINEAR = "for (i in 1:$iterations) { w = w - $step * t(X) %*% (X %*% w - y) / n }"
+_LOGISTIC = "for (i in 1:$iterations) { w = w - $step * t(X) %*% (1 / (1 + exp(-(X %*% w))) - y) / n }"
+_CARRIED = """memory = y
+for (i in 1:$iterations) { memory = 0.9 * memory + tanh(X %*% w - memory); w = w - $step * t(X) %*% memory / n }"""
+
+GRAM = [{"gram": "scan"}, {"gram": "sites"}, {"gram": "centre"}, {"planner": "naive"}]
+ROWS = [{"rows": "recompute"}, {"rows": "keep"}, {"planner": "naive"}]
+
+WIDE, NARROW, RARE = (1, 360), (1, 12), (381, 400)
+
+
+@dataclass(frozen=True)
+class Links:
+    rtt_ms: float
+    mbit: float
+
+
+@dataclass(frozen=True)
+class Pair:
+    title: str
+    script: str
+    args: dict
+    alternatives: list[dict]
+
+
+def _pair(title, loop, columns, iterations, alternatives, target="margins") -> Pair:
+    args = {"first": columns[0], "last": columns[1], "iterations": iterations, "step": 0.01, "Y": target}
+    return Pair(f"{title}, {iterations} iterations", f'{_READ}{loop}\nwrite(w, "w")\n', args, alternatives)
+
+
+PAIRS = {
+    Links(80, 1000): [
+        _pair("linear, wide", _LINEAR, WIDE, 1, GRAM),
+        _pair("linear, wide", _LINEAR, WIDE, 100, GRAM),
+        _pair("linear, narrow", _LINEAR, NARROW, 10, GRAM),
+        _pair("linear, rare categories", _LINEAR, RARE, 20, GRAM),
+        _pair("logistic, wide", _LOGISTIC, WIDE, 20, ROWS, "defaults"),
+    ],
+    Links(1, 1000): [
+        _pair("linear, wide", _LINEAR, WIDE, 3, GRAM),
+        _pair("linear, wide", _LINEAR, WIDE, 300, GRAM),
+        _pair("linear, rare categories", _LINEAR, RARE, 300, GRAM),
+        _pair("carried, wide", _CARRIED, WIDE, 2, ROWS),
+        _pair("carried, wide", _CARRIED, WIDE, 100, ROWS),
+    ],
+    Links(1, 10): [
+        _pair("linear, wide", _LINEAR, WIDE, 5, GRAM),
+        _pair("linear, wide", _LINEAR, WIDE, 60, GRAM),
+    ],
+}
