@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Folders;
@@ -24,6 +26,8 @@ public final class Startup {
 
     private final RunFolder folder;
     private final PrintWriter progress;
+
+    /** What must not be left behind, should this command fail or be interrupted. */
     private final Map<String, Process> started = new ConcurrentHashMap<>();
 
     public Startup(RunFolder folder, PrintWriter progress) {
@@ -45,6 +49,8 @@ public final class Startup {
             Layout layout = founding.furnish(folder, conditions);
             launch(layout.with(conditions, layout.ports().orFreeOnes().first()));
             Files.delete(folder.unfinished());
+        } catch (CommandFailure failure) {
+            throw new CommandFailure(failure.exit(), withOriginalPaths(failure.getMessage(), founding.origin()));
         }
     }
 
@@ -57,8 +63,18 @@ public final class Startup {
             } else if (!conditions.equals(layout.conditions())) {
                 throw new CommandFailure("the cluster is running with other settings; take it down first");
             }
+            progress.println("Bringing the cluster back with the data that it had. 'cluster publish' changes that.");
             launch(layout);
         }
+    }
+
+    /** A site knows a file by its own link to it, but the one to put right is the original. */
+    private String withOriginalPaths(String message, Origin origin) {
+        return origin instanceof Origin.Folder(Path data)
+                ? message.replaceAll(
+                        Pattern.quote(folder.nodes().toString()) + "(/[^/]+)/source/",
+                        Matcher.quoteReplacement(data.toString()) + "$1/")
+                : message;
     }
 
     private void clearFailedFounding() throws IOException, InterruptedException {
@@ -79,8 +95,7 @@ public final class Startup {
         Json.write(folder.layout(), layout);
         wiring.writeConfigs();
         LocalCluster cluster = LocalCluster.in(folder);
-        Thread onInterrupt = new Thread(this::stopStarted);
-        Runtime.getRuntime().addShutdownHook(onInterrupt);
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopStarted));
         try {
             cluster.ensureShaper().ifPresent(shaper -> started.put("the shaper", shaper));
             for (String node : layout.nodes()) {
@@ -91,11 +106,9 @@ public final class Startup {
             Manifest.write(folder, layout);
             progress.println("Waiting for " + layout.sites().size() + " sites to load their data and connect ...");
             awaitReady(layout, new Health(wiring));
-        } catch (IOException | InterruptedException | RuntimeException failure) {
-            stopStarted();
-            throw failure;
+            started.clear();
         } finally {
-            Runtime.getRuntime().removeShutdownHook(onInterrupt);
+            stopStarted();
         }
     }
 
