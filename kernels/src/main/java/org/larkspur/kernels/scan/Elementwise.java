@@ -1,0 +1,123 @@
+package org.larkspur.kernels.scan;
+
+import static org.larkspur.kernels.scan.Lanes.LANES;
+import static org.larkspur.kernels.scan.Lanes.SPECIES;
+
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorOperators;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
+
+/**
+ * {@link UnaryOp} and {@link BinaryOp} over {@link Lanes#padded} arrays. The common functions are vectorized, and agree
+ * with their definitions to two units in the last place. Each case stores its own result, so that no vector is boxed.
+ */
+public final class Elementwise {
+    private Elementwise() {}
+
+    public static void map(UnaryOp function, double[] in, double[] out, int count) {
+        switch (function) {
+            case NEGATE, ABS, SQRT -> algebraic(function, in, out, count);
+            case EXP -> exp(in, out, count);
+            case LOG -> log(in, out, count);
+            case SIGMOID -> sigmoid(in, out, count);
+            default -> {
+                for (int i = 0; i < count; i++) {
+                    out[i] = function.apply(in[i]);
+                }
+            }
+        }
+    }
+
+    public static void zip(BinaryOp function, double[] left, double[] right, double[] out, int count) {
+        switch (function) {
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MIN, MAX -> arithmetic(function, left, right, out, count);
+            case LESS, LESS_OR_EQUAL, EQUAL, NOT_EQUAL -> compare(function, left, right, out, count);
+            case GREATER -> compare(BinaryOp.LESS, right, left, out, count);
+            case GREATER_OR_EQUAL -> compare(BinaryOp.LESS_OR_EQUAL, right, left, out, count);
+            default -> {
+                for (int i = 0; i < count; i++) {
+                    out[i] = function.apply(left[i], right[i]);
+                }
+            }
+        }
+    }
+
+    public static void shift(double[] in, double offset, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(in, i).add(offset).intoArray(out, i);
+        }
+    }
+
+    /** {@code ifTrue} where the condition is not zero, and {@code ifFalse} elsewhere. */
+    public static void choose(double[] condition, double[] ifTrue, double[] ifFalse, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(ifTrue, i).blend(at(ifFalse, i), at(condition, i).eq(0)).intoArray(out, i);
+        }
+    }
+
+    private static void algebraic(UnaryOp function, double[] in, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            switch (function) {
+                case NEGATE -> at(in, i).neg().intoArray(out, i);
+                case ABS -> at(in, i).abs().intoArray(out, i);
+                default -> at(in, i).sqrt().intoArray(out, i);
+            }
+        }
+    }
+
+    private static void exp(double[] in, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(in, i).lanewise(VectorOperators.EXP).intoArray(out, i);
+        }
+    }
+
+    private static void log(double[] in, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(in, i).lanewise(VectorOperators.LOG).intoArray(out, i);
+        }
+    }
+
+    private static void sigmoid(double[] in, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            DoubleVector exp = at(in, i).neg().lanewise(VectorOperators.EXP);
+            DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+            one.div(exp.add(one)).intoArray(out, i);
+        }
+    }
+
+    private static void arithmetic(BinaryOp function, double[] left, double[] right, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            DoubleVector x = at(left, i);
+            DoubleVector y = at(right, i);
+            switch (function) {
+                case ADD -> x.add(y).intoArray(out, i);
+                case SUBTRACT -> x.sub(y).intoArray(out, i);
+                case MULTIPLY -> x.mul(y).intoArray(out, i);
+                case DIVIDE -> x.div(y).intoArray(out, i);
+                case MIN -> x.min(y).intoArray(out, i);
+                default -> x.max(y).intoArray(out, i);
+            }
+        }
+    }
+
+    private static void compare(BinaryOp function, double[] left, double[] right, double[] out, int count) {
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+        for (int i = 0; i < count; i += LANES) {
+            DoubleVector x = at(left, i);
+            DoubleVector y = at(right, i);
+            switch (function) {
+                case LESS -> zero.blend(one, x.lt(y)).intoArray(out, i);
+                case LESS_OR_EQUAL ->
+                    zero.blend(one, x.compare(VectorOperators.LE, y)).intoArray(out, i);
+                case EQUAL -> zero.blend(one, x.eq(y)).intoArray(out, i);
+                default -> one.blend(zero, x.eq(y)).intoArray(out, i);
+            }
+        }
+    }
+
+    private static DoubleVector at(double[] values, int i) {
+        return DoubleVector.fromArray(SPECIES, values, i);
+    }
+}

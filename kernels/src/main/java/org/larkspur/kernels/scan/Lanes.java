@@ -1,0 +1,27 @@
+package org.larkspur.kernels.scan;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/** The machine's vectors. Kernels run to the end of the last one, so their arrays are {@link #padded}. */
+public final class Lanes {
+    /** Below this a magnitude is faint: the product of two that are not faint cannot vanish. */
+    public static final double FAINT = 0x1p-500;
+
+    static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
+    static final int LANES = SPECIES.length();
+
+    private Lanes() {}
+
+    /** The length rounded up to whole vectors. */
+    public static int padded(int length) {
+        return Math.ceilDiv(length, LANES) * LANES;
+    }
+
+    static DoubleVector load(MemorySegment cells, long rowOffset, int col) {
+        return DoubleVector.fromMemorySegment(
+                SPECIES, cells, rowOffset + (long) col * Double.BYTES, ByteOrder.LITTLE_ENDIAN);
+    }
+}
