@@ -1,9 +1,16 @@
 package org.larkspur.site.gate;
 
-/** All that the rules ask about one cell's terms, counted exactly. */
+import org.larkspur.kernels.scan.CarefulSum;
+import org.larkspur.kernels.scan.Lanes;
+import org.larkspur.kernels.scan.Magnitudes;
+
+/** One cell's sum, and all that the rules ask about its terms, counted exactly. */
 public final class CellEvidence {
     private final Variety variety;
+    private final Magnitudes tile = new Magnitudes();
+    private final CarefulSum sum = new CarefulSum();
     private long contributing;
+    private long solid;
     private long undefined;
     private long aboveAll;
     private long belowAll;
@@ -15,16 +22,24 @@ public final class CellEvidence {
         variety = new Variety(threshold);
     }
 
-    /** Adds the first {@code count} terms. */
-    public void add(double[] terms, int count) {
+    /** Adds the first {@code count} terms, and returns their plain sum. */
+    public double add(double[] terms, int count) {
         variety.add(terms, 0, 1, count);
-        for (int i = 0; i < count; i++) {
-            add(terms[i]);
+        tile.measure(terms, count, second);
+        sum.add(tile.sum());
+        contributing += count - tile.zeros();
+        solid += count - tile.faint();
+        if (tile.notable() == 0 && Double.isFinite(tile.mass())) {
+            mass += tile.mass();
+        } else {
+            for (int i = 0; i < count; i++) {
+                weigh(terms[i]);
+            }
         }
+        return tile.sum();
     }
 
-    private void add(double term) {
-        contributing += term != 0 ? 1 : 0;
+    private void weigh(double term) {
         if (Double.isFinite(term)) {
             mass += Math.abs(term);
             rank(Math.abs(term));
@@ -47,7 +62,9 @@ public final class CellEvidence {
     /** Adds what was counted on other rows. */
     public void merge(CellEvidence other) {
         variety.merge(other.variety);
+        sum.merge(other.sum);
         contributing += other.contributing;
+        solid += other.solid;
         undefined += other.undefined;
         aboveAll += other.aboveAll;
         belowAll += other.belowAll;
@@ -76,6 +93,15 @@ public final class CellEvidence {
 
     public boolean finite() {
         return undefined + aboveAll + belowAll == 0;
+    }
+
+    double sum() {
+        return sum.value();
+    }
+
+    /** The rows whose term is not under {@link Lanes#FAINT}. */
+    long solid() {
+        return solid;
     }
 
     long undefined() {

@@ -34,15 +34,20 @@ public record Rules(int threshold) {
         return few(exceptions) && exceptions < values.rows() - exceptions;
     }
 
-    /** Rules 3, 4 and 5, for one cell. An infinite or undefined sum is the work of its non-finite terms alone. */
+    /** Rules 3, 4 and 5, for one cell. */
     public Optional<Refusal> judge(CellEvidence cell) {
+        Optional<Refusal> refusal = judgeTerms(cell);
+        return refusal.isEmpty() && nearlyConstant(cell.variety()) ? Optional.of(Refusal.NEARLY_CONSTANT) : refusal;
+    }
+
+    /** Rules 3 and 4. An infinite or undefined sum is the work of its non-finite terms alone. */
+    public Optional<Refusal> judgeTerms(CellEvidence cell) {
         if (few(cell.contributing()) || few(cell.undefined()) || few(cell.aboveAll()) || few(cell.belowAll())) {
             return Optional.of(Refusal.FEW_ROWS_IN_CELL);
         }
-        if (cell.finite() && dominated(cell.twoLargest(), cell.mass())) {
-            return Optional.of(Refusal.DOMINATED_CELL);
-        }
-        return nearlyConstant(cell.variety()) ? Optional.of(Refusal.NEARLY_CONSTANT) : Optional.empty();
+        return cell.finite() && dominated(cell.twoLargest(), cell.mass())
+                ? Optional.of(Refusal.DOMINATED_CELL)
+                : Optional.empty();
     }
 
     /** Rule 6: a minimum or maximum leaves only if enough rows share it. */

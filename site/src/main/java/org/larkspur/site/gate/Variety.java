@@ -8,8 +8,8 @@ import java.util.Arrays;
  */
 public final class Variety {
     private final int threshold;
-    private long[] values = new long[2];
-    private long[] counts = new long[2];
+    private long[] values = new long[4];
+    private long[] counts = new long[4];
     private int distinct;
     private long rows;
     private long commonest;
@@ -45,10 +45,24 @@ public final class Variety {
         counts[slot] += times;
         rows += times;
         commonest = Math.max(commonest, counts[slot]);
+        if (varied()) {
+            forgetValues();
+        }
+    }
+
+    private void forgetValues() {
+        values = null;
+        counts = null;
+        distinct = 0;
     }
 
     /** Adds what was counted on other rows. */
     public void merge(Variety other) {
+        if (other.varied()) {
+            rows = other.rows;
+            commonest = other.commonest;
+            forgetValues();
+        }
         for (int slot = 0; slot < other.distinct && !varied(); slot++) {
             add(Double.longBitsToDouble(other.values[slot]), other.counts[slot]);
         }
@@ -57,6 +71,11 @@ public final class Variety {
     /** Whether no further row could make the vector nearly constant. */
     public boolean varied() {
         return exceptions() >= threshold;
+    }
+
+    /** Whether all the rows have one value. */
+    boolean constant() {
+        return exceptions() == 0;
     }
 
     /** Exact while it is under the threshold. */

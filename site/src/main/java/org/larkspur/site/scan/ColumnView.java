@@ -1,5 +1,7 @@
 package org.larkspur.site.scan;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
@@ -23,6 +25,30 @@ public record ColumnView(Optional<DatasetName> dataset, int[] columns, double[] 
 
     public int cols() {
         return columns.length;
+    }
+
+    /** Views of at most one dataset, joined from left to right. */
+    static ColumnView sideBySide(List<ColumnView> parts) {
+        if (parts.size() == 1) {
+            return parts.getFirst();
+        }
+        return new ColumnView(
+                parts.stream().flatMap(part -> part.dataset.stream()).findFirst(),
+                parts.stream().flatMapToInt(part -> Arrays.stream(part.columns)).toArray(),
+                parts.stream()
+                        .flatMapToDouble(part -> Arrays.stream(part.shifts))
+                        .toArray(),
+                parts.stream()
+                        .flatMapToDouble(part -> Arrays.stream(part.scales))
+                        .toArray());
+    }
+
+    ColumnView select(int[] chosen) {
+        return new ColumnView(
+                dataset,
+                Arrays.stream(chosen).map(column -> columns[column]).toArray(),
+                Arrays.stream(chosen).mapToDouble(column -> shifts[column]).toArray(),
+                Arrays.stream(chosen).mapToDouble(column -> scales[column]).toArray());
     }
 
     public boolean shifted() {

@@ -1,35 +1,138 @@
 package org.larkspur.site.scan;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.site.gate.Cleared;
+import org.larkspur.site.gate.Rules;
 import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.memory.KeptName;
+import org.larkspur.site.memory.KeptValues;
+import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.store.Snapshot;
 
 /** A site's executor: it runs the steps of all attempts in one shared scan, and returns only what the gate has judged. */
 public final class Evaluator implements AutoCloseable {
+    private final RowMemory memory;
+    private final SharedScan scan;
+    private final PlainAggregates plain;
+    private final Map<AttemptId, KeptValues> attempts = new ConcurrentHashMap<>();
+
     /** @param spillFolder is emptied, since nothing in it outlives the process */
-    public Evaluator(int threads, long memoryBudgetBytes, Path spillFolder) {}
+    public Evaluator(int threads, long memoryBudgetBytes, Path spillFolder) {
+        this(
+                threads,
+                new RowMemory(memoryBudgetBytes, RowMemory.spillFor(memoryBudgetBytes, spillFolder), spillFolder));
+    }
+
+    Evaluator(int threads, RowMemory memory) {
+        this.memory = memory;
+        scan = new SharedScan(threads, memory.budget());
+        plain = new PlainAggregates(scan);
+    }
 
     /**
-     * One verdict for each fragment, in order. The future is completed on a scan thread, so hand long work on. It fails
-     * only by cancellation, when the attempt is discarded. Keep the snapshot pinned until it is done.
+     * One verdict for each fragment, in order. The future may be completed on a scan thread, so hand long work on. It
+     * fails only by cancellation, when the attempt is discarded. Keep the snapshot pinned until it is done.
      */
     public CompletableFuture<List<Verdict>> evaluate(
             AttemptId attempt, AnalystId analyst, Snapshot snapshot, int threshold, Work work) {
-        throw new UnsupportedOperationException();
+        KeptValues kept = attempts.computeIfAbsent(attempt, _ -> new KeptValues(memory));
+        Request request = new Request(attempt, analyst, snapshot, new Rules(threshold), kept, kept.newDrafts(), true);
+        List<Inspection> inspections = work.fragments().stream()
+                .map(fragment -> Inspection.of(request, fragment))
+                .toList();
+        Verdict[] verdicts = new Verdict[inspections.size()];
+        return start(request, work.fragments(), inspections, verdicts).handle((_, failure) -> {
+            Set<KeptName> cleared = new HashSet<>();
+            for (int i = 0; i < verdicts.length; i++) {
+                if (verdicts[i] == null) {
+                    verdicts[i] = Declined.verdictOf(failure);
+                } else if (verdicts[i] instanceof Cleared) {
+                    cleared.addAll(inspections.get(i).keeps());
+                }
+            }
+            request.drafts().settle(cleared, work.retained());
+            if (request.cancelled()) {
+                throw new CancellationException();
+            }
+            return List.of(verdicts);
+        });
     }
 
-    /** Cancels the attempt's steps and frees its kept values. */
-    public void discard(AttemptId attempt) {}
+    /** Sends each fragment on its way. The plain aggregates of one cohort go together. */
+    private CompletableFuture<Void> start(
+            Request request, List<Fragment> fragments, List<Inspection> inspections, Verdict[] verdicts) {
+        Map<Cohort, List<Integer>> parties = new LinkedHashMap<>();
+        List<CompletableFuture<?>> running = new ArrayList<>();
+        for (int i = 0; i < verdicts.length; i++) {
+            int index = i;
+            Fragment fragment = fragments.get(i);
+            if (inspections.get(i).objection().isPresent()) {
+                verdicts[i] = inspections.get(i).objection().get();
+            } else if (fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct) {
+                running.add(fromMoments(request, fragment).thenAccept(verdict -> verdicts[index] = verdict));
+            } else {
+                parties.computeIfAbsent(fragment.cohort(), _ -> new ArrayList<>())
+                        .add(i);
+            }
+        }
+        parties.forEach((cohort, indices) -> running.add(plain.evaluate(
+                        request, cohort, indices.stream().map(fragments::get).toList())
+                .thenAccept(found -> {
+                    for (int i = 0; i < indices.size(); i++) {
+                        verdicts[indices.get(i)] = found.get(i);
+                    }
+                })));
+        return CompletableFuture.allOf(running.toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<Verdict> fromMoments(Request request, Fragment fragment) {
+        return fragment instanceof Fragment.KeptGramProduct product
+                ? plain.evaluate(request, product.cohort(), List.of(product.asCross()))
+                        .thenApply(List::getFirst)
+                : CompletableFuture.completedFuture(new Verdict.Refused(Refusal.MALFORMED));
+    }
+
+    /** Cancels the attempt's steps and frees its kept values. A later step of the attempt starts afresh. */
+    public void discard(AttemptId attempt) {
+        KeptValues kept = attempts.remove(attempt);
+        if (kept != null) {
+            kept.close();
+        }
+    }
 
     public ScanGauges gauges() {
-        return new ScanGauges(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        ScanMeter meter = scan.meter();
+        return new ScanGauges(
+                memory.budget().used(),
+                memory.budget().peak(),
+                memory.budget().limit(),
+                memory.spill().used(),
+                memory.intermediates(),
+                meter.bytes(),
+                meter.passes(),
+                scan.riders(),
+                meter.bytesPerSecond() * scan.threads(),
+                meter.flopsPerSecond() * scan.threads());
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        attempts.keySet().forEach(this::discard);
+        scan.close();
+    }
 }

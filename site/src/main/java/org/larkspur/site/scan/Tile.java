@@ -1,16 +1,94 @@
 package org.larkspur.site.scan;
 
-/** A cohort's rows within a stretch of one block that fits the processor's cache. */
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.larkspur.kernels.scan.ColumnProducts;
+import org.larkspur.kernels.scan.RowPanel;
+import org.larkspur.kernels.scan.RowProducts;
+import org.larkspur.site.store.Table;
+
+/**
+ * A cohort's rows within a stretch of one block that fits the processor's cache. Products that riders ask of it wait
+ * until {@link #flush}, and are then taken together.
+ */
 public final class Tile {
     /** The most rows in a tile. */
-    public static final int ROWS = 128;
+    public static final int ROWS = 256;
 
+    static final int WORDS = ROWS / Long.SIZE;
+
+    /** The rows of a panel that was filled from a register. */
+    static final int[] IN_ORDER = IntStream.range(0, ROWS).toArray();
+
+    private final TileCache cache;
+    private final long[] members = new long[WORDS];
     private final int[] rows = new int[ROWS];
-    private int block;
+    private final int[] panelRows = new int[ROWS];
+    private final Stack products = new Stack();
+    private final Stack sums = new Stack();
     private int count;
+    private int earlier;
+
+    private static final class Stack {
+        Table table;
+        double[][] weights = new double[16][];
+        double[][] results = new double[16][];
+        int height;
+
+        void push(Table of, double[] weight, double[] result) {
+            if (height == weights.length) {
+                weights = Arrays.copyOf(weights, 2 * height);
+                results = Arrays.copyOf(results, 2 * height);
+            }
+            table = of;
+            weights[height] = weight;
+            results[height++] = result;
+        }
+
+        void clear() {
+            table = null;
+            height = 0;
+        }
+    }
+
+    Tile(TileCache cache) {
+        this.cache = cache;
+    }
+
+    /** One word of the bits of a tile's first {@code length} rows. */
+    static long allOf(int word, int length) {
+        int bits = length - word * Long.SIZE;
+        return bits >= Long.SIZE ? -1L : bits <= 0 ? 0 : (1L << bits) - 1;
+    }
+
+    /** Takes the rows whose bits are set. {@code before} of the cohort's rows precede them in the block. */
+    void select(long[] bits, int before) {
+        int first = cache.first();
+        int found = 0;
+        for (int word = 0; word < WORDS; word++) {
+            members[word] = bits[word];
+            for (long rest = members[word]; rest != 0; rest &= rest - 1) {
+                int row = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+                panelRows[found] = row;
+                rows[found++] = first + row;
+            }
+        }
+        count = found;
+        earlier = before;
+        products.clear();
+        sums.clear();
+    }
+
+    void selectAll() {
+        for (int word = 0; word < WORDS; word++) {
+            members[word] = allOf(word, cache.length());
+        }
+        select(members, cache.first());
+    }
 
     public int block() {
-        return block;
+        return cache.block();
     }
 
     public int count() {
@@ -20,5 +98,60 @@ public final class Tile {
     /** The first {@link #count} entries are the rows' positions in the block, ascending. Read them only. */
     public int[] rows() {
         return rows;
+    }
+
+    /** The whole block of a table that has the cohort's keys. */
+    public MemorySegment cells(Table table) {
+        return cache.cells(table);
+    }
+
+    /** How many of the block's rows in the cohort come before this tile. */
+    int earlier() {
+        return earlier;
+    }
+
+    /** The table's rows, as {@link PanelLayout} has them, at {@link #panelRows}. */
+    RowPanel panel(Table table) {
+        return cache.panel(table, members);
+    }
+
+    int[] panelRows() {
+        return panelRows;
+    }
+
+    /** A panel of a register's rows, at {@link #IN_ORDER}, which lasts until the next call. */
+    RowPanel panel(double[] values, int cols) {
+        RowPanel panel = cache.scratch();
+        panel.reshape(cols);
+        panel.copy(values, count);
+        return panel;
+    }
+
+    /** Asks for each row's product with the weights. */
+    void multiply(Table table, double[] weights, double[] out) {
+        if (products.table != table) {
+            flush();
+        }
+        products.push(table, weights, out);
+    }
+
+    /** Asks for the rows, each times its weight, to be added to {@code into}. */
+    void accumulate(Table table, double[] weights, double[] into) {
+        if (sums.table != table) {
+            flush();
+        }
+        sums.push(table, weights, into);
+    }
+
+    void flush() {
+        if (products.height > 0) {
+            RowProducts.multiply(
+                    panel(products.table), panelRows, count, products.weights, products.results, products.height);
+            products.clear();
+        }
+        if (sums.height > 0) {
+            ColumnProducts.accumulate(panel(sums.table), panelRows, count, sums.weights, sums.results, sums.height);
+            sums.clear();
+        }
     }
 }

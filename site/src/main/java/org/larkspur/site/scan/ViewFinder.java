@@ -2,7 +2,6 @@ package org.larkspur.site.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,18 +31,13 @@ final class ViewFinder {
     private ViewFinder() {}
 
     static Optional<ColumnView> find(RowExpr expr) {
-        return Optional.ofNullable(findAll(List.of(expr), new ArrayList<>()).get(expr));
+        return Optional.ofNullable(among(RowExpr.inputsFirst(List.of(expr))).get(expr));
     }
 
-    /**
-     * The views among the roots and all that lies beneath them.
-     *
-     * @param order receives the nodes that had to be looked at, inputs first
-     */
-    static Map<RowExpr, ColumnView> findAll(List<RowExpr> roots, List<RowExpr> order) {
+    /** The views among some nodes, which are listed inputs first. The map goes by identity. */
+    static Map<RowExpr, ColumnView> among(List<RowExpr> nodes) {
         ViewFinder finder = new ViewFinder();
-        order.addAll(RowExpr.inputsFirst(roots));
-        for (RowExpr node : order) {
+        for (RowExpr node : nodes) {
             finder.visit(node);
         }
         return finder.found;

@@ -1,0 +1,43 @@
+package org.larkspur.site.memory;
+
+/** A number of bytes that may be in use at once. */
+public final class Allowance {
+    private final long limit;
+    private long used;
+    private long peak;
+
+    public Allowance(long limit) {
+        this.limit = limit;
+    }
+
+    /** Takes the bytes if they are there. */
+    public boolean tryTake(long bytes) {
+        return tryTake(bytes, 0);
+    }
+
+    /** Takes the bytes if at least {@code spare} would be left. */
+    public synchronized boolean tryTake(long bytes, long spare) {
+        if (used + bytes + spare > limit) {
+            return false;
+        }
+        used += bytes;
+        peak = Math.max(peak, used);
+        return true;
+    }
+
+    public synchronized void giveBack(long bytes) {
+        used -= bytes;
+    }
+
+    public long limit() {
+        return limit;
+    }
+
+    public synchronized long used() {
+        return used;
+    }
+
+    public synchronized long peak() {
+        return peak;
+    }
+}

@@ -1,0 +1,123 @@
+package org.larkspur.site.memory;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A row-length value, as one page for each block, holding the cohort's rows only. Any page may be missing. */
+public final class KeptValue {
+    private static final Logger LOG = LoggerFactory.getLogger(KeptValue.class);
+    private static final long NOT_SPILLED = -1;
+    private static final int PAGE_HEADER_BYTES = 16;
+
+    /** So that a script cannot keep so many small values that their file handles run out. */
+    private static final int LEAST_INDEX_BYTES = 4096;
+
+    private final RowMemory memory;
+    private final double[][] pages;
+    private final long[] spilledAt;
+    private final int[] lengths;
+    private FileChannel file;
+    private long memoryBytes;
+    private long spilledBytes;
+    private boolean freed;
+
+    KeptValue(RowMemory memory, int blocks) {
+        this.memory = memory;
+        pages = new double[blocks][];
+        spilledAt = new long[blocks];
+        lengths = new int[blocks];
+        Arrays.fill(spilledAt, NOT_SPILLED);
+        memoryBytes = indexBytes(blocks);
+    }
+
+    static long indexBytes(int blocks) {
+        return Math.max(LEAST_INDEX_BYTES, (long) blocks * (Long.BYTES + Long.BYTES + Integer.BYTES));
+    }
+
+    /** Stores a block's page in memory, or else on disk, or else not at all. */
+    public synchronized void write(int block, double[] cells, int length) {
+        if (freed || lengths[block] > 0) {
+            return;
+        }
+        long bytes = (long) length * Double.BYTES;
+        if (memory.tryTakePage(bytes + PAGE_HEADER_BYTES)) {
+            memoryBytes += bytes + PAGE_HEADER_BYTES;
+            pages[block] = Arrays.copyOf(cells, length);
+            lengths[block] = length;
+        } else if (memory.spill().tryTake(bytes)) {
+            long at = spilledBytes;
+            spilledBytes += bytes;
+            spill(block, cells, length, at);
+        }
+    }
+
+    private void spill(int block, double[] cells, int length, long at) {
+        ByteBuffer bytes = buffer(length);
+        bytes.asDoubleBuffer().put(cells, 0, length);
+        try {
+            if (file == null) {
+                file = memory.newSpillFile();
+            }
+            while (bytes.hasRemaining()) {
+                file.write(bytes, at + bytes.position());
+            }
+            spilledAt[block] = at;
+            lengths[block] = length;
+        } catch (IOException e) {
+            LOG.debug("A page could not be spilled, and will be recomputed", e);
+        }
+    }
+
+    /** Copies a block's page out, and returns whether there was one. */
+    public synchronized boolean read(int block, double[] into) {
+        if (freed || lengths[block] == 0) {
+            return false;
+        }
+        if (pages[block] != null) {
+            System.arraycopy(pages[block], 0, into, 0, lengths[block]);
+            return true;
+        }
+        ByteBuffer bytes = buffer(lengths[block]);
+        try {
+            while (bytes.hasRemaining()) {
+                if (file.read(bytes, spilledAt[block] + bytes.position()) < 0) {
+                    return false;
+                }
+            }
+        } catch (IOException e) {
+            LOG.warn("A spilled page could not be read, and will be recomputed", e);
+            return false;
+        }
+        bytes.flip().asDoubleBuffer().get(into, 0, lengths[block]);
+        return true;
+    }
+
+    public synchronized boolean freed() {
+        return freed;
+    }
+
+    public synchronized void free() {
+        if (freed) {
+            return;
+        }
+        freed = true;
+        Arrays.fill(pages, null);
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException e) {
+            LOG.warn("A spill file could not be closed", e);
+        }
+        memory.freed(memoryBytes, spilledBytes);
+    }
+
+    private static ByteBuffer buffer(int cells) {
+        return ByteBuffer.allocate(cells * Double.BYTES).order(ByteOrder.nativeOrder());
+    }
+}

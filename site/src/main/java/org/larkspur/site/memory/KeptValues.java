@@ -1,0 +1,81 @@
+package org.larkspur.site.memory;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.larkspur.algebra.Lineage;
+
+/** The values of one attempt. A step writes drafts, which later steps can recall only once the gate has cleared them. */
+public final class KeptValues {
+    private static final int MOST_VALUES = 256;
+
+    private final RowMemory memory;
+    private final Map<KeptName, KeptValue> held = new HashMap<>();
+    private volatile boolean closed;
+
+    public KeptValues(RowMemory memory) {
+        this.memory = memory;
+    }
+
+    public synchronized Optional<KeptValue> find(KeptName name) {
+        return Optional.ofNullable(held.get(name)).filter(value -> !value.freed());
+    }
+
+    public Drafts newDrafts() {
+        return new Drafts();
+    }
+
+    public boolean closed() {
+        return closed;
+    }
+
+    /** Frees every value, and any that a step still under way goes on to write. */
+    public synchronized void close() {
+        closed = true;
+        held.values().forEach(KeptValue::free);
+        held.clear();
+    }
+
+    private synchronized void settle(Map<KeptName, KeptValue> drafts, Set<KeptName> cleared, Set<Lineage> retained) {
+        held.entrySet().removeIf(entry -> {
+            if (!retained.contains(entry.getKey().value())) {
+                entry.getValue().free();
+            }
+            return entry.getValue().freed();
+        });
+        drafts.forEach((name, draft) -> {
+            boolean wanted = !closed && cleared.contains(name) && retained.contains(name.value());
+            if (!wanted || held.size() >= MOST_VALUES || held.putIfAbsent(name, draft) != null) {
+                draft.free();
+            }
+        });
+    }
+
+    /** What one step writes. */
+    public final class Drafts {
+        private final Map<KeptName, KeptValue> written = new HashMap<>();
+        private boolean settled;
+
+        private Drafts() {}
+
+        /** Where to write a value, unless it is held or being written already, or there is no room for it. */
+        public synchronized Optional<KeptValue> start(KeptName name, int blocks) {
+            if (settled
+                    || written.containsKey(name)
+                    || written.size() >= MOST_VALUES
+                    || find(name).isPresent()) {
+                return Optional.empty();
+            }
+            Optional<KeptValue> draft = memory.newValue(blocks);
+            draft.ifPresent(value -> written.put(name, value));
+            return draft;
+        }
+
+        /** Ends the step: cleared drafts become visible, and all that is not retained is freed. */
+        public synchronized void settle(Set<KeptName> cleared, Set<Lineage> retained) {
+            settled = true;
+            KeptValues.this.settle(written, cleared, retained);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package org.larkspur.site.memory;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** A site's memory budget, and the spill space behind it. */
+public final class RowMemory {
+    /** The spill space, in budgets: at full size, a row-length vector and its successor for each of a thousand jobs. */
+    private static final int SPILL_PER_BUDGET = 128;
+
+    private static final long LEAST_SPILL_BYTES = 1L << 30;
+
+    private final Allowance budget;
+    private final Allowance spill;
+    private final Path folder;
+    private final AtomicLong files = new AtomicLong();
+    private final AtomicLong values = new AtomicLong();
+
+    /** Empties the folder, since nothing in it outlives the process that wrote it. */
+    public RowMemory(long budgetBytes, long spillBytes, Path folder) {
+        this.budget = new Allowance(budgetBytes);
+        this.spill = new Allowance(spillBytes);
+        this.folder = folder;
+        try (Stream<Path> leftovers = Files.list(Files.createDirectories(folder))) {
+            for (Path leftover : leftovers.toList()) {
+                Files.delete(leftover);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The spill space that goes with a budget: it leaves at least half of the disk to the store and the log. */
+    public static long spillFor(long budgetBytes, Path folder) {
+        try {
+            long disk = Files.getFileStore(Files.createDirectories(folder)).getUsableSpace();
+            return Math.min(Math.max(LEAST_SPILL_BYTES, budgetBytes * SPILL_PER_BUDGET), disk / 2);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public Allowance budget() {
+        return budget;
+    }
+
+    public Allowance spill() {
+        return spill;
+    }
+
+    /** How many values are held, in memory or spilled. */
+    public long intermediates() {
+        return values.get();
+    }
+
+    /** An empty value, unless the budget has no room even for its index. */
+    public Optional<KeptValue> newValue(int blocks) {
+        if (!budget.tryTake(KeptValue.indexBytes(blocks))) {
+            return Optional.empty();
+        }
+        values.incrementAndGet();
+        return Optional.of(new KeptValue(this, blocks));
+    }
+
+    /** Pages leave half the budget to indexes and cohorts, which cannot spill. */
+    boolean tryTakePage(long bytes) {
+        return budget.tryTake(bytes, budget.limit() / 2);
+    }
+
+    FileChannel newSpillFile() throws IOException {
+        return FileChannel.open(
+                folder.resolve("kept-" + files.incrementAndGet()),
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    void freed(long memoryBytes, long spilledBytes) {
+        budget.giveBack(memoryBytes);
+        spill.giveBack(spilledBytes);
+        values.decrementAndGet();
+    }
+}

@@ -1,0 +1,112 @@
+package org.larkspur.site.scan;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.AnalystId;
+
+/**
+ * Decides who rides when there is not room for all. Light riders, such as gradients, and heavy ones, such as tables of
+ * moments, have separate queues and allowances, so neither kind waits behind the other. Within a queue the order is that
+ * of fair queuing: by the arithmetic that the analyst will have had. So cheap riders go first, and nobody starves.
+ */
+final class Boarding {
+    private static final long MOST_FLOPS_PER_ROW = 1L << 25;
+    private static final long MOST_BYTES_PER_RIDER = 128L << 20;
+    private static final long LIGHT_FLOPS_PER_ROW = 1L << 14;
+    private static final long LIGHT_BYTES = 16L << 20;
+    private static final int MOST_WAITING = 1 << 14;
+
+    private final Queue light = new Queue(1L << 21, 128L << 20);
+    private final Queue heavy = new Queue(1L << 23, 256L << 20);
+
+    /** @throws Declined if no rider may be so large */
+    static void checkLimits(long flopsPerRow, long bytesPerLane) {
+        if (flopsPerRow > MOST_FLOPS_PER_ROW || bytesPerLane > MOST_BYTES_PER_RIDER) {
+            throw Declined.because(Refusal.TOO_LARGE);
+        }
+    }
+
+    /** How many threads may work for a rider at once. */
+    static int lanesFor(long bytesPerLane, int threads) {
+        return Math.clamp(MOST_BYTES_PER_RIDER / Math.max(1, bytesPerLane), 1, threads);
+    }
+
+    /** @throws Declined if the queue is full */
+    void enqueue(Ride ride) {
+        queueOf(ride).add(ride);
+    }
+
+    /** Hands over the waiting rides for which there is room now. */
+    void admit(Consumer<Ride> board) {
+        light.admit(board);
+        heavy.admit(board);
+    }
+
+    void leave(Ride ride) {
+        queueOf(ride).count(ride, -1);
+    }
+
+    /** Those on board and those waiting. */
+    int riders() {
+        return light.aboard + light.waiting.size() + heavy.aboard + heavy.waiting.size();
+    }
+
+    private Queue queueOf(Ride ride) {
+        return ride.flopsPerRow <= LIGHT_FLOPS_PER_ROW && ride.bytes() <= LIGHT_BYTES ? light : heavy;
+    }
+
+    private record Ticket(Ride ride, long turn) {}
+
+    private static final class Queue {
+        private final long mostFlops;
+        private final long mostBytes;
+        private final PriorityQueue<Ticket> waiting = new PriorityQueue<>(Comparator.comparingLong(Ticket::turn));
+        private final Map<AnalystId, Long> lastTurn = new HashMap<>();
+        private long now;
+        private long flops;
+        private long bytes;
+        private int aboard;
+
+        Queue(long mostFlops, long mostBytes) {
+            this.mostFlops = mostFlops;
+            this.mostBytes = mostBytes;
+        }
+
+        void add(Ride ride) {
+            if (waiting.size() >= MOST_WAITING) {
+                throw Declined.because(Refusal.TOO_LARGE);
+            }
+            AnalystId analyst = ride.request.analyst();
+            long turn = Math.max(now, lastTurn.getOrDefault(analyst, 0L)) + ride.flopsPerRow + 1;
+            lastTurn.put(analyst, turn);
+            waiting.add(new Ticket(ride, turn));
+        }
+
+        void admit(Consumer<Ride> board) {
+            while (!waiting.isEmpty() && fits(waiting.peek().ride())) {
+                Ticket next = waiting.poll();
+                now = Math.max(now, next.turn());
+                lastTurn.remove(next.ride().request.analyst(), next.turn());
+                count(next.ride(), 1);
+                board.accept(next.ride());
+            }
+        }
+
+        /** A cancelled ride boards only to get off again. */
+        private boolean fits(Ride ride) {
+            return aboard == 0
+                    || ride.request.cancelled()
+                    || (flops + ride.flopsPerRow <= mostFlops && bytes + ride.bytes() <= mostBytes);
+        }
+
+        void count(Ride ride, int sign) {
+            aboard += sign;
+            flops += sign * ride.flopsPerRow;
+            bytes += sign * ride.bytes();
+        }
+    }
+}

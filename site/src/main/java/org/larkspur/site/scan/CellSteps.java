@@ -1,0 +1,118 @@
+package org.larkspur.site.scan;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.site.store.Table;
+
+/** The steps that read, move and fold cells one by one. */
+final class CellSteps {
+    private static final ValueLayout.OfDouble CELL =
+            ValueLayout.JAVA_DOUBLE_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+    private CellSteps() {}
+
+    static Step constants(double[] row, double[] out) {
+        return tile -> {
+            for (int i = 0; i < tile.count(); i++) {
+                System.arraycopy(row, 0, out, i * row.length, row.length);
+            }
+        };
+    }
+
+    static Step gather(Table table, ColumnView view, double[] out) {
+        long rowBytes = (long) table.cols() * Double.BYTES;
+        if (view.cols() == 1 && view.columns()[0] != ColumnView.CONSTANT) {
+            return tile -> gatherColumn(tile, tile.cells(table), rowBytes, view, out);
+        }
+        return tile -> gatherRows(tile, tile.cells(table), rowBytes, view, out);
+    }
+
+    private static void gatherColumn(Tile tile, MemorySegment cells, long rowBytes, ColumnView view, double[] out) {
+        int[] rows = tile.rows();
+        long offset = (long) view.columns()[0] * Double.BYTES;
+        double shift = view.shifts()[0];
+        double scale = view.scales()[0];
+        for (int i = 0, count = tile.count(); i < count; i++) {
+            out[i] = scale * (cells.get(CELL, rows[i] * rowBytes + offset) - shift);
+        }
+    }
+
+    private static void gatherRows(Tile tile, MemorySegment cells, long rowBytes, ColumnView view, double[] out) {
+        int[] columns = view.columns();
+        double[] shifts = view.shifts();
+        double[] scales = view.scales();
+        for (int i = 0; i < tile.count(); i++) {
+            long row = tile.rows()[i] * rowBytes;
+            int at = i * columns.length;
+            for (int j = 0; j < columns.length; j++) {
+                out[at + j] = columns[j] == ColumnView.CONSTANT
+                        ? scales[j]
+                        : scales[j] * (cells.get(CELL, row + (long) columns[j] * Double.BYTES) - shifts[j]);
+            }
+        }
+    }
+
+    static Step select(double[] in, int inCols, int[] columns, double[] out) {
+        return tile -> {
+            for (int i = 0; i < tile.count(); i++) {
+                for (int j = 0; j < columns.length; j++) {
+                    out[i * columns.length + j] = in[i * inCols + columns[j]];
+                }
+            }
+        };
+    }
+
+    /** Repeats a single column across. */
+    static Step spread(double[] in, double[] out, int cols) {
+        return tile -> {
+            for (int i = 0; i < tile.count(); i++) {
+                Arrays.fill(out, i * cols, (i + 1) * cols, in[i]);
+            }
+        };
+    }
+
+    /** Copies one part of a concatenation to its columns. */
+    static Step place(double[] in, int inCols, double[] out, int outCols, int firstCol) {
+        return tile -> {
+            for (int i = 0; i < tile.count(); i++) {
+                System.arraycopy(in, i * inCols, out, i * outCols + firstCol, inCols);
+            }
+        };
+    }
+
+    static Step fold(RowFold function, double[] in, int cols, double[] out) {
+        return tile -> {
+            for (int i = 0; i < tile.count(); i++) {
+                int from = i * cols;
+                out[i] = switch (function) {
+                    case SUM -> reduce(BinaryOp.ADD, in, from, cols);
+                    case PRODUCT -> reduce(BinaryOp.MULTIPLY, in, from, cols);
+                    case MIN -> reduce(BinaryOp.MIN, in, from, cols);
+                    case MAX -> reduce(BinaryOp.MAX, in, from, cols);
+                    case INDEX_OF_MIN -> lastBest(-1, in, from, cols);
+                    case INDEX_OF_MAX -> lastBest(1, in, from, cols);
+                };
+            }
+        };
+    }
+
+    private static double reduce(BinaryOp function, double[] in, int from, int cols) {
+        double result = in[from];
+        for (int col = 1; col < cols; col++) {
+            result = function == BinaryOp.ADD ? result + in[from + col] : function.apply(result, in[from + col]);
+        }
+        return result;
+    }
+
+    private static int lastBest(double sign, double[] in, int from, int cols) {
+        int best = 0;
+        for (int col = 1; col < cols; col++) {
+            best = sign * in[from + col] >= sign * in[from + best] ? col : best;
+        }
+        return best + 1;
+    }
+}

@@ -1,0 +1,78 @@
+package org.larkspur.site.scan;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.gate.Rules;
+
+/** Finds a cohort's rows in the same lap that uses them, and counts what rule 5 asks about its filters. */
+final class CohortSurvey {
+    private final Rules rules;
+    private final List<RowExpr> filters;
+    private final long rows;
+    private final RowProgram program;
+    private final Optional<long[]> bitmap;
+    private final long[] taken;
+    private long members;
+
+    /** @param bitmap where to record the rows for later laps */
+    CohortSurvey(Request request, Cohort cohort, Optional<long[]> bitmap) {
+        this.rules = request.rules();
+        this.filters = cohort.filters();
+        this.rows = request.table(cohort.base()).rows();
+        this.program = RowProgram.compile(request, Cohort.allOf(cohort.base()), filters);
+        this.bitmap = bitmap;
+        this.taken = new long[filters.size()];
+    }
+
+    RowProgram program() {
+        return program;
+    }
+
+    /** Call it once every lane has finished. */
+    Lap lap() {
+        boolean narrow =
+                rules.narrow(members, rows) || Arrays.stream(taken).anyMatch(count -> rules.narrow(count, rows));
+        return new Lap(members, narrow ? Optional.of(Refusal.NARROW_FILTER) : program.refusal(filters));
+    }
+
+    /** One thread's share of the survey. */
+    final class Surveyor {
+        private final RowProgram.Frame frame = program.newFrame();
+        private final long[] takenHere = new long[filters.size()];
+        private long membersHere;
+
+        /** Sets the bits of the cohort's rows, given a tile of all the rows. */
+        void survey(Tile all, int firstWord, long[] bits) {
+            frame.run(all);
+            for (int word = 0; word < Tile.WORDS; word++) {
+                long passing = Tile.allOf(word, all.count());
+                for (int filter = 0; filter < takenHere.length; filter++) {
+                    long passes = nonZero(frame.values(filter), word) & Tile.allOf(word, all.count());
+                    takenHere[filter] += Long.bitCount(passes);
+                    passing &= passes;
+                }
+                bits[word] = passing;
+                membersHere += Long.bitCount(passing);
+            }
+            bitmap.ifPresent(words -> System.arraycopy(bits, 0, words, firstWord, Tile.WORDS));
+        }
+
+        void finish() {
+            frame.finish();
+            members += membersHere;
+            Arrays.setAll(taken, filter -> taken[filter] + takenHere[filter]);
+        }
+
+        private static long nonZero(double[] values, int word) {
+            long bits = 0;
+            for (int bit = 0; bit < Long.SIZE; bit++) {
+                bits |= (values[word * Long.SIZE + bit] != 0 ? 1L : 0L) << bit;
+            }
+            return bits;
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package org.larkspur.site.scan;
+
+import java.util.Arrays;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.kernels.scan.CarefulSum;
+import org.larkspur.site.gate.PanelColumns;
+import org.larkspur.site.store.ColumnStatistics;
+import org.larkspur.site.store.Table;
+
+/** A {@link ColumnView} whose shifts and scales are folded into the weights, so that it is read straight off a panel. */
+record FoldedView(Table table, ColumnView view, PanelColumns columns) {
+    /** How much larger than the values a shift may be: it costs as many times the rounding error. */
+    private static final double LARGEST_SHIFT = 100;
+
+    /** A column with fewer cells than this share that are not zero is expected to have zeros in every cohort. */
+    private static final double DENSE_SHARE = 0.9;
+
+    /** The columns of a view that can be folded together, ascending. */
+    static int[] foldableColumns(ColumnView view, Table table) {
+        PanelLayout layout = PanelLayout.of(table);
+        int[] firstUse = new int[table.cols()];
+        Arrays.fill(firstUse, -1);
+        int[] foldable = new int[view.cols()];
+        int count = 0;
+        for (int column = 0; column < view.cols(); column++) {
+            int col = view.columns()[column];
+            if (col == ColumnView.CONSTANT) {
+                if (Double.isFinite(view.scales()[column])) {
+                    foldable[count++] = column;
+                }
+            } else if (accurate(layout, col, view.shifts()[column])
+                    && (firstUse[col] < 0 || view.shifts()[firstUse[col]] == view.shifts()[column])) {
+                firstUse[col] = column;
+                foldable[count++] = column;
+            }
+        }
+        return Arrays.copyOf(foldable, count);
+    }
+
+    private static boolean accurate(PanelLayout layout, int col, double shift) {
+        ColumnStatistics cells = layout.statistics(col);
+        double typical = cells.deviation() + Math.abs(cells.mean() - shift);
+        return !layout.blanked(col) && Math.abs(shift + layout.rawShifts()[col]) <= LARGEST_SHIFT * typical;
+    }
+
+    /** @param view all of whose columns are foldable */
+    static FoldedView of(ColumnView view, Table table) {
+        PanelLayout layout = PanelLayout.of(table);
+        double[] shifts = new double[layout.rawShifts().length];
+        int[] dense = new int[view.cols()];
+        int denseCount = 0;
+        for (int column = 0; column < view.cols(); column++) {
+            int col = view.columns()[column];
+            if (col != ColumnView.CONSTANT) {
+                shifts[col] = view.shifts()[column] + layout.rawShifts()[col];
+                if (view.shifts()[column] != 0
+                        || (double) layout.statistics(col).nonZero() > DENSE_SHARE * (double) table.rows()) {
+                    dense[denseCount++] = col;
+                }
+            }
+        }
+        return new FoldedView(
+                table,
+                view,
+                new PanelColumns(
+                        view.columns(), view.scales(), shifts, layout.rawShifts(), Arrays.copyOf(dense, denseCount)));
+    }
+
+    /**
+     * Writes the panel's weights for one column of a factor, and returns what must be added to their product.
+     *
+     * @param factorRows the factor's row for each of the view's columns
+     */
+    double fold(Matrix factor, int[] factorRows, int factorCol, double[] weights) {
+        CarefulSum offset = new CarefulSum();
+        for (int column = 0; column < factorRows.length; column++) {
+            int col = view.columns()[column];
+            double weight = view.scales()[column] * factor.get(factorRows[column], factorCol);
+            if (col == ColumnView.CONSTANT) {
+                offset.add(weight);
+            } else {
+                weights[col] += weight;
+                offset.add(-weight * columns.shifts()[col]);
+            }
+        }
+        return offset.value();
+    }
+}

@@ -1,0 +1,98 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.site.gate.FilterEvidence;
+import org.larkspur.site.gate.Rules;
+import org.larkspur.site.store.ColumnStatistics;
+import org.larkspur.site.store.Table;
+
+/**
+ * A vector inside an operand that multiplies, divides or chooses, and so may be a row filter under rule 5. A single
+ * column is judged by the values that it turns out to hold, so that no spelling and no kept value can disguise it.
+ *
+ * @param condition whether any value but zero takes a row, and not only a one
+ */
+record InnerFilter(RowExpr vector, boolean condition) {
+    /** The inputs of a node that may filter it. */
+    static List<InnerFilter> of(RowExpr node, Map<RowExpr, ColumnView> views, Request request) {
+        List<RowExpr> candidates = switch (node.op()) {
+            case RowOp.Choose _ -> List.of(node.input(0));
+            case RowOp.Binary(BinaryOp function)
+            when function == BinaryOp.MULTIPLY || function == BinaryOp.DIVIDE -> node.inputs();
+            case RowOp.Product _ when logical(node.input(0)) -> node.inputs();
+            default -> List.of();
+        };
+        boolean condition = node.op() instanceof RowOp.Choose;
+        List<InnerFilter> filters = new ArrayList<>(0);
+        for (RowExpr vector : candidates) {
+            if ((condition || vector.cols() == 1 || logical(vector)) && !harmless(vector, views, request)) {
+                filters.add(new InnerFilter(vector, condition));
+            }
+        }
+        return filters;
+    }
+
+    private static boolean logical(RowExpr vector) {
+        return switch (vector.op()) {
+            case RowOp.Unary(UnaryOp function) -> function.isLogical();
+            case RowOp.Binary(BinaryOp function) -> function.isLogical();
+            default -> false;
+        };
+    }
+
+    /**
+     * A constant filters nothing. The cells that a dataset lacks are no script's choice, and filling them in tells
+     * nothing of them. And a dataset's own 0/1 column, or its complement, is judged on all the site's rows.
+     */
+    private static boolean harmless(RowExpr vector, Map<RowExpr, ColumnView> views, Request request) {
+        if (vector.op() instanceof RowOp.Unary(UnaryOp function) && function == UnaryOp.IS_NAN) {
+            return views.containsKey(vector.input(0));
+        }
+        ColumnView view = views.get(vector);
+        if (view == null || view.dataset().isEmpty()) {
+            return view != null;
+        } else if (view.cols() > 1 || view.columns()[0] == ColumnView.CONSTANT) {
+            return view.cols() == 1;
+        }
+        Table table = request.table(view.dataset().get());
+        ColumnStatistics cells = table.statistics(view.columns()[0]);
+        boolean zeroOrOne =
+                cells.min() == 0 && cells.max() == 1 && Math.abs(cells.mean() * table.rows() - cells.nonZero()) < 1e-3;
+        return zeroOrOne && !request.rules().narrow(cells.nonZero(), table.rows());
+    }
+
+    /** One tally for each of the vector's columns. */
+    List<FilterEvidence> newEvidence(Rules rules) {
+        List<FilterEvidence> columns = new ArrayList<>(vector.cols());
+        for (int col = 0; col < vector.cols(); col++) {
+            columns.add(condition ? FilterEvidence.ofCondition(rules) : FilterEvidence.ofWeight(rules));
+        }
+        return columns;
+    }
+
+    /** The step that counts a lane's rows, and adds them to the total in the end. */
+    Step tally(Rules rules, double[] in, List<FilterEvidence> total) {
+        List<FilterEvidence> columns = newEvidence(rules);
+        return new Step() {
+            @Override
+            public void run(Tile tile) {
+                for (int col = 0; col < columns.size(); col++) {
+                    columns.get(col).add(in, col, columns.size(), tile.count());
+                }
+            }
+
+            @Override
+            public void finish() {
+                for (int col = 0; col < columns.size(); col++) {
+                    total.get(col).merge(columns.get(col));
+                }
+            }
+        };
+    }
+}

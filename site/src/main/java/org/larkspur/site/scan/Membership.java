@@ -1,0 +1,88 @@
+package org.larkspur.site.scan;
+
+import java.util.Optional;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.site.memory.CohortName;
+
+/** How one ride knows its cohort's rows: they are all the rows, or are in the cache, or are surveyed on the way. */
+final class Membership {
+    private final CohortCache cache;
+    private final Optional<CohortCache.Entry> entry;
+    private final Optional<CohortSurvey> survey;
+    private final Optional<Lap> known;
+
+    private Membership(
+            CohortCache cache, Optional<CohortCache.Entry> entry, Optional<CohortSurvey> survey, Optional<Lap> known) {
+        this.cache = cache;
+        this.entry = entry;
+        this.survey = survey;
+        this.known = known;
+    }
+
+    static Membership of(Request request, Cohort cohort, CohortName name, CohortCache cache) {
+        if (cohort.filters().isEmpty()) {
+            Optional<Refusal> refusal =
+                    request.rules().few(name.rows()) ? Optional.of(Refusal.FEW_ROWS_IN_CELL) : Optional.empty();
+            return new Membership(
+                    cache, Optional.empty(), Optional.empty(), Optional.of(new Lap(name.rows(), refusal)));
+        }
+        Optional<CohortCache.Entry> cached = keeps(cohort) ? Optional.empty() : cache.use(name, request.rules());
+        if (cached.isPresent()) {
+            return new Membership(
+                    cache, cached, Optional.empty(), Optional.of(cached.get().lap()));
+        }
+        Optional<CohortCache.Entry> fresh = cache.start(name, request.rules());
+        try {
+            CohortSurvey survey = new CohortSurvey(request, cohort, fresh.map(CohortCache.Entry::bits));
+            return new Membership(cache, fresh, Optional.of(survey), Optional.empty());
+        } catch (RuntimeException e) {
+            fresh.ifPresent(cache::release);
+            throw e;
+        }
+    }
+
+    /** Filters that keep a value must run even if their rows are known. */
+    private static boolean keeps(Cohort cohort) {
+        for (RowExpr node : RowExpr.inputsFirst(cohort.filters())) {
+            if (node.op() instanceof RowOp.Keep) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    Optional<CohortSurvey> survey() {
+        return survey;
+    }
+
+    /** What an earlier lap showed. */
+    Optional<Lap> known() {
+        return known;
+    }
+
+    /** Sets the bits of a tile of so many rows. Only for a cohort that is {@link #known}. */
+    void bitsOf(int firstWord, int length, long[] bits) {
+        for (int word = 0; word < Tile.WORDS; word++) {
+            bits[word] = entry.isPresent() ? entry.get().bits()[firstWord + word] : Tile.allOf(word, length);
+        }
+    }
+
+    /** What this lap showed, once every lane has finished. Only a whole lap is remembered. */
+    Lap conclude(boolean whole) {
+        if (known.isPresent()) {
+            return known.get();
+        }
+        Lap lap = survey.orElseThrow().lap();
+        if (whole) {
+            entry.ifPresent(filled -> cache.complete(filled, lap));
+        }
+        return lap;
+    }
+
+    void release() {
+        entry.ifPresent(cache::release);
+    }
+}

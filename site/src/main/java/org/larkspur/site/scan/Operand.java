@@ -1,0 +1,80 @@
+package org.larkspur.site.scan;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.store.Table;
+
+/** Columns whose values a lane needs, on every tile, in an array. */
+sealed interface Operand {
+    int cols();
+
+    /** What the lap's program must compute for it. */
+    List<RowExpr> roots();
+
+    /** Gives one lane the values on a tile, row-major, once its frame has run. */
+    Function<Tile, double[]> bind(RowProgram.Frame frame);
+
+    /** The dataset's own columns, if these are shifted copies of them. The gate looks through a shift. */
+    Optional<Operand> raw();
+
+    static Operand of(RowExpr expr, ColumnView viewOrNull, Request request) {
+        return viewOrNull == null || viewOrNull.dataset().isEmpty()
+                ? new Computed(expr)
+                : new Gathered(request.table(viewOrNull.dataset().get()), viewOrNull);
+    }
+
+    record Computed(RowExpr expr) implements Operand {
+        @Override
+        public int cols() {
+            return expr.cols();
+        }
+
+        @Override
+        public List<RowExpr> roots() {
+            return List.of(expr);
+        }
+
+        @Override
+        public Function<Tile, double[]> bind(RowProgram.Frame frame) {
+            double[] values = frame.values(expr);
+            return _ -> values;
+        }
+
+        @Override
+        public Optional<Operand> raw() {
+            return Optional.empty();
+        }
+    }
+
+    record Gathered(Table table, ColumnView view) implements Operand {
+        @Override
+        public int cols() {
+            return view.cols();
+        }
+
+        @Override
+        public List<RowExpr> roots() {
+            return List.of();
+        }
+
+        @Override
+        public Function<Tile, double[]> bind(RowProgram.Frame frame) {
+            double[] values = new double[Tile.ROWS * cols()];
+            Step gather = CellSteps.gather(table, view, values);
+            return tile -> {
+                gather.run(tile);
+                return values;
+            };
+        }
+
+        @Override
+        public Optional<Operand> raw() {
+            return view.shifted()
+                    ? Optional.of(new Gathered(
+                            table, new ColumnView(view.dataset(), view.columns(), new double[cols()], view.scales())))
+                    : Optional.empty();
+        }
+    }
+}

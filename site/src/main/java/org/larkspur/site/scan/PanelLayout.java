@@ -1,0 +1,69 @@
+package org.larkspur.site.scan;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.larkspur.kernels.scan.Lanes;
+import org.larkspur.kernels.scan.RowPanel;
+import org.larkspur.site.store.ColumnStatistics;
+import org.larkspur.site.store.Table;
+
+/**
+ * How a table's rows are changed on their way into a panel. A column whose mean dwarfs its spread has the mean taken
+ * off as a pivot, so that centring it later loses no digits. A column with missing or infinite cells is blanked, so that
+ * the zero weights of jobs that do not use it give zeros.
+ */
+final class PanelLayout {
+    private static final double MEAN_IN_DEVIATIONS = 16;
+    private static final LoadingCache<Table, PanelLayout> OF_TABLE =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(PanelLayout::new);
+
+    private final double[] rawShifts;
+    private final int[] changed;
+    private final ColumnStatistics[] statistics;
+
+    private PanelLayout(Table table) {
+        statistics = new ColumnStatistics[table.cols()];
+        Arrays.setAll(statistics, table::statistics);
+        rawShifts = new double[RowPanel.strideFor(table.cols())];
+        for (int col = 0; col < statistics.length; col++) {
+            rawShifts[col] = wantsPivot(statistics[col]) ? -statistics[col].mean() : 0;
+        }
+        changed = IntStream.range(0, statistics.length)
+                .filter(col -> blanked(col) || rawShifts[col] != 0)
+                .toArray();
+    }
+
+    static PanelLayout of(Table table) {
+        return OF_TABLE.get(table);
+    }
+
+    /** No cell may be much smaller than its pivot, or taking the pivot off would round the cell's digits away. */
+    private static boolean wantsPivot(ColumnStatistics column) {
+        double size = Math.abs(column.mean());
+        double nearestZero = column.mean() > 0 ? column.min() : -column.max();
+        return size > MEAN_IN_DEVIATIONS * column.deviation() && nearestZero > size / 2 && nearestZero > Lanes.FAINT;
+    }
+
+    boolean blanked(int col) {
+        return statistics[col].nonFinite() > 0;
+    }
+
+    ColumnStatistics statistics(int col) {
+        return statistics[col];
+    }
+
+    /** For each column, up to the panel's stride, the pivot's negative. Read them only. */
+    double[] rawShifts() {
+        return rawShifts;
+    }
+
+    void apply(RowPanel panel, int from, int count) {
+        for (int row = from; row < from + count; row++) {
+            for (int col : changed) {
+                panel.set(row, col, blanked(col) ? 0 : panel.get(row, col) + rawShifts[col]);
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.protocol.link.Lane;
+
+/** The summations of one step on one cohort, as one rider, so that what their operands share is computed once. */
+final class Party implements Rider {
+    private final RowProgram program;
+    private final List<Summation> sums;
+
+    /** @param operands the fragments' operands, for the sake of the keeps and filters inside them */
+    Party(Request request, Cohort cohort, List<Summation> sums, List<RowExpr> operands) {
+        List<RowExpr> roots = new ArrayList<>();
+        sums.forEach(sum -> roots.addAll(sum.roots()));
+        this.program = RowProgram.compile(request, cohort, roots, operands);
+        this.sums = sums;
+    }
+
+    RowProgram program() {
+        return program;
+    }
+
+    @Override
+    public long flopsPerRow() {
+        return program.flopsPerRow()
+                + sums.stream().mapToLong(Summation::flopsPerRow).sum();
+    }
+
+    @Override
+    public long bytesPerLane() {
+        return program.bytesPerFrame()
+                + sums.stream().mapToLong(Summation::bytesPerLane).sum();
+    }
+
+    @Override
+    public Lane newLane() {
+        RowProgram.Frame frame = program.newFrame();
+        Lane[] lanes = new Lane[sums.size()];
+        Arrays.setAll(lanes, i -> sums.get(i).newLane(frame));
+        return new Lane() {
+            @Override
+            public void prepare(Tile tile) {
+                frame.prepare(tile);
+            }
+
+            @Override
+            public void visit(Tile tile) {
+                frame.run(tile);
+                for (Lane lane : lanes) {
+                    lane.visit(tile);
+                }
+            }
+
+            @Override
+            public void complete(Tile tile) {
+                for (Lane lane : lanes) {
+                    lane.complete(tile);
+                }
+            }
+
+            @Override
+            public void finish() {
+                frame.finish();
+                for (Lane lane : lanes) {
+                    lane.finish();
+                }
+            }
+        };
+    }
+}

@@ -1,0 +1,83 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.gate.ReleaseGate;
+import org.larkspur.site.gate.Verdict;
+
+/** Evaluates sums, cross products and extremes: one lap, and a second only for cells that the first left in doubt. */
+public final class PlainAggregates {
+    private final SharedScan scan;
+    private final Hindsight hindsight = new Hindsight();
+
+    public PlainAggregates(SharedScan scan) {
+        this.scan = scan;
+    }
+
+    /** A fragment between its laps. */
+    private record Pending(ReleaseGate gate, List<Summation> doubts) {}
+
+    /** One verdict for each fragment, all of which are over the cohort. The future does not fail. */
+    public CompletableFuture<List<Verdict>> evaluate(Request request, Cohort cohort, List<Fragment> fragments) {
+        CompletableFuture<List<Verdict>> verdicts;
+        try {
+            verdicts = firstLap(request, cohort, fragments).thenCompose(pending -> secondLap(request, cohort, pending));
+        } catch (RuntimeException e) {
+            verdicts = CompletableFuture.failedFuture(e);
+        }
+        return verdicts.exceptionally(failure -> Collections.nCopies(fragments.size(), Declined.verdictOf(failure)));
+    }
+
+    private CompletableFuture<List<Pending>> firstLap(Request request, Cohort cohort, List<Fragment> fragments) {
+        List<RowExpr> operands = new ArrayList<>();
+        fragments.forEach(fragment -> operands.addAll(fragment.operands()));
+        Map<RowExpr, ColumnView> views = ViewFinder.among(RowExpr.inputsFirst(operands));
+        SummationPlanner planner = new SummationPlanner(request, request.nameOf(cohort), hindsight, views);
+        List<List<Summation>> plans = fragments.stream().map(planner::plan).toList();
+        Party party =
+                new Party(request, cohort, plans.stream().flatMap(List::stream).toList(), operands);
+        return scan.ride(request, cohort, party).thenApply(lap -> {
+            List<Pending> pending = new ArrayList<>();
+            for (int i = 0; i < fragments.size(); i++) {
+                Fragment fragment = fragments.get(i);
+                Optional<Refusal> filters =
+                        lap.refusal().or(() -> party.program().refusal(fragment.operands()));
+                ReleaseGate gate =
+                        new ReleaseGate(request.rules(), fragment.resultRows(), fragment.resultCols(), filters);
+                pending.add(new Pending(gate, present(plans.get(i), gate)));
+            }
+            return pending;
+        });
+    }
+
+    private CompletableFuture<List<Verdict>> secondLap(Request request, Cohort cohort, List<Pending> pending) {
+        List<Summation> doubts =
+                pending.stream().flatMap(one -> one.doubts().stream()).toList();
+        CompletableFuture<?> lap = doubts.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : scan.ride(request, cohort, new Party(request, cohort, doubts, List.of()));
+        return lap.thenApply(_ -> {
+            pending.forEach(one -> present(one.doubts(), one.gate()));
+            return pending.stream().map(one -> one.gate().verdict()).toList();
+        });
+    }
+
+    /** Returns what is left to count, which is nothing once the gate has refused. */
+    private static List<Summation> present(List<Summation> sums, ReleaseGate gate) {
+        List<Summation> doubts = new ArrayList<>();
+        for (Summation sum : sums) {
+            if (!gate.refused()) {
+                doubts.addAll(sum.present(gate));
+            }
+        }
+        return gate.refused() ? List.of() : doubts;
+    }
+}

@@ -1,0 +1,106 @@
+package org.larkspur.site.scan;
+
+import java.util.Arrays;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.kernels.scan.Elementwise;
+import org.larkspur.kernels.scan.RowPanel;
+import org.larkspur.kernels.scan.RowProducts;
+import org.larkspur.site.store.Table;
+
+/** A product with some rows of a broadcast factor: stacked with other riders' for a folded view, and alone otherwise. */
+final class ProductStep implements Step {
+    private static final int FEWEST_COLUMNS_FOR_PANEL = 8;
+
+    private final Source source;
+    private final Factor factor;
+    private final double[][] columns;
+    private final double[] out;
+
+    private sealed interface Source {}
+
+    private record Stacked(Table table) implements Source {}
+
+    private record Register(double[] values, int cols) implements Source {}
+
+    /** @param adds whether the product is added to what an earlier step left in the register */
+    private record Factor(double[][] weights, double[] offsets, boolean adds) {}
+
+    private ProductStep(Source source, Factor factor, double[] out) {
+        this.source = source;
+        this.factor = factor;
+        this.columns = new double[factor.weights.length][];
+        Arrays.setAll(columns, _ -> new double[Tile.ROWS]);
+        this.out = out;
+    }
+
+    static long bytes(int inputCols, Matrix factor) {
+        return (long) factor.cols() * (RowPanel.strideFor(inputCols) + Tile.ROWS) * Double.BYTES;
+    }
+
+    static Step.Unbound stacked(FoldedView view, Matrix factor, int[] factorRows, int out) {
+        double[][] weights = new double[factor.cols()][];
+        double[] offsets = new double[factor.cols()];
+        for (int col = 0; col < factor.cols(); col++) {
+            weights[col] = new double[view.columns().shifts().length];
+            offsets[col] = view.fold(factor, factorRows, col, weights[col]);
+        }
+        Factor folded = new Factor(weights, offsets, false);
+        return registers -> new ProductStep(new Stacked(view.table()), folded, registers[out]);
+    }
+
+    static Step.Unbound ofRegister(int in, Matrix factor, int[] factorRows, int out, boolean adds) {
+        double[][] weights = new double[factor.cols()][RowPanel.strideFor(factorRows.length)];
+        for (int row = 0; row < factorRows.length; row++) {
+            for (int col = 0; col < factor.cols(); col++) {
+                weights[col][row] = factor.get(factorRows[row], col);
+            }
+        }
+        Factor turned = new Factor(weights, new double[factor.cols()], adds);
+        return registers -> new ProductStep(new Register(registers[in], factorRows.length), turned, registers[out]);
+    }
+
+    @Override
+    public void prepare(Tile tile) {
+        if (source instanceof Stacked(Table table)) {
+            for (int col = 0; col < columns.length; col++) {
+                tile.multiply(table, factor.weights[col], columns[col]);
+            }
+        }
+    }
+
+    @Override
+    public void run(Tile tile) {
+        int count = tile.count();
+        if (source instanceof Register(double[] values, int cols)) {
+            if (cols >= FEWEST_COLUMNS_FOR_PANEL) {
+                RowPanel panel = tile.panel(values, cols);
+                RowProducts.multiply(panel, Tile.IN_ORDER, count, factor.weights, columns, columns.length);
+            } else {
+                multiplyNarrow(values, cols, count);
+            }
+        }
+        if (columns.length == 1 && !factor.adds) {
+            Elementwise.shift(columns[0], factor.offsets[0], out, count);
+            return;
+        }
+        for (int col = 0; col < columns.length; col++) {
+            for (int i = 0; i < count; i++) {
+                int cell = i * columns.length + col;
+                out[cell] = columns[col][i] + (factor.adds ? out[cell] : factor.offsets[col]);
+            }
+        }
+    }
+
+    private void multiplyNarrow(double[] values, int cols, int count) {
+        for (int col = 0; col < columns.length; col++) {
+            double[] weights = factor.weights[col];
+            for (int i = 0; i < count; i++) {
+                double sum = 0;
+                for (int k = 0; k < cols; k++) {
+                    sum += values[i * cols + k] * weights[k];
+                }
+                columns[col][i] = sum;
+            }
+        }
+    }
+}

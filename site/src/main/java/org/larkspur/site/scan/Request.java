@@ -1,0 +1,50 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.site.gate.Rules;
+import org.larkspur.site.memory.CohortName;
+import org.larkspur.site.memory.KeptValues;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/** What all the fragments of one step share: whose they are, which data they read, and under which rules. */
+public record Request(
+        AttemptId attempt,
+        AnalystId analyst,
+        Snapshot snapshot,
+        Rules rules,
+        KeptValues kept,
+        KeptValues.Drafts drafts,
+        boolean cancellable) {
+    /** The same request for work that other attempts wait for too, and that therefore outlives this one. */
+    public Request shared() {
+        return new Request(attempt, analyst, snapshot, rules, kept, drafts, false);
+    }
+
+    public Table table(DatasetName dataset) {
+        Table table = snapshot.tables().get(dataset);
+        if (table == null) {
+            throw Declined.because(Refusal.MALFORMED);
+        }
+        return table;
+    }
+
+    boolean cancelled() {
+        return cancellable && kept.closed();
+    }
+
+    CohortName nameOf(Cohort cohort) {
+        Holding base = table(cohort.base()).holding();
+        List<Lineage> filters = new ArrayList<>();
+        cohort.filters().forEach(filter -> filters.add(filter.lineage()));
+        return new CohortName(snapshot.version(), base.keys(), base.rows(), filters);
+    }
+}

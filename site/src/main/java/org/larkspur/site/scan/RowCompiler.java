@@ -1,0 +1,223 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.scan.Elementwise;
+import org.larkspur.site.gate.FilterEvidence;
+import org.larkspur.site.memory.CohortName;
+import org.larkspur.site.memory.KeptName;
+import org.larkspur.site.memory.KeptValue;
+import org.larkspur.site.scan.RowGraph.Value;
+import org.larkspur.site.store.Table;
+
+/** Turns a {@link RowGraph} into a flat list of steps over reused registers. */
+final class RowCompiler {
+    /** What a cell of element-wise work costs, in the flops of a stacked product. */
+    private static final int FLOPS_PER_CELL = 8;
+
+    private final Request request;
+    private final CohortName cohort;
+    private final RowGraph graph;
+    private final Registers registers = new Registers();
+    private final Map<Value, Integer> registerOf = new IdentityHashMap<>();
+    private final List<Step.Unbound> steps = new ArrayList<>();
+    private final Map<Integer, Double> constants = new HashMap<>();
+    private final Map<InnerFilter, List<FilterEvidence>> filters = new HashMap<>();
+    private long flops;
+    private long bufferBytes;
+
+    RowCompiler(Request request, CohortName cohort, RowGraph graph) {
+        this.graph = graph;
+        this.request = request;
+        this.cohort = cohort;
+    }
+
+    RowProgram compile(List<RowExpr> roots) {
+        for (Value value : graph.inputsFirst()) {
+            if (value.needed()) {
+                compile(value);
+            }
+        }
+        int[] outputs = new int[roots.size()];
+        Arrays.setAll(outputs, i -> registerOf.get(graph.of(roots.get(i))));
+        RowProgram.Code code = new RowProgram.Code(steps, registers, constants, roots, outputs);
+        return new RowProgram(request.rules(), graph, code, filters, flops, registers.bytes() + bufferBytes);
+    }
+
+    private void compile(Value value) {
+        int cols = value.node.cols();
+        boolean scalar = cols == 1 && value.view != null && value.view.columns()[0] == ColumnView.CONSTANT;
+        int out = scalar ? registers.takeUnused(1) : registers.take(cols);
+        registerOf.put(value, out);
+        charge((long) FLOPS_PER_CELL * cols, 0);
+        if (scalar) {
+            constants.put(out, value.view.scales()[0]);
+        } else if (value.view != null) {
+            read(value.view, out);
+        } else {
+            compute(value, out);
+        }
+        if (value.kept) {
+            keep(value.node, out);
+        }
+        for (InnerFilter filter : value.filters) {
+            List<FilterEvidence> total = filter.newEvidence(request.rules());
+            filters.put(filter, total);
+            steps.add(r -> filter.tally(request.rules(), r[out], total));
+        }
+        for (Value input : value.inputs) {
+            input.uses--;
+            releaseIfDone(input);
+        }
+        releaseIfDone(value);
+    }
+
+    private void releaseIfDone(Value value) {
+        int register = registerOf.get(value);
+        if (value.uses == 0 && !value.root && !constants.containsKey(register)) {
+            registers.giveBack(register);
+        }
+    }
+
+    private void read(ColumnView view, int out) {
+        if (view.dataset().isEmpty()) {
+            steps.add(r -> CellSteps.constants(view.scales(), r[out]));
+        } else {
+            Table table = request.table(view.dataset().get());
+            steps.add(r -> CellSteps.gather(table, view, r[out]));
+        }
+    }
+
+    private void compute(Value value, int out) {
+        RowExpr node = value.node;
+        int cols = node.cols();
+        int in = value.inputs.isEmpty() ? out : registerOf.get(value.inputs.getFirst());
+        switch (node.op()) {
+            case RowOp.Select(int[] columns) ->
+                steps.add(r -> CellSteps.select(r[in], node.input(0).cols(), columns, r[out]));
+            case RowOp.Fold(RowFold function) ->
+                steps.add(r -> CellSteps.fold(function, r[in], node.input(0).cols(), r[out]));
+            case RowOp.Unary(UnaryOp function) ->
+                steps.add(r -> tile -> Elementwise.map(function, r[in], r[out], tile.count() * cols));
+            case RowOp.Binary(BinaryOp function) -> zip(value, function, out);
+            case RowOp.Choose _ ->
+                overWidened(
+                        value,
+                        ins -> r -> tile ->
+                                Elementwise.choose(r[ins[0]], r[ins[1]], r[ins[2]], r[out], tile.count() * cols));
+            case RowOp.Concat _ -> concat(value, out);
+            case RowOp.Product(Matrix factor) -> multiply(value, factor, out);
+            case RowOp.Recall _ -> recall(node, out);
+            case RowOp.Source _, RowOp.Constant _, RowOp.Keep _ ->
+                throw new IllegalStateException("a view, or another name for its input");
+        }
+    }
+
+    private void zip(Value value, BinaryOp function, int out) {
+        int cols = value.node.cols();
+        Double exponent = constants.get(registerOf.get(value.inputs.get(1)));
+        if (function == BinaryOp.POWER && exponent != null && exponent == 2) {
+            int in = registerOf.get(value.inputs.getFirst());
+            steps.add(r -> tile -> Elementwise.zip(BinaryOp.MULTIPLY, r[in], r[in], r[out], tile.count() * cols));
+        } else {
+            overWidened(
+                    value,
+                    ins -> r -> tile -> Elementwise.zip(function, r[ins[0]], r[ins[1]], r[out], tile.count() * cols));
+        }
+    }
+
+    /** Adds a step over the inputs' registers, after repeating single columns to the value's width. */
+    private void overWidened(Value value, Function<int[], Step.Unbound> step) {
+        int cols = value.node.cols();
+        int[] ins = new int[value.inputs.size()];
+        List<Integer> borrowed = new ArrayList<>(0);
+        for (int i = 0; i < ins.length; i++) {
+            int in = registerOf.get(value.inputs.get(i));
+            int wide = value.inputs.get(i).node.cols() == cols ? in : registers.take(cols);
+            if (wide != in) {
+                borrowed.add(wide);
+                steps.add(r -> CellSteps.spread(r[in], r[wide], cols));
+            }
+            ins[i] = wide;
+        }
+        steps.add(step.apply(ins));
+        borrowed.forEach(registers::giveBack);
+    }
+
+    private void concat(Value value, int out) {
+        int placed = 0;
+        for (Value part : value.inputs) {
+            int in = registerOf.get(part);
+            int firstCol = placed;
+            steps.add(r -> CellSteps.place(r[in], part.node.cols(), r[out], value.node.cols(), firstCol));
+            placed += part.node.cols();
+        }
+    }
+
+    private void multiply(Value value, Matrix factor, int out) {
+        Split split = value.split;
+        split.folded().ifPresent(view -> {
+            chargeProduct(view.table().cols(), factor);
+            steps.add(ProductStep.stacked(view, factor, split.foldedAt(), out));
+        });
+        for (Split.Piece piece : split.rest()) {
+            int cols = piece.operand().cols();
+            int in = switch (piece.operand()) {
+                case Operand.Computed(RowExpr expr) -> registerOf.get(graph.of(expr));
+                case Operand.Gathered(Table table, ColumnView view) -> {
+                    int borrowed = registers.take(cols);
+                    steps.add(r -> CellSteps.gather(table, view, r[borrowed]));
+                    registers.giveBack(borrowed);
+                    yield borrowed;
+                }
+            };
+            chargeProduct(cols, factor);
+            steps.add(ProductStep.ofRegister(
+                    in, factor, piece.at(), out, split.folded().isPresent()));
+        }
+    }
+
+    private void chargeProduct(int inputCols, Matrix factor) {
+        charge(2L * inputCols * factor.cols(), ProductStep.bytes(inputCols, factor));
+    }
+
+    private void recall(RowExpr node, int out) {
+        KeptValue kept = request.kept().find(nameOf(node)).orElseThrow(Declined::forgotten);
+        charge(0, pageBytes(node));
+        steps.add(r -> new RecallStep(kept, r[out], node.cols()));
+    }
+
+    private void keep(RowExpr node, int in) {
+        charge(0, pageBytes(node));
+        int blocks = Math.toIntExact(Math.ceilDiv(cohort.rows(), Table.BLOCK_ROWS));
+        request.drafts()
+                .start(nameOf(node), blocks)
+                .ifPresent(draft -> steps.add(r -> new KeepStep(draft, r[in], node.cols())));
+    }
+
+    private KeptName nameOf(RowExpr node) {
+        return new KeptName(node.lineage(), node.cols(), cohort);
+    }
+
+    private static long pageBytes(RowExpr node) {
+        return (long) Table.BLOCK_ROWS * node.cols() * Double.BYTES;
+    }
+
+    /** Counts a cost before anything is allocated for it. */
+    private void charge(long moreFlops, long moreBytes) {
+        flops += moreFlops;
+        bufferBytes += moreBytes;
+        Boarding.checkLimits(flops, registers.bytes() + bufferBytes);
+    }
+}

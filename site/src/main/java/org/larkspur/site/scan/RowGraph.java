@@ -1,0 +1,115 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+
+/** The values that a program must compute, each once and inputs first, and what else is to be done with them. */
+final class RowGraph {
+    /** A folded weight beyond this might overflow where the script's own order of operations would not. */
+    private static final double LARGEST_FACTOR = 0x1p400;
+
+    private final Map<RowExpr, Value> byLineage = new HashMap<>();
+    private final List<Value> order = new ArrayList<>();
+    private final Map<RowExpr, ColumnView> views;
+    private final Request request;
+
+    /** One value. A node and the keeps and recalls of it are one value, since they have one lineage. */
+    static final class Value {
+        final RowExpr node;
+        final ColumnView view;
+        final Set<InnerFilter> filters = new LinkedHashSet<>(0);
+        List<Value> inputs = List.of();
+        Split split;
+        boolean root;
+        boolean kept;
+        int uses;
+
+        private Value(RowExpr node, ColumnView view) {
+            this.node = node;
+            this.view = view;
+        }
+
+        boolean needed() {
+            return root || kept || uses > 0 || !filters.isEmpty();
+        }
+    }
+
+    /** @param alongside expressions whose values are not wanted, but whose keeps and filters are */
+    RowGraph(Request request, List<RowExpr> roots, List<RowExpr> alongside) {
+        this.request = request;
+        List<RowExpr> all = new ArrayList<>(roots);
+        all.addAll(alongside);
+        List<RowExpr> nodes = RowExpr.inputsFirst(all);
+        views = ViewFinder.among(nodes);
+        nodes.forEach(this::add);
+        roots.forEach(root -> of(root).root = true);
+        for (Value value : order.reversed()) {
+            if (value.needed()) {
+                link(value);
+            }
+        }
+    }
+
+    private void add(RowExpr node) {
+        if (!byLineage.containsKey(node)) {
+            Value value = new Value(node, views.get(node));
+            byLineage.put(node, value);
+            order.add(value);
+        }
+        of(node).kept |= node.op() instanceof RowOp.Keep;
+        for (InnerFilter filter : InnerFilter.of(node, views, request)) {
+            of(filter.vector()).filters.add(filter);
+        }
+    }
+
+    private void link(Value value) {
+        if (value.view != null) {
+            return;
+        }
+        List<RowExpr> inputs = value.node.inputs();
+        if (value.node.op() instanceof RowOp.Product(Matrix factor)) {
+            RowExpr input = inputs.getFirst();
+            value.split = tame(factor) ? Split.of(input, views, request) : Split.whole(input, views, request);
+            inputs = new ArrayList<>();
+            for (Split.Piece piece : value.split.rest()) {
+                inputs.addAll(piece.operand().roots());
+            }
+        }
+        value.inputs = new ArrayList<>();
+        for (RowExpr input : inputs) {
+            value.inputs.add(of(input));
+            of(input).uses++;
+        }
+    }
+
+    private static boolean tame(Matrix factor) {
+        for (double weight : factor.values()) {
+            if (!(Math.abs(weight) < LARGEST_FACTOR)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    Value of(RowExpr node) {
+        return byLineage.get(node);
+    }
+
+    List<Value> inputsFirst() {
+        return order;
+    }
+
+    /** The filters anywhere inside some of the graph's expressions. */
+    List<InnerFilter> filtersIn(List<RowExpr> exprs) {
+        return RowExpr.inputsFirst(exprs).stream()
+                .flatMap(node -> InnerFilter.of(node, views, request).stream())
+                .toList();
+    }
+}

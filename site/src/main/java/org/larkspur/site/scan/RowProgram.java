@@ -1,0 +1,135 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.gate.FilterEvidence;
+import org.larkspur.site.gate.Rules;
+
+/** Evaluates some expressions on each tile of one lap, and counts the rows of the filters inside them. */
+public final class RowProgram {
+    private final Rules rules;
+    private final RowGraph graph;
+    private final Code code;
+    private final Map<InnerFilter, List<FilterEvidence>> filters;
+    private final long flopsPerRow;
+    private final long bytesPerFrame;
+
+    /** @param constants registers that hold one number throughout */
+    record Code(
+            List<Step.Unbound> steps,
+            Registers registers,
+            Map<Integer, Double> constants,
+            List<RowExpr> roots,
+            int[] outputs) {}
+
+    RowProgram(
+            Rules rules,
+            RowGraph graph,
+            Code code,
+            Map<InnerFilter, List<FilterEvidence>> filters,
+            long flopsPerRow,
+            long bytesPerFrame) {
+        this.rules = rules;
+        this.graph = graph;
+        this.code = code;
+        this.filters = filters;
+        this.flopsPerRow = flopsPerRow;
+        this.bytesPerFrame = bytesPerFrame;
+    }
+
+    /** @throws Declined if the program is too large, or recalls a value that is not held */
+    public static RowProgram compile(Request request, Cohort cohort, List<RowExpr> roots) {
+        return compile(request, cohort, roots, List.of());
+    }
+
+    /** @param alongside expressions whose values are not wanted, but whose keeps and filters are */
+    public static RowProgram compile(Request request, Cohort cohort, List<RowExpr> roots, List<RowExpr> alongside) {
+        return new RowCompiler(request, request.nameOf(cohort), new RowGraph(request, roots, alongside)).compile(roots);
+    }
+
+    public long flopsPerRow() {
+        return flopsPerRow;
+    }
+
+    public long bytesPerFrame() {
+        return bytesPerFrame;
+    }
+
+    public Frame newFrame() {
+        return new Frame();
+    }
+
+    /** What rule 5 says of the filters inside some of the program's expressions, once every frame has finished. */
+    public Optional<Refusal> refusal(List<RowExpr> exprs) {
+        Set<InnerFilter> narrow = new HashSet<>();
+        filters.forEach((filter, columns) -> {
+            if (columns.stream().anyMatch(column -> column.narrow(rules))) {
+                narrow.add(filter);
+            }
+        });
+        return narrow.isEmpty() || Collections.disjoint(narrow, graph.filtersIn(exprs))
+                ? Optional.empty()
+                : Optional.of(Refusal.NARROW_FILTER);
+    }
+
+    /** One lane's registers. */
+    public final class Frame {
+        private final double[][] registers = code.registers().allocate();
+        private final Step[] steps = new Step[code.steps().size()];
+        private final List<Step> products = new ArrayList<>();
+        private boolean prepared;
+
+        private Frame() {
+            code.constants().forEach((register, value) -> Arrays.fill(registers[register], value));
+            for (int i = 0; i < steps.length; i++) {
+                steps[i] = code.steps().get(i).bind(registers);
+                if (steps[i] instanceof ProductStep) {
+                    products.add(steps[i]);
+                }
+            }
+        }
+
+        /** Lets the tile stack this frame's products with others'. A lane that skips this has them taken alone. */
+        public void prepare(Tile tile) {
+            for (int i = 0; i < products.size(); i++) {
+                products.get(i).prepare(tile);
+            }
+            prepared = true;
+        }
+
+        public void run(Tile tile) {
+            if (!prepared) {
+                prepare(tile);
+                tile.flush();
+            }
+            prepared = false;
+            for (Step step : steps) {
+                step.run(tile);
+            }
+        }
+
+        /** A root's values on the last tile, row-major. The array is the same for every tile: read it only. */
+        public double[] values(int root) {
+            return registers[code.outputs()[root]];
+        }
+
+        double[] values(RowExpr root) {
+            return values(code.roots().indexOf(root));
+        }
+
+        public void finish() {
+            for (Step step : steps) {
+                step.finish();
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package org.larkspur.site.scan;
+
+/** What the scan has read, and how fast one thread has lately been. */
+final class ScanMeter {
+    private final Rate copying = new Rate(8e9, 64e6);
+    private final Rate arithmetic = new Rate(30e9, 1e8);
+    private long bytes;
+    private double passes;
+
+    /** Amount over time, in which older work fades as new work is done. */
+    private static final class Rate {
+        private final double memory;
+        private double amount;
+        private double nanos;
+
+        Rate(double assumedPerSecond, double assumedAmount) {
+            memory = 100 * assumedAmount;
+            amount = assumedAmount;
+            nanos = assumedAmount / assumedPerSecond * 1e9;
+        }
+
+        void add(double moreAmount, double moreNanos) {
+            if (moreAmount > 0) {
+                double kept = memory / (memory + moreAmount);
+                amount = kept * amount + moreAmount;
+                nanos = kept * nanos + moreNanos;
+            }
+        }
+
+        double perSecond() {
+            return amount / nanos * 1e9;
+        }
+    }
+
+    synchronized void read(long blockBytes, long copiedBytes, long copyNanos) {
+        bytes += blockBytes;
+        copying.add((double) copiedBytes, (double) copyNanos);
+    }
+
+    synchronized void swept(int blocksInLap, long flops, long nanos) {
+        passes += 1.0 / blocksInLap;
+        arithmetic.add((double) flops, (double) nanos);
+    }
+
+    synchronized long bytes() {
+        return bytes;
+    }
+
+    synchronized double passes() {
+        return passes;
+    }
+
+    synchronized double bytesPerSecond() {
+        return copying.perSecond();
+    }
+
+    synchronized double flopsPerSecond() {
+        return arithmetic.perSecond();
+    }
+}

@@ -1,0 +1,221 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.site.memory.Allowance;
+import org.larkspur.site.memory.CohortName;
+
+/**
+ * Reads blocks in a circle for as long as anyone rides. A thread takes the next block together with everyone on board,
+ * so a rider boards at any block and has seen them all one lap later. Tables with different keys or versions are
+ * separate circles, which take turns.
+ */
+public final class SharedScan implements AutoCloseable {
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition changed = lock.newCondition();
+    private final Boarding boarding = new Boarding();
+    private final Map<CohortName, Circle> circles = new HashMap<>();
+    private final Deque<Circle> turns = new ArrayDeque<>();
+    private final ScanMeter meter = new ScanMeter();
+    private final CohortCache cohorts;
+    private final List<Thread> threads;
+    private boolean closed;
+
+    private static final class Circle {
+        final CohortName rows;
+        final int blocks;
+        final List<Ride> aboard = new ArrayList<>();
+        int next;
+
+        Circle(CohortName rows, int blocks) {
+            this.rows = rows;
+            this.blocks = blocks;
+        }
+
+        boolean hasFreeSeats() {
+            for (Ride ride : aboard) {
+                if (!ride.hasFreeSeat()) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+
+    private record Leg(int block, List<Ride.Seat> seats) {}
+
+    /** @param budget pays for the cohorts' bitmaps */
+    public SharedScan(int threadCount, Allowance budget) {
+        cohorts = new CohortCache(budget);
+        threads = IntStream.range(0, threadCount)
+                .mapToObj(index ->
+                        Thread.ofPlatform().daemon().name("scan-" + index).unstarted(() -> work(index)))
+                .toList();
+        threads.forEach(Thread::start);
+    }
+
+    /**
+     * Shows the rider every row of the cohort once, unless the cohort is already known to be empty or unlawful. The
+     * future is completed when no thread reads for the rider any more; {@link Declined#verdictOf} reads its failures.
+     */
+    public CompletableFuture<Lap> ride(Request request, Cohort cohort, Rider rider) {
+        Membership membership = null;
+        try {
+            CohortName name = request.nameOf(cohort);
+            membership = Membership.of(request, cohort, name, cohorts);
+            Ride ride = new Ride(request, name, membership, rider, threads.size());
+            boolean pointless = membership
+                    .known()
+                    .filter(lap -> lap.rows() == 0 || lap.refusal().isPresent())
+                    .isPresent();
+            if (pointless || name.rows() == 0) {
+                ride.finish();
+            } else {
+                enqueue(ride);
+            }
+            return ride.done;
+        } catch (RuntimeException e) {
+            if (membership != null) {
+                membership.release();
+            }
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    public int threads() {
+        return threads.size();
+    }
+
+    int riders() {
+        lock.lock();
+        try {
+            return boarding.riders();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    ScanMeter meter() {
+        return meter;
+    }
+
+    private void enqueue(Ride ride) {
+        lock.lock();
+        try {
+            if (closed) {
+                throw new CancellationException();
+            }
+            boarding.enqueue(ride);
+            changed.signal();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void work(int thread) {
+        Sweeper sweeper = new Sweeper(meter);
+        for (Leg leg = take(thread); leg != null; leg = take(thread)) {
+            sweeper.sweep(leg.block(), leg.seats());
+            giveBack(leg).forEach(Ride::finish);
+        }
+    }
+
+    /** Waits for a block to work on. Null once the scan is closed and empty. */
+    private Leg take(int thread) {
+        lock.lock();
+        try {
+            while (true) {
+                boarding.admit(this::board);
+                for (Circle circle : turns) {
+                    if (circle.hasFreeSeats()) {
+                        return nextLeg(circle, thread);
+                    }
+                }
+                if (closed && boarding.riders() == 0) {
+                    changed.signalAll();
+                    return null;
+                }
+                changed.awaitUninterruptibly();
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void board(Ride ride) {
+        Circle circle = circles.computeIfAbsent(ride.cohort.unfiltered(), rows -> new Circle(rows, ride.blocks()));
+        if (circle.aboard.isEmpty()) {
+            turns.add(circle);
+        }
+        circle.aboard.add(ride);
+    }
+
+    private Leg nextLeg(Circle circle, int thread) {
+        List<Ride.Seat> seats = new ArrayList<>(circle.aboard.size());
+        for (Ride ride : circle.aboard) {
+            if (closed) {
+                ride.fail(new CancellationException());
+            }
+            seats.add(ride.sit(thread));
+        }
+        Leg leg = new Leg(circle.next, seats);
+        circle.next = (circle.next + 1) % circle.blocks;
+        circle.aboard.removeIf(ride -> !ride.hasBlocksToGo());
+        turns.remove(circle);
+        if (circle.aboard.isEmpty()) {
+            circles.remove(circle.rows);
+        } else {
+            turns.add(circle);
+        }
+        if (!turns.isEmpty()) {
+            changed.signal();
+        }
+        return leg;
+    }
+
+    /** Returns the rides whose lap is over. */
+    private List<Ride> giveBack(Leg leg) {
+        List<Ride> over = new ArrayList<>();
+        lock.lock();
+        try {
+            for (Ride.Seat seat : leg.seats()) {
+                if (seat.ride().rise(seat)) {
+                    boarding.leave(seat.ride());
+                    over.add(seat.ride());
+                }
+            }
+        } finally {
+            lock.unlock();
+        }
+        return over;
+    }
+
+    /** Cancels every ride, and returns once no thread reads a table. */
+    @Override
+    public void close() {
+        lock.lock();
+        try {
+            closed = true;
+            changed.signalAll();
+        } finally {
+            lock.unlock();
+        }
+        try {
+            for (Thread thread : threads) {
+                thread.join();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,212 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.scan.ColumnProducts;
+import org.larkspur.kernels.scan.RowPanel;
+import org.larkspur.site.gate.Certificate;
+import org.larkspur.site.gate.ReleaseGate;
+import org.larkspur.site.gate.Rules;
+import org.larkspur.site.gate.SideEvidence;
+import org.larkspur.site.gate.StackedEvidence;
+import org.larkspur.site.memory.CohortName;
+
+/** All the cells of {@code t(wide) %*% narrow}, at the speed of a matrix product, for the gate to clear by certificate. */
+final class StackedSum implements Summation {
+    private static final int ARRAYS_PER_EVIDENCE = 8;
+
+    private final Rules rules;
+    private final Hindsight hindsight;
+    private final WideSide wide;
+    private final Operand narrow;
+    private final Placement placement;
+    private final Hindsight.Habit habit;
+    private final BitSet watched;
+    private final Optional<Hindsight.Side> sideName;
+    private final Optional<SideEvidence> knownSide;
+    private final List<Lane> lanes = new ArrayList<>();
+
+    StackedSum(
+            Request request,
+            CohortName cohort,
+            Hindsight hindsight,
+            WideSide wide,
+            Operand narrow,
+            Placement placement) {
+        this.rules = request.rules();
+        this.hindsight = hindsight;
+        this.wide = wide;
+        this.narrow = narrow;
+        this.placement = placement;
+        habit = new Hindsight.Habit(request.attempt(), cohort, wideCols(), narrow.cols(), placement.released());
+        watched = hindsight.watched(habit);
+        sideName = wide instanceof WideSide.Folded(FoldedView view)
+                ? view.view().dataset().map(dataset -> new Hindsight.Side(cohort, dataset, wide.panelCols(), rules))
+                : Optional.empty();
+        knownSide = sideName.flatMap(hindsight::evidence);
+    }
+
+    /** This, and the exact sums that must ride with it. */
+    List<Summation> withWatch() {
+        List<Summation> all = new ArrayList<>(List.of(this));
+        all.addAll(exactly(watched));
+        return all;
+    }
+
+    private List<Summation> exactly(BitSet cells) {
+        return cells.isEmpty()
+                ? List.of()
+                : wide.exactly(rules, narrow, placement, cells.stream().toArray());
+    }
+
+    private int wideCols() {
+        return wide.columns().positions().length;
+    }
+
+    @Override
+    public List<RowExpr> roots() {
+        List<RowExpr> roots = new ArrayList<>(wide.roots());
+        roots.addAll(narrow.roots());
+        return roots;
+    }
+
+    @Override
+    public long flopsPerRow() {
+        return 2L * wide.panelCols() * narrow.cols();
+    }
+
+    @Override
+    public long bytesPerLane() {
+        long stride = wide.columns().shifts().length;
+        long copied = wide instanceof WideSide.Copied ? 2 * stride * Tile.ROWS : 0;
+        return (copied + (ARRAYS_PER_EVIDENCE * stride + 2L * Tile.ROWS) * narrow.cols()) * Double.BYTES;
+    }
+
+    @Override
+    public Rider.Lane newLane(RowProgram.Frame frame) {
+        return new Lane(frame);
+    }
+
+    @Override
+    public List<Summation> present(ReleaseGate gate) {
+        SideEvidence side = knownSide.orElseGet(this::mergeSides);
+        for (int col : wide.columns().positions()) {
+            if (col != ColumnView.CONSTANT) {
+                gate.operand(side.variety(col));
+            }
+        }
+        BitSet doubtful = new BitSet();
+        BitSet hard = new BitSet();
+        for (int k = 0; k < narrow.cols(); k++) {
+            StackedEvidence stack = mergeStacks(k);
+            gate.operand(stack.weights().variety());
+            Certificate certificate = new Certificate(rules, side, stack);
+            for (int column = 0; column < wideCols(); column++) {
+                int cell = column * narrow.cols() + k;
+                // One overflowing trial of a line search says nothing of the next.
+                hard.set(cell, stack.weights().finite() && !certificate.comfortable(column));
+                doubtful.set(cell, !watched.get(cell) && !proved(gate, certificate, column, k));
+            }
+        }
+        hindsight.watch(habit, hard);
+        return exactly(doubtful);
+    }
+
+    private boolean proved(ReleaseGate gate, Certificate certificate, int column, int k) {
+        return placement.released()
+                ? gate.sum(placement.cell(column, k), certificate, column)
+                : gate.implied(certificate, column);
+    }
+
+    private SideEvidence mergeSides() {
+        SideEvidence side = new SideEvidence(rules, wide.panelCols());
+        lanes.forEach(lane -> side.merge(lane.side));
+        sideName.ifPresent(name -> hindsight.remember(name, side));
+        return side;
+    }
+
+    private StackedEvidence mergeStacks(int k) {
+        if (lanes.isEmpty()) {
+            return new StackedEvidence(rules, wide.columns());
+        }
+        StackedEvidence stack = lanes.getFirst().stacks[k];
+        lanes.subList(1, lanes.size()).forEach(lane -> stack.merge(lane.stacks[k]));
+        return stack;
+    }
+
+    private final class Lane implements Rider.Lane {
+        private final Function<Tile, double[]> narrowValues;
+        private final Function<Tile, double[]> wideValues;
+        private final SideEvidence side = knownSide.isPresent() ? null : new SideEvidence(rules, wide.panelCols());
+        private final StackedEvidence[] stacks = new StackedEvidence[narrow.cols()];
+        private final double[][] weights = new double[narrow.cols()][];
+        private final double[][] batches = new double[narrow.cols()][];
+
+        Lane(RowProgram.Frame frame) {
+            narrowValues = narrow.bind(frame);
+            wideValues =
+                    wide instanceof WideSide.Copied copied ? copied.operand().bind(frame) : null;
+            Arrays.setAll(stacks, _ -> new StackedEvidence(rules, wide.columns()));
+            Arrays.setAll(batches, k -> stacks[k].batch());
+            if (weights.length > 1) {
+                Arrays.setAll(weights, _ -> new double[Tile.ROWS]);
+            }
+        }
+
+        @Override
+        public void visit(Tile tile) {
+            turn(narrowValues.apply(tile), tile.count());
+            if (wide instanceof WideSide.Folded(FoldedView view)) {
+                for (int k = 0; k < weights.length; k++) {
+                    tile.accumulate(view.table(), weights[k], batches[k]);
+                }
+            } else {
+                RowPanel panel = tile.panel(wideValues.apply(tile), wide.panelCols());
+                ColumnProducts.accumulate(panel, Tile.IN_ORDER, tile.count(), weights, batches, weights.length);
+                record(panel, Tile.IN_ORDER, tile.count());
+            }
+        }
+
+        @Override
+        public void complete(Tile tile) {
+            if (wide instanceof WideSide.Folded(FoldedView view)) {
+                record(tile.panel(view.table()), tile.panelRows(), tile.count());
+            }
+        }
+
+        /** Makes a vector of each narrow column. */
+        private void turn(double[] values, int count) {
+            if (weights.length == 1) {
+                weights[0] = values;
+                return;
+            }
+            for (int k = 0; k < weights.length; k++) {
+                for (int i = 0; i < count; i++) {
+                    weights[k][i] = values[i * weights.length + k];
+                }
+            }
+        }
+
+        private void record(RowPanel panel, int[] rows, int count) {
+            if (side != null) {
+                side.add(panel, rows, count);
+            }
+            for (int k = 0; k < stacks.length; k++) {
+                stacks[k].add(panel, rows, count, weights[k]);
+            }
+        }
+
+        @Override
+        public void finish() {
+            for (StackedEvidence stack : stacks) {
+                stack.closeBatch();
+            }
+            lanes.add(this);
+        }
+    }
+}

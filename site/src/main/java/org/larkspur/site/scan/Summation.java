@@ -1,0 +1,21 @@
+package org.larkspur.site.scan;
+
+import java.util.List;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.gate.ReleaseGate;
+
+/** Some cells of one aggregate, taken over one lap together with their evidence. */
+interface Summation {
+    /** What the lap's program must compute for it. */
+    List<RowExpr> roots();
+
+    long flopsPerRow();
+
+    long bytesPerLane();
+
+    /** The lane's {@code visit} is called once the frame has run. */
+    Rider.Lane newLane(RowProgram.Frame frame);
+
+    /** Hands the cells to the gate after the lap. Returns the summations for another lap, if any cell is in doubt. */
+    List<Summation> present(ReleaseGate gate);
+}

@@ -1,0 +1,82 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.memory.CohortName;
+
+/** Chooses how a fragment's cells are summed, and adds the sums of unshifted columns that the gate wants to see. */
+final class SummationPlanner {
+    /** Up to so many cells, exact evidence costs less than a panel does. */
+    private static final int MOST_EXACT_CELLS = 16;
+
+    private final Request request;
+    private final CohortName cohort;
+    private final Hindsight hindsight;
+    private final Map<RowExpr, ColumnView> views;
+
+    /** @param views the views among the fragments' nodes */
+    SummationPlanner(Request request, CohortName cohort, Hindsight hindsight, Map<RowExpr, ColumnView> views) {
+        this.request = request;
+        this.cohort = cohort;
+        this.hindsight = hindsight;
+        this.views = views;
+    }
+
+    List<Summation> plan(Fragment fragment) {
+        return switch (fragment) {
+            case Fragment.Sums sums -> cross(sums.input(), RowExpr.ONE);
+            case Fragment.Cross cross -> cross(cross.left(), cross.right());
+            case Fragment.Extremes extremes -> List.of(new ExtremeSearch(extremes));
+            case Fragment.Moments _, Fragment.KeptGramProduct _ ->
+                throw new IllegalArgumentException("not a plain aggregate");
+        };
+    }
+
+    /** Sums are 1 x k, which lies in memory as the k x 1 that is planned here. */
+    private List<Summation> cross(RowExpr left, RowExpr right) {
+        boolean leftIsWide = left.cols() > right.cols()
+                || (left.cols() == right.cols() && !views.containsKey(right))
+                || right.equals(RowExpr.ONE);
+        RowExpr wideExpr = leftIsWide ? left : right;
+        RowExpr narrowExpr = leftIsWide ? right : left;
+        Function<int[], Placement> placing =
+                at -> leftIsWide ? new Placement(at, right.cols(), 1, true) : new Placement(at, 1, right.cols(), true);
+        Operand narrow = Operand.of(narrowExpr, views.get(narrowExpr), request);
+        Split split = Split.of(wideExpr, views, request);
+        List<Summation> sums = new ArrayList<>();
+        split.folded()
+                .ifPresent(view -> withRaw(
+                        narrow,
+                        placing.apply(split.foldedAt()),
+                        (side, placement) -> sums.addAll(stacked(new WideSide.Folded(view), side, placement))));
+        for (Split.Piece piece : split.rest()) {
+            withRaw(
+                    piece.operand(),
+                    placing.apply(piece.at()),
+                    (wide, outer) ->
+                            withRaw(narrow, outer, (side, placement) -> sums.addAll(unfolded(wide, side, placement))));
+        }
+        return sums;
+    }
+
+    private static void withRaw(Operand operand, Placement placement, BiConsumer<Operand, Placement> action) {
+        action.accept(operand, placement);
+        operand.raw().ifPresent(raw -> action.accept(raw, placement.implied()));
+    }
+
+    private List<Summation> unfolded(Operand wide, Operand narrow, Placement placement) {
+        int cells = wide.cols() * narrow.cols();
+        return cells <= MOST_EXACT_CELLS
+                ? List.of(new ExactSum(request.rules(), wide, narrow, placement, Split.range(0, cells)))
+                : stacked(new WideSide.Copied(wide), narrow, placement);
+    }
+
+    private List<Summation> stacked(WideSide wide, Operand narrow, Placement placement) {
+        return new StackedSum(request, cohort, hindsight, wide, narrow, placement).withWatch();
+    }
+}

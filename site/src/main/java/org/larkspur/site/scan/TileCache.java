@@ -1,0 +1,128 @@
+package org.larkspur.site.scan;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.larkspur.kernels.scan.RowPanel;
+import org.larkspur.site.store.Table;
+
+/** One thread's panels for the stretch of rows that it is on. A row is copied in when a cohort first needs it. */
+final class TileCache {
+    private final List<Slot> slots = new ArrayList<>();
+    private final RowPanel scratch = new RowPanel(Tile.ROWS);
+    private int inUse;
+    private int block;
+    private int first;
+    private int length;
+    private boolean crowded;
+    private long copiedBytes;
+    private long copyNanos;
+
+    private static final class Slot {
+        final RowPanel panel = new RowPanel(Tile.ROWS);
+        final long[] loaded = new long[Tile.WORDS];
+        Table table;
+        MemorySegment cells;
+        PanelLayout layout;
+    }
+
+    /** @param manyCohorts whether to copy all rows at once, since one long copy is faster than many short ones */
+    void startBlock(int index, boolean manyCohorts) {
+        block = index;
+        crowded = manyCohorts;
+    }
+
+    void startTile(int firstRow, int rows) {
+        first = firstRow;
+        length = rows;
+        for (int i = 0; i < inUse; i++) {
+            Arrays.fill(slots.get(i).loaded, 0);
+        }
+    }
+
+    /** Lets go of the block, and reports what was read of it. */
+    void endBlock(ScanMeter meter) {
+        long bytes = 0;
+        for (Slot slot : slots.subList(0, inUse)) {
+            bytes += slot.cells.byteSize();
+            slot.table = null;
+            slot.cells = null;
+            slot.layout = null;
+        }
+        meter.read(bytes, copiedBytes, copyNanos);
+        inUse = 0;
+        copiedBytes = 0;
+        copyNanos = 0;
+    }
+
+    long copyNanos() {
+        return copyNanos;
+    }
+
+    int block() {
+        return block;
+    }
+
+    int first() {
+        return first;
+    }
+
+    int length() {
+        return length;
+    }
+
+    RowPanel scratch() {
+        return scratch;
+    }
+
+    MemorySegment cells(Table table) {
+        return slotOf(table).cells;
+    }
+
+    /** The table's panel, with at least the rows whose bits are set. */
+    RowPanel panel(Table table, long[] members) {
+        Slot slot = slotOf(table);
+        for (int word = 0; word < Tile.WORDS; word++) {
+            if ((members[word] & ~slot.loaded[word]) != 0) {
+                load(slot, word, (crowded ? Tile.allOf(word, length) : members[word]) & ~slot.loaded[word]);
+            }
+        }
+        return slot.panel;
+    }
+
+    private void load(Slot slot, int word, long missing) {
+        long start = System.nanoTime();
+        if (slot.layout == null) {
+            slot.layout = PanelLayout.of(slot.table);
+            slot.panel.reshape(slot.table.cols());
+        }
+        slot.loaded[word] |= missing;
+        copiedBytes += (long) Long.bitCount(missing) * slot.panel.cols() * Double.BYTES;
+        for (long rest = missing; rest != 0; rest &= rest + Long.lowestOneBit(rest)) {
+            int bit = Long.numberOfTrailingZeros(rest);
+            int run = Long.numberOfTrailingZeros(~(rest >>> bit));
+            int row = word * Long.SIZE + bit;
+            slot.panel.copy(slot.cells, first + row, row, run);
+            slot.layout.apply(slot.panel, row, run);
+        }
+        copyNanos += System.nanoTime() - start;
+    }
+
+    private Slot slotOf(Table table) {
+        for (int i = 0; i < inUse; i++) {
+            if (slots.get(i).table == table) {
+                return slots.get(i);
+            }
+        }
+        if (inUse == slots.size()) {
+            slots.add(new Slot());
+        }
+        Slot slot = slots.get(inUse);
+        slot.cells = table.block(block);
+        slot.table = table;
+        Arrays.fill(slot.loaded, 0);
+        inUse++;
+        return slot;
+    }
+}

@@ -1,0 +1,74 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.gate.PanelColumns;
+import org.larkspur.site.gate.Rules;
+
+/** The wide side of a {@link StackedSum}: a folded view on the tile's own panel, or any other operand copied to one. */
+sealed interface WideSide {
+    PanelColumns columns();
+
+    int panelCols();
+
+    List<RowExpr> roots();
+
+    /** The summations that count some cells exactly, each the wide column times the narrow width plus the narrow one. */
+    List<Summation> exactly(Rules rules, Operand narrow, Placement placement, int[] cells);
+
+    record Folded(FoldedView view) implements WideSide {
+        @Override
+        public PanelColumns columns() {
+            return view.columns();
+        }
+
+        @Override
+        public int panelCols() {
+            return view.table().cols();
+        }
+
+        @Override
+        public List<RowExpr> roots() {
+            return List.of();
+        }
+
+        /** Only the doubtful columns are gathered. A certificate covers the unshifted cells too, so these must. */
+        @Override
+        public List<Summation> exactly(Rules rules, Operand narrow, Placement placement, int[] cells) {
+            int width = narrow.cols();
+            int[] chosen =
+                    Arrays.stream(cells).map(cell -> cell / width).distinct().toArray();
+            int[] among = Arrays.stream(cells)
+                    .map(cell -> Arrays.binarySearch(chosen, cell / width) * width + cell % width)
+                    .toArray();
+            Operand wide = new Operand.Gathered(view.table(), view.view().select(chosen));
+            Placement place = placement.select(chosen);
+            List<Summation> sums = new ArrayList<>(List.of(new ExactSum(rules, wide, narrow, place, among)));
+            wide.raw().ifPresent(raw -> sums.add(new ExactSum(rules, raw, narrow, place.implied(), among)));
+            return sums;
+        }
+    }
+
+    record Copied(Operand operand, PanelColumns columns) implements WideSide {
+        Copied(Operand operand) {
+            this(operand, PanelColumns.identity(operand.cols()));
+        }
+
+        @Override
+        public int panelCols() {
+            return operand.cols();
+        }
+
+        @Override
+        public List<RowExpr> roots() {
+            return operand.roots();
+        }
+
+        @Override
+        public List<Summation> exactly(Rules rules, Operand narrow, Placement placement, int[] cells) {
+            return List.of(new ExactSum(rules, operand, narrow, placement, cells));
+        }
+    }
+}
