@@ -1,6 +1,7 @@
 package org.larkspur.site.gate;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,15 @@ public final class MomentAudit {
         openColumnsRight.removeIf(column -> !column.open());
         openCells.values().removeIf(cells -> !cells.open());
         settled = openColumnsLeft.isEmpty() && openColumnsRight.isEmpty() && openCells.isEmpty();
+    }
+
+    /** The left columns that fail by themselves, whatever they are multiplied with. Known once the table is released. */
+    public synchronized BitSet faultyColumns() {
+        BitSet faulty = new BitSet();
+        for (int i = 0; i < leftColumns.size(); i++) {
+            faulty.set(i, leftColumns.get(i).failed());
+        }
+        return faulty;
     }
 
     MomentSums sums() {

@@ -1,16 +1,14 @@
 package org.larkspur.site.gate;
 
-/** The range of a table's weights that are not zero, and whether they amount to a row filter. */
+/** The range of a table's weights that are not zero. */
 public final class WeightProfile {
     private long rows;
-    private long nonZero;
     private double low = Double.POSITIVE_INFINITY;
     private double high = Double.NEGATIVE_INFINITY;
 
     public void add(double weight) {
         rows++;
         if (weight != 0) {
-            nonZero++;
             low = Math.min(low, weight);
             high = Math.max(high, weight);
         }
@@ -19,7 +17,6 @@ public final class WeightProfile {
     /** Adds what was seen on other rows. */
     public void merge(WeightProfile other) {
         rows += other.rows;
-        nonZero += other.nonZero;
         low = Math.min(low, other.low);
         high = Math.max(high, other.high);
     }
@@ -41,10 +38,5 @@ public final class WeightProfile {
     /** Whether all the weights that are not zero are the same. */
     boolean level() {
         return low == high;
-    }
-
-    /** Rule 5, for a weight that only selects rows. */
-    public boolean narrowFilter(Rules rules) {
-        return level() && rules.narrow(nonZero, rows);
     }
 }

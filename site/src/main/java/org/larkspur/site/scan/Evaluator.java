@@ -11,7 +11,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -22,6 +21,7 @@ import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.KeptName;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.moments.MomentService;
 import org.larkspur.site.store.Snapshot;
 
 /** A site's executor: it runs the steps of all attempts in one shared scan, and returns only what the gate has judged. */
@@ -29,6 +29,7 @@ public final class Evaluator implements AutoCloseable {
     private final RowMemory memory;
     private final SharedScan scan;
     private final PlainAggregates plain;
+    private final MomentService moments;
     private final Map<AttemptId, KeptValues> attempts = new ConcurrentHashMap<>();
 
     /** @param spillFolder is emptied, since nothing in it outlives the process */
@@ -42,6 +43,7 @@ public final class Evaluator implements AutoCloseable {
         this.memory = memory;
         scan = new SharedScan(threads, memory.budget());
         plain = new PlainAggregates(scan);
+        moments = new MomentService(scan, plain);
     }
 
     /**
@@ -101,10 +103,10 @@ public final class Evaluator implements AutoCloseable {
     }
 
     private CompletableFuture<Verdict> fromMoments(Request request, Fragment fragment) {
-        return fragment instanceof Fragment.KeptGramProduct product
-                ? plain.evaluate(request, product.cohort(), List.of(product.asCross()))
-                        .thenApply(List::getFirst)
-                : CompletableFuture.completedFuture(new Verdict.Refused(Refusal.MALFORMED));
+        CompletableFuture<Verdict> verdict = fragment instanceof Fragment.KeptGramProduct product
+                ? moments.evaluate(request, product)
+                : moments.evaluate(request, (Fragment.Moments) fragment);
+        return verdict.exceptionally(Declined::verdictOf);
     }
 
     /** Cancels the attempt's steps and frees its kept values. A later step of the attempt starts afresh. */

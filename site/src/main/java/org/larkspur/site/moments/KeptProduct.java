@@ -1,0 +1,144 @@
+package org.larkspur.site.moments;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.gate.Cleared;
+import org.larkspur.site.gate.Rules;
+import org.larkspur.site.gate.WeightProfile;
+import org.larkspur.site.gate.WitnessAudit;
+import org.larkspur.site.scan.ColumnView;
+import org.larkspur.site.store.Table;
+
+/**
+ * Answers a {@link Fragment.KeptGramProduct} from the whole table of the dataset that its sides are views of, and has
+ * the gate judge it by its real terms on the witnesses.
+ */
+final class KeptProduct {
+    /** Beyond this much cancellation the table has fewer than eleven digits to give, and a pass does better. */
+    private static final double MOST_CANCELLATION = 1e5;
+
+    /** A left column as the gate looks at it. One that is shifted is looked at both with its shift and without. */
+    private record Probe(int col, double shift) {}
+
+    private final KeptTable.Whole whole;
+    private final Witnesses witnesses;
+    private final Table rows;
+    private final ColumnView left;
+    private final int[] leftCols;
+    private final Probe[] probes;
+
+    KeptProduct(KeptTable.Whole whole, Witnesses witnesses, Table rows, ColumnView left) {
+        this.whole = whole;
+        this.witnesses = witnesses;
+        this.rows = rows;
+        this.left = left;
+        int ones = whole.side().ones();
+        this.leftCols = Arrays.stream(left.columns())
+                .map(col -> col == ColumnView.CONSTANT ? ones : col)
+                .toArray();
+        Set<Probe> looks = new LinkedHashSet<>();
+        for (int k = 0; k < leftCols.length; k++) {
+            looks.add(new Probe(leftCols[k], 0));
+            looks.add(new Probe(leftCols[k], left.shifts()[k] + 0.0));
+        }
+        looks.add(new Probe(ones, 0));
+        looks.removeIf(probe -> whole.side().profile().reach(probe.col(), probe.shift()) == 0);
+        this.probes = looks.toArray(Probe[]::new);
+    }
+
+    /** Empty if the product must be computed and judged in a pass. */
+    Optional<Cleared> times(ColumnView right, Matrix factor, Rules rules) {
+        if (Arrays.stream(leftCols).anyMatch(whole.faultyColumns()::get)) {
+            return Optional.empty();
+        }
+        double[] product = new double[left.cols() * factor.cols()];
+        List<WitnessAudit> audits = new ArrayList<>();
+        for (int c = 0; c < factor.cols(); c++) {
+            LinearForm form = new LinearForm(whole.table(), right, factor, c);
+            double squares = 0;
+            double magnitudes = 0;
+            for (int k = 0; k < leftCols.length; k++) {
+                double cell = left.scales()[k] * form.productWith(leftCols[k], left.shifts()[k]);
+                double magnitude = left.scales()[k] * form.magnitudeWith(leftCols[k], left.shifts()[k]);
+                product[k * factor.cols() + c] = cell;
+                squares += cell * cell;
+                magnitudes += magnitude * magnitude;
+            }
+            if (!Double.isFinite(magnitudes) || magnitudes > MOST_CANCELLATION * MOST_CANCELLATION * squares) {
+                return Optional.empty();
+            }
+            audits.add(audit(form, rules));
+        }
+        return WitnessAudit.clear(new Matrix(left.cols(), factor.cols(), product), audits);
+    }
+
+    private WitnessAudit audit(LinearForm form, Rules rules) {
+        WitnessAudit audit = new WitnessAudit(
+                rules,
+                unseenTwoLargest(form),
+                Arrays.stream(probes)
+                        .mapToDouble(probe -> form.leastProductWith(probe.col(), probe.shift()))
+                        .toArray());
+        Panel panel = new Panel(probes.length);
+        double[] cells = new double[Panel.widthFor(probes.length)];
+        double[] shifts = new double[cells.length];
+        Arrays.setAll(shifts, p -> p < probes.length ? probes[p].shift() : 0);
+        double[] factors = new double[Panel.ROWS];
+        double[] row = new double[rows.cols() + 1];
+        row[rows.cols()] = 1;
+        int count = witnesses.rows().length;
+        for (int w = 0; w < count; w++) {
+            read(witnesses.rows()[w], row);
+            for (int p = 0; p < probes.length; p++) {
+                cells[p] = row[probes[p].col()];
+            }
+            factors[panel.rows()] = witnesses.weights()[w] * form.valueOn(row);
+            panel.add(cells, shifts, 1);
+            if (panel.isFull() || w == count - 1) {
+                audit.add(panel, factors);
+                panel.clear();
+                if (w + 1 >= witnesses.outliers() && audit.settle()) {
+                    break;
+                }
+            }
+        }
+        return audit;
+    }
+
+    /** Two rows' weighted values of the form are bounded by the radius, and also by the sum of all their squares. */
+    private double[] unseenTwoLargest(LinearForm form) {
+        WeightProfile weights = whole.weights();
+        double byRadius = 2 * weights.peak() * form.reach(witnesses);
+        double twoValues =
+                weights.oneSigned() ? Math.min(byRadius, Math.sqrt(2 * weights.peak() * form.energy())) : byRadius;
+        boolean allSeen = witnesses.outliers() == whole.side().rows();
+        return Arrays.stream(probes)
+                .mapToDouble(probe -> allSeen ? 0 : twoValues * reach(probe))
+                .toArray();
+    }
+
+    private double reach(Probe probe) {
+        int col = probe.col();
+        double byRange = whole.side().profile().reach(col, probe.shift());
+        return col == whole.side().ones()
+                ? byRange
+                : Math.min(
+                        byRange,
+                        Math.abs(witnesses.centre()[col] - probe.shift())
+                                + witnesses.radius() * witnesses.unit()[col]);
+    }
+
+    private void read(long position, double[] into) {
+        MemorySegment block = rows.block((int) (position / Table.BLOCK_ROWS));
+        long offset = position % Table.BLOCK_ROWS * rows.cols() * Double.BYTES;
+        MemorySegment.copy(block, ValueLayout.JAVA_DOUBLE, offset, into, 0, rows.cols());
+    }
+}

@@ -1,0 +1,135 @@
+package org.larkspur.site.moments;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.RowProgram;
+import org.larkspur.site.scan.Tile;
+import org.larkspur.site.store.Table;
+
+/**
+ * The operands of a table of moments, row by row, for one lap. A whole dataset is read straight from the store, and all
+ * else is computed a tile at a time.
+ */
+final class MomentRows {
+    private final Request request;
+    private final Fragment.Moments moments;
+    private final List<RowExpr> computed;
+    private final List<RowExpr> judged;
+    private final RowProgram program;
+
+    MomentRows(Request request, Fragment.Moments moments) {
+        this.request = request;
+        this.moments = moments;
+        this.computed = moments.operands().stream()
+                .filter(operand -> !(operand.op() instanceof RowOp.Source))
+                .toList();
+        // Written as a factor, the weight is judged as the filter that it may be.
+        this.judged = List.of(moments.left(), moments.right(), RowExpr.ONE.zip(BinaryOp.MULTIPLY, moments.weight()));
+        this.program = RowProgram.compile(request, moments.cohort(), computed, judged);
+    }
+
+    Fragment.Moments moments() {
+        return moments;
+    }
+
+    /** The arithmetic of computing and packing a row. */
+    long flopsPerRow() {
+        return program.flopsPerRow() + 4L * (moments.resultRows() + moments.resultCols());
+    }
+
+    /** A reader's memory, and that of a panel for each side. */
+    long bytesPerLane() {
+        return program.bytesPerFrame()
+                + (long) Double.BYTES * Panel.ROWS * (moments.resultRows() + moments.resultCols());
+    }
+
+    /** What the gate says of the row filters inside the operands, once a whole lap is over. */
+    Optional<Refusal> refusal() {
+        return program.refusal(judged);
+    }
+
+    Reader newReader() {
+        return new Reader();
+    }
+
+    /** For one thread. A side's row ends in a one and is padded for {@link Panel#add}; the next call overwrites it. */
+    final class Reader {
+        private final RowProgram.Frame frame = program.newFrame();
+        private final Operand left = new Operand(moments.left());
+        private final Operand right = new Operand(moments.right());
+        private final Operand weight = new Operand(moments.weight());
+        private Tile tile;
+
+        void prepare(Tile next) {
+            frame.prepare(next);
+        }
+
+        void load(Tile next) {
+            tile = next;
+            frame.run(next);
+            left.load();
+            right.load();
+            weight.load();
+        }
+
+        double[] left(int row) {
+            return left.read(row);
+        }
+
+        double[] right(int row) {
+            return right.read(row);
+        }
+
+        double weight(int row) {
+            return weight.read(row)[0];
+        }
+
+        void finish() {
+            frame.finish();
+        }
+
+        private final class Operand {
+            private final int cols;
+            private final int root;
+            private final Table stored;
+            private final double[] cells;
+            private MemorySegment block;
+            private double[] values;
+
+            Operand(RowExpr expr) {
+                cols = expr.cols();
+                root = computed.indexOf(expr);
+                stored = expr.op() instanceof RowOp.Source source ? request.table(source.dataset()) : null;
+                cells = new double[Panel.widthFor(cols + 1)];
+                cells[cols] = 1;
+            }
+
+            void load() {
+                if (stored == null) {
+                    values = frame.values(root);
+                } else {
+                    block = tile.cells(stored);
+                }
+            }
+
+            double[] read(int row) {
+                if (stored == null) {
+                    System.arraycopy(values, row * cols, cells, 0, cols);
+                } else {
+                    long offset = (long) tile.rows()[row] * cols * Double.BYTES;
+                    MemorySegment.copy(block, ValueLayout.JAVA_DOUBLE, offset, cells, 0, cols);
+                }
+                return cells;
+            }
+        }
+    }
+}

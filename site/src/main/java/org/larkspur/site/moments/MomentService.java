@@ -1,0 +1,174 @@
+package org.larkspur.site.moments;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.gate.Rules;
+import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.scan.ColumnView;
+import org.larkspur.site.scan.PlainAggregates;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.SharedScan;
+import org.larkspur.site.store.Table;
+
+/**
+ * Answers the fragments that rest on a table of moments. Each request that has to wait gets a virtual thread, so a build
+ * reads as the sequence of laps that it is.
+ */
+public final class MomentService {
+    private static final long MOST_CELLS = 1560L * 1560;
+    private static final int MOST_FACTOR_COLUMNS = 16;
+    private static final int LONGEST_QUEUE = 4096;
+    private static final long BUILDING_BYTES = 160L << 20;
+    private static final long TABLE_BYTES = 128L << 20;
+    private static final long WITNESS_BYTES = 16L << 20;
+    private static final Executor WAITERS =
+            task -> Thread.ofVirtual().name("moments").start(task);
+
+    /** @param owner the attempt, if the fragment keeps or recalls a value of its own */
+    private record Key(DataVersion version, Lineage fragment, Rules rules, Optional<AttemptId> owner) {}
+
+    private final SharedScan scan;
+    private final PlainAggregates plain;
+    private final BuildQueue queue = new BuildQueue(BUILDING_BYTES);
+    private final SharedBuilds<Key, KeptTable> tables = new SharedBuilds<>(TABLE_BYTES, KeptTable::bytes);
+    private final SharedBuilds<Key, Witnesses> witnesses = new SharedBuilds<>(WITNESS_BYTES, Witnesses::bytes);
+
+    public MomentService(SharedScan scan, PlainAggregates plain) {
+        this.scan = scan;
+        this.plain = plain;
+    }
+
+    /** The future stays open for as long as a build reads the request's snapshot, even if the attempt is discarded. */
+    public CompletableFuture<Verdict> evaluate(Request request, Fragment.Moments moments) {
+        Key key = keyOf(request, moments);
+        if (uses(moments, RowOp.Keep.class)) {
+            tables.forget(key);
+        }
+        Optional<KeptTable> ready = tables.ready(key);
+        if (ready.isPresent()) {
+            return CompletableFuture.completedFuture(ready.get().verdict());
+        }
+        return fits(moments)
+                ? CompletableFuture.supplyAsync(() -> table(request, moments).verdict(), WAITERS)
+                : CompletableFuture.completedFuture(new Verdict.Refused(Refusal.TOO_LARGE));
+    }
+
+    /** From the kept table where that is accurate and the gate can tell without a pass; otherwise in a pass. */
+    public CompletableFuture<Verdict> evaluate(Request request, Fragment.KeptGramProduct product) {
+        return CompletableFuture.supplyAsync(
+                () -> fromTable(request, product).orElseGet(() -> inPass(request, product)), WAITERS);
+    }
+
+    private Verdict inPass(Request request, Fragment.KeptGramProduct product) {
+        return plain.evaluate(request, product.cohort(), List.of(product.asCross()))
+                .join()
+                .getFirst();
+    }
+
+    private Optional<Verdict> fromTable(Request request, Fragment.KeptGramProduct product) {
+        Optional<ColumnView> left = ColumnView.of(product.left());
+        Optional<ColumnView> right = ColumnView.of(product.right());
+        Set<DatasetName> datasets = RowExpr.datasetsOf(List.of(product.left(), product.right()));
+        if (left.isEmpty()
+                || right.isEmpty()
+                || datasets.size() != 1
+                || product.factor().cols() > MOST_FACTOR_COLUMNS
+                || uses(product, RowOp.Keep.class)) {
+            return Optional.empty();
+        }
+        DatasetName dataset = datasets.iterator().next();
+        RowExpr source = source(request, dataset);
+        var moments = new Fragment.Moments(product.cohort(), source, source, product.weight());
+        if (!fits(moments)) {
+            return Optional.empty();
+        }
+        Table rows = request.table(dataset);
+        return table(request, moments)
+                .whole()
+                .map(whole -> new KeptProduct(whole, witnesses(request, moments, whole), rows, left.get()))
+                .flatMap(kept -> kept.times(right.get(), product.factor(), request.rules()));
+    }
+
+    private boolean fits(Fragment.Moments moments) {
+        long cells = (long) Panel.widthFor(moments.resultRows()) * moments.resultCols();
+        return cells <= MOST_CELLS && queue.waiting() < LONGEST_QUEUE;
+    }
+
+    private KeptTable table(Request request, Fragment.Moments moments) {
+        Key key = keyOf(request, moments);
+        return tables.get(key, jobs -> {
+            Fragment.Moments bare = moments.with(
+                    moments.cohort(),
+                    List.of(unshifted(request, moments.left()), unshifted(request, moments.right()), moments.weight()));
+            Optional<Answer> unshifted = bare.equals(moments)
+                    ? Optional.empty()
+                    : Optional.of(table(request, bare).verdict().answer());
+            if (unshifted.orElse(null) instanceof Refusal refusal) {
+                return KeptTable.refused(refusal);
+            }
+            TableBuilder builder = new TableBuilder(scan, riderOf(request, key), moments);
+            return queue.run(builder.bytes(), jobs, () -> builder.build(unshifted.map(MomentTable.class::cast)));
+        });
+    }
+
+    private Witnesses witnesses(Request request, Fragment.Moments moments, KeptTable.Whole whole) {
+        Key key = keyOf(request, moments);
+        return witnesses.get(key, _ -> {
+            Request rider = riderOf(request, key);
+            WitnessRider lap = new WitnessRider(new MomentRows(rider, moments), whole.side());
+            scan.ride(rider, moments.cohort(), lap).join();
+            return lap.witnesses();
+        });
+    }
+
+    /** The dataset's columns behind a view that shifts them, or else the operand itself. */
+    private static RowExpr unshifted(Request request, RowExpr operand) {
+        return ColumnView.of(operand)
+                .filter(ColumnView::shifted)
+                .map(view -> {
+                    RowExpr source = source(request, view.dataset().orElseThrow());
+                    return RowExpr.concat(List.of(source, RowExpr.ONE))
+                            .select(Arrays.stream(view.columns())
+                                    .map(col -> col == ColumnView.CONSTANT ? source.cols() : col)
+                                    .toArray());
+                })
+                .orElse(operand);
+    }
+
+    private static RowExpr source(Request request, DatasetName dataset) {
+        return RowExpr.source(dataset, request.table(dataset).cols());
+    }
+
+    /** A build that other attempts may be waiting for must outlive the one that began it. */
+    private static Request riderOf(Request request, Key key) {
+        return key.owner().isPresent() ? request : request.shared();
+    }
+
+    private static Key keyOf(Request request, Fragment.Moments moments) {
+        boolean own = uses(moments, RowOp.Keep.class) || uses(moments, RowOp.Recall.class);
+        return new Key(
+                request.snapshot().version(),
+                moments.lineage(),
+                request.rules(),
+                own ? Optional.of(request.attempt()) : Optional.empty());
+    }
+
+    private static boolean uses(Fragment fragment, Class<? extends RowOp> op) {
+        return RowExpr.inputsFirst(fragment.roots()).stream().anyMatch(node -> op.isInstance(node.op()));
+    }
+}

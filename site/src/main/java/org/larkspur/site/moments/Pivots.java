@@ -1,0 +1,107 @@
+package org.larkspur.site.moments;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.gate.MomentSide;
+import org.larkspur.site.gate.MomentSums;
+
+/**
+ * The values that are taken off a column before it is multiplied, so that centring it later cancels no digits. A pass
+ * works about pivots guessed from a few rows, which must not leave. The table is then moved to pivots that follow from
+ * its own sums.
+ */
+final class Pivots {
+    /** A mean within so many deviations of zero costs little more than one digit. */
+    private static final double HARMLESS_DEVIATIONS = 4;
+
+    /** A guess this far from the mean has cost 2.4 digits, and is worth another pass. */
+    private static final double TOLERABLE_DEVIATIONS = 16;
+
+    /** A little over one deviation always reaches an integer, if the column holds only integers. */
+    private static final double ROUNDING_DEVIATIONS = 1.01;
+
+    private Pivots() {}
+
+    /** The median of each column whose sample huddles far from zero. Columns with zeros keep them exact. */
+    static double[] guess(List<double[]> sample, int cols) {
+        double[] pivots = new double[Panel.widthFor(cols + 1)];
+        double[] values = new double[sample.size()];
+        for (int col = 0; col < cols; col++) {
+            for (int row = 0; row < values.length; row++) {
+                values[row] = sample.get(row)[col];
+            }
+            Arrays.sort(values);
+            double median = values[values.length / 2];
+            double spread = values[3 * values.length / 4] - values[values.length / 4];
+            boolean oneSigned = values[0] > 0 || values[values.length - 1] < 0;
+            if (oneSigned && Double.isFinite(median) && spread < Math.abs(median) / 4) {
+                pivots[col] = median;
+            }
+        }
+        return pivots;
+    }
+
+    /** Whether some column was summed so far from its mean that digits were lost. */
+    static boolean misplaced(MomentSide side) {
+        return IntStream.range(0, side.ones())
+                .anyMatch(col ->
+                        hasMean(side, col) && Math.abs(side.offset(col)) > TOLERABLE_DEVIATIONS * deviation(side, col));
+    }
+
+    /** For each column, zero or the roundest number within a deviation of its mean. */
+    static double[] fitted(MomentSide side) {
+        double[] pivots = new double[side.pivots().length];
+        for (int col = 0; col < side.ones(); col++) {
+            double mean = side.mean(col);
+            double deviation = deviation(side, col);
+            if (hasMean(side, col) && Math.abs(mean) > HARMLESS_DEVIATIONS * deviation) {
+                pivots[col] = roundest(mean, ROUNDING_DEVIATIONS * deviation);
+            }
+        }
+        return pivots;
+    }
+
+    /** The table about its fitted pivots. */
+    static MomentTable refit(MomentSums sums) {
+        double[] left = fitted(sums.left());
+        double[] right = fitted(sums.right());
+        int rows = sums.cells().rows();
+        int cols = sums.cells().cols();
+        double[] cells = new double[rows * cols];
+        for (int i = 0; i < rows; i++) {
+            for (int j = 0; j < cols; j++) {
+                cells[i * cols + j] = sums.about(i, left[i], j, right[j]);
+            }
+        }
+        return new MomentTable(
+                Matrix.row(Arrays.copyOf(left, rows - 1)),
+                Matrix.row(Arrays.copyOf(right, cols - 1)),
+                new Matrix(rows, cols, cells));
+    }
+
+    /** Weights of both signs can leave no total, or a variance that is negative by more than its rounding. */
+    private static boolean hasMean(MomentSide side, int col) {
+        double total = side.sums()[side.ones()];
+        return side.finite(col)
+                && side.centredSquares(col) / total
+                        >= -0x1p-20 * Math.abs(side.profile().squares(col) / total);
+    }
+
+    private static double deviation(MomentSide side, int col) {
+        return Math.sqrt(Math.max(0, side.centredSquares(col) / side.sums()[side.ones()]));
+    }
+
+    private static double roundest(double value, double leeway) {
+        for (double grid = Math.scalb(1.0, Math.getExponent(value)); grid > Math.ulp(value); grid /= 2) {
+            double rounded = Math.rint(value / grid) * grid;
+            if (Math.abs(rounded - value) <= leeway) {
+                return rounded;
+            }
+        }
+        return value;
+    }
+}

@@ -1,0 +1,65 @@
+package org.larkspur.site.moments;
+
+import java.util.Optional;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.site.gate.Cleared;
+import org.larkspur.site.gate.MomentAudit;
+import org.larkspur.site.gate.MomentGate;
+import org.larkspur.site.gate.MomentSums;
+import org.larkspur.site.scan.Lap;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.Rider;
+import org.larkspur.site.scan.SharedScan;
+
+/** Takes one table of moments through its laps and the gate. It blocks while it rides. */
+record TableBuilder(SharedScan scan, Request request, Fragment.Moments moments) {
+    /** One more lap puts a pivot within 1e-8 of the last one's distance from the mean, so two are plenty. */
+    private static final int MOST_REPEATS = 2;
+
+    /** At the worst moment: the sums as the pass left them, and the audit's tallies. */
+    private static final int DOUBLES_PER_CELL = 6;
+
+    /** The memory of a build, apart from its lanes, which the scan counts. */
+    long bytes() {
+        return (long) Double.BYTES * DOUBLES_PER_CELL * moments.resultRows() * moments.resultCols();
+    }
+
+    /** @param unshifted see {@link MomentGate#release} */
+    KeptTable build(Optional<MomentTable> unshifted) {
+        MomentRows rows = new MomentRows(request, moments);
+        TableRider first = new TableRider(rows, Optional.empty());
+        Optional<Refusal> refusal = ride(first).refusal().or(rows::refusal);
+        if (refusal.isPresent()) {
+            return KeptTable.refused(refusal.get());
+        }
+        MomentSums sums = first.sums();
+        for (int repeat = 0; repeat < MOST_REPEATS && misplaced(sums); repeat++) {
+            sums = sumAgain(sums);
+        }
+        MomentAudit audit = new MomentAudit(request.rules(), sums);
+        if (!audit.settled()) {
+            ride(new AuditRider(new MomentRows(request, moments), audit));
+        }
+        MomentTable table = Pivots.refit(sums);
+        Cleared release = MomentGate.release(audit, table, unshifted);
+        return new KeptTable(
+                release, Optional.of(new KeptTable.Whole(table, sums.left(), sums.weights(), audit.faultyColumns())));
+    }
+
+    private static boolean misplaced(MomentSums sums) {
+        return Pivots.misplaced(sums.left()) || Pivots.misplaced(sums.right());
+    }
+
+    private MomentSums sumAgain(MomentSums sums) {
+        var origin = new TableRider.Origin(Pivots.fitted(sums.left()), Pivots.fitted(sums.right()));
+        TableRider rider = new TableRider(new MomentRows(request, moments), Optional.of(origin));
+        ride(rider);
+        return rider.sums();
+    }
+
+    private Lap ride(Rider rider) {
+        return scan.ride(request, moments.cohort(), rider).join();
+    }
+}
