@@ -27,14 +27,14 @@ public final class Ledger implements Closeable {
     private static final Duration WATCH_PERIOD = Duration.ofMillis(50);
 
     private final Replica replica;
-    private final boolean alone;
+    private final LedgerConfig config;
     private Thread watcher;
     private volatile boolean closed;
     private volatile Tenure tenure;
 
     public Ledger(LedgerConfig config) throws IOException {
+        this.config = config;
         replica = new Replica(config);
-        alone = config.isAlone();
     }
 
     /** To be called once. Until then this coordinator replicates, but takes up no tenure. */
@@ -44,9 +44,10 @@ public final class Ledger implements Closeable {
 
     public Standing standing() {
         DivisionInfo raft = replica.info();
+        // A leader that is stepping down still names itself for a moment.
         Optional<String> leader = Optional.ofNullable(raft.getLeaderId())
-                .filter(_ -> !raft.isLeader())
-                .map(RaftPeerId::toString);
+                .map(RaftPeerId::toString)
+                .filter(config.peers()::containsKey);
         if (!raft.isAlive()) {
             return new Standing(Standing.Role.STOPPED, Optional.empty());
         }
@@ -104,6 +105,10 @@ public final class Ledger implements Closeable {
         }
     }
 
+    Mark mark() {
+        return replica.mark();
+    }
+
     private JobTable table() {
         return replica.machine().table();
     }
@@ -154,11 +159,11 @@ public final class Ledger implements Closeable {
     private void hold(Leadership leadership) throws IOException, ExecutionException, InterruptedException {
         long raftTerm = replica.info().getCurrentTerm();
         // The mark survives a lost disk, and the clock a lost machine.
-        long leastTerm = Math.max(replica.mark().ledTerm() + 1, System.currentTimeMillis());
+        long leastTerm = Math.max(mark().ledTerm() + 1, System.currentTimeMillis());
         long term = replica.append(new Entry(0, new Command.Inaugurate(leastTerm), Map.of()))
                 .get();
-        replica.mark().led(term);
-        Tenure held = new Tenure(replica, term, alone);
+        mark().led(term);
+        Tenure held = new Tenure(replica, term, config.isAlone());
         LOG.info("leading, in term {}", term);
         try {
             leadership.lead(held);

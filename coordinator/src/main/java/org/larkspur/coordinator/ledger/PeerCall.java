@@ -8,6 +8,8 @@ import java.io.IOException;
 enum PeerCall {
     VOTE,
     APPEND,
+    /** An empty append that waits for no disk, and whose reply promises nothing. */
+    PULSE,
     SNAPSHOT,
     WORD;
 

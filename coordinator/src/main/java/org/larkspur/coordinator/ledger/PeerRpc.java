@@ -62,6 +62,11 @@ final class PeerRpc implements RaftServerRpc {
         throw new IOException("leadership is never handed over");
     }
 
+    AppendEntriesReplyProto pulse(AppendEntriesRequestProto request) throws IOException {
+        return AppendEntriesReplyProto.parseFrom(
+                lineTo(request.getServerRequest()).call(PeerCall.PULSE, request.toByteArray()));
+    }
+
     /** Where all the other coordinators stand, taken together. */
     Position askWordOfPeers() throws IOException {
         Position furthest = Position.START;
@@ -74,19 +79,26 @@ final class PeerRpc implements RaftServerRpc {
     byte[] respond(PeerCall call, byte[] request) throws IOException, InterruptedException {
         byte[] reply = switch (call) {
             case VOTE -> vote(RequestVoteRequestProto.parseFrom(request)).toByteArray();
-            case APPEND -> append(AppendEntriesRequestProto.parseFrom(request)).toByteArray();
+            case APPEND, PULSE ->
+                append(AppendEntriesRequestProto.parseFrom(request)).toByteArray();
             case SNAPSHOT ->
                 install(InstallSnapshotRequestProto.parseFrom(request)).toByteArray();
             case WORD ->
                 probation.word().writeTo(ByteBuffer.allocate(Position.BYTES)).array();
         };
-        probation.keepMark();
+        if (call != PeerCall.PULSE) {
+            probation.keepMark();
+        }
         return reply;
     }
 
     private byte[] send(RaftRpcRequestProto envelope, PeerCall call, byte[] request) throws IOException {
         probation.keepMark();
-        return lines.get(envelope.getReplyId().toStringUtf8()).call(call, request);
+        return lineTo(envelope).call(call, request);
+    }
+
+    private PeerLine lineTo(RaftRpcRequestProto envelope) {
+        return lines.get(envelope.getReplyId().toStringUtf8());
     }
 
     private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {

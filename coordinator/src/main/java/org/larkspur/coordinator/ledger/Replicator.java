@@ -3,6 +3,7 @@ package org.larkspur.coordinator.ledger;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -14,6 +15,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +30,13 @@ final class Replicator extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
+    private static final Duration PULSE_PERIOD = Duration.ofMillis(500);
+    /** A leader that can replicate nothing for this long had better be replaced. */
+    private static final Duration LONGEST_STALL = Duration.ofSeconds(30);
+
     private boolean reachable = true;
+    private volatile boolean sending;
+    private volatile long lastProgress = System.nanoTime();
 
     Replicator(RaftServer.Division raft, LeaderState leader, FollowerInfo follower) {
         super(raft, leader, follower);
@@ -36,11 +44,13 @@ final class Replicator extends LogAppenderBase {
 
     @Override
     public void run() throws InterruptedException {
+        Thread.ofPlatform().name("ledger-pulse-" + getFollowerId()).daemon().start(this::pulseThroughStalls);
         while (isRunning()) {
             if (!shouldSendAppendEntries()) {
                 getEventAwaitForSignal().await(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
                 continue;
             }
+            sending = true;
             try {
                 if (canAppend()) {
                     append();
@@ -48,6 +58,7 @@ final class Replicator extends LogAppenderBase {
                     sendSnapshot(getServer().getStateMachine().getLatestSnapshot());
                 }
                 reachable = true;
+                lastProgress = System.nanoTime();
             } catch (IOException e) {
                 if (reachable && isRunning()) {
                     LOG.warn("replication to {} has paused: {}", getFollowerId(), e.getMessage());
@@ -55,6 +66,7 @@ final class Replicator extends LogAppenderBase {
                 reachable = false;
                 Thread.sleep(RETRY_PAUSE);
             }
+            sending = false;
         }
     }
 
@@ -66,6 +78,38 @@ final class Replicator extends LogAppenderBase {
     @Override
     public Comparator<Long> getCallIdComparator() {
         return CallId.getComparator();
+    }
+
+    /** Heartbeats queue behind appends, and so behind the disks. A slow sync must not look like a death. */
+    private void pulseThroughStalls() {
+        while (isRunning()) {
+            try {
+                Thread.sleep(PULSE_PERIOD);
+                // Only in a stall: a pulse puts off the next heartbeat, and that carries the commit index.
+                Duration stalled = Duration.ofNanos(System.nanoTime() - lastProgress);
+                if (sending && stalled.compareTo(LONGEST_STALL) < 0 && isRunning()) {
+                    pulse();
+                }
+            } catch (IOException e) {
+                LOG.debug("a pulse did not reach {}", getFollowerId(), e);
+            } catch (InterruptedException _) {
+                return;
+            }
+        }
+    }
+
+    private void pulse() throws IOException {
+        AppendEntriesRequestProto pulse =
+                getLeaderState()
+                        .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement())
+                        .toBuilder()
+                        .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                        .build();
+        AppendEntriesReplyProto reply = ((PeerRpc) getServerRpc()).pulse(pulse);
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+            deposed(reply.getTerm());
+        }
+        getFollower().updateLastRpcResponseTime();
     }
 
     /** Whether the log still holds the follower's next entry, and the term of the one before it. */
@@ -103,12 +147,8 @@ final class Replicator extends LogAppenderBase {
     }
 
     private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
-        // A heartbeat first: it costs little if the follower is down, and may show that it needs no snapshot.
-        AppendEntriesReplyProto probe =
-                getServerRpc().appendEntries(newAppendEntriesRequest(CallId.getAndIncrement(), true));
-        if (probe.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
-            deposed(probe.getTerm());
-        }
+        // No file is opened for a follower that is down.
+        pulse();
         LOG.info("sending {} the snapshot at {}", getFollowerId(), snapshot.getTermIndex());
         for (InstallSnapshotRequestProto chunk :
                 newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -102,8 +102,9 @@ final class Snapshots implements StateMachineStorage {
                 throw new IOException(pack.getKey() + " has been cut short");
             }
         }
-        Set<Path> needed = new HashSet<>(lengths.keySet());
-        needed.add(imageFile(lastEntry));
+        // The image is sent first, since the next snapshot deletes it.
+        Set<Path> needed = new LinkedHashSet<>(List.of(imageFile(lastEntry)));
+        needed.addAll(lengths.keySet());
         sync(folder);
         latest = new FileListSnapshotInfo(
                 needed.stream().map(file -> new FileInfo(file, null)).toList(), lastEntry);
