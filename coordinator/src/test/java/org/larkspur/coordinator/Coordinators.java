@@ -122,7 +122,8 @@ public final class Coordinators implements AutoCloseable {
     }
 
     public Node leaderAmong(List<Node> candidates) {
-        return await().atMost(PATIENCE)
+        return await().pollDelay(Duration.ZERO)
+                .atMost(PATIENCE)
                 .until(() -> candidates.stream().filter(Node::leads).findFirst(), Optional::isPresent)
                 .orElseThrow();
     }

@@ -1,0 +1,99 @@
+package org.larkspur.coordinator.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.Analyst;
+import org.larkspur.coordinator.Coordinators;
+import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.coordinator.ledger.Retention;
+
+class JobLimitsTest {
+    private static final String HOLD = "{'script': 'hold'}";
+    private static final Duration DAY = Duration.ofDays(1);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aFreedPlaceGoesToTheAnalystWithTheFewestRunning() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(3, 2, 100, 100, 9, DAY, 1000))) {
+            Analyst ada = cluster.leader().ada();
+            Analyst cy = cluster.leader().as("cy");
+            List<String> adas = Stream.generate(() -> ada.submit(HOLD)).limit(4).toList();
+            cluster.leader().as("bob").submit(HOLD);
+            String cys = cy.submit(HOLD);
+            await().until(() -> cluster.engine.started.size() == 3);
+            assertThat(ada.job(adas.get(2)).get("state").asText()).isEqualTo("QUEUED");
+            assertThat(ada.job(adas.get(2)).get("waiting_for").asText()).contains("an analyst may run 2");
+            assertThat(cy.job(cys).get("waiting_for").asText()).contains("the coordinator runs 3");
+
+            ada.delete("/v1/jobs/" + adas.get(0));
+            await().until(() -> cluster.engine.started.size() == 4);
+            assertThat(cluster.engine.started.getLast().job().name()).isEqualTo(cys);
+
+            assertThat(ada.delete("/v1/jobs/" + adas.get(2)).errorCode()).isEqualTo("CANCELLED");
+            cluster.engine.release.countDown();
+            assertThat(ada.awaitEnd(adas.get(3)).get("state").asText()).isEqualTo("COMPLETED");
+            assertThat(cluster.engine.requests).doesNotContainKey(new JobId(adas.get(2)));
+        }
+    }
+
+    @Test
+    void aFullQueueTurnsAwayNewJobsButNotRetries() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(1, 1, 3, 2, 9, DAY, 1000))) {
+            Analyst ada = cluster.leader().ada();
+            Analyst bob = cluster.leader().as("bob");
+            String first = ada.submit("{'script': 'hold', 'request_id': 'r'}");
+            ada.submit(HOLD);
+
+            assertThat(ada.post("/v1/jobs", HOLD).status()).isEqualTo(429);
+            assertThat(ada.submit("{'script': 'hold', 'request_id': 'r'}")).isEqualTo(first);
+            bob.submit(HOLD);
+            assertThat(bob.post("/v1/jobs", HOLD).errorCode()).isEqualTo("LIMIT_EXCEEDED");
+        }
+    }
+
+    @Test
+    void aJobThatRunsTooLongOrWritesTooMuchFails() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 9, Duration.ofSeconds(2), 1000))) {
+            Analyst ada = cluster.leader().ada();
+            JsonNode endless = ada.awaitEnd(ada.submit(HOLD));
+            JsonNode huge = ada.awaitEnd(ada.submit("{'script': 'draw', 'args': {'rows': 500}}"));
+
+            assertThat(endless.get("error").toString()).contains("LIMIT_EXCEEDED", "the longest allowed");
+            assertThat(huge.get("error").toString()).contains("LIMIT_EXCEEDED", "1003 cells");
+            await().until(() -> cluster.engine.interrupted.size() == 1);
+        }
+    }
+
+    @Test
+    void aJobThatOutlivesTooManyLeadersIsNotRunAgain() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 2, DAY, 1000))) {
+            Node node = cluster.leader();
+            String id = node.ada().submit(HOLD);
+            for (int attempt : List.of(1, 2)) {
+                await().until(() -> cluster.engine.started.size() == attempt);
+                node.stop();
+                node.start();
+            }
+
+            assertThat(cluster.leader().ada().awaitEnd(id).at("/error/code").asText())
+                    .isEqualTo("LIMIT_EXCEEDED");
+            assertThat(cluster.engine.started).hasSize(2);
+        }
+    }
+
+    private Coordinators start(JobLimits limits) throws IOException {
+        return new Coordinators(folder, 1, limits, Retention.STANDARD);
+    }
+}

@@ -1,0 +1,171 @@
+package org.larkspur.coordinator.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.larkspur.coordinator.Analyst;
+import org.larkspur.coordinator.Analyst.Reply;
+import org.larkspur.coordinator.Coordinators;
+import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.protocol.identity.Authority;
+import org.larkspur.protocol.identity.Credentials;
+
+/** Three coordinators whose disks are sound. Most of the time goes on waiting for elections, so tests share it. */
+@Execution(ExecutionMode.CONCURRENT)
+class FailoverTest {
+    @TempDir
+    Path folder;
+
+    private Coordinators cluster;
+    private Node first;
+
+    @BeforeEach
+    void start() throws IOException {
+        cluster = new Coordinators(folder, 3);
+        first = cluster.leader();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void aFollowerServesEndedJobsAndRedirectsAllElse() {
+        Node follower = cluster.others(first).getFirst();
+        String held = first.ada().submit("{'script': 'hold'}");
+        String done = first.ada().complete(1, 10);
+        await().until(() -> follower.ada().get("/v1/jobs/" + done).status() == 200);
+
+        follower.ada().assertDrawn(done, 1, 10);
+        assertThat(follower.ada().post("/v1/jobs", "{'script': 'draw'}").status())
+                .isEqualTo(307);
+        for (String path : List.of("/v1/jobs/" + held + "?wait=5", "/v1/jobs/unknown", "/v1/jobs", "/v1/datasets")) {
+            Reply reply = follower.ada().get(path);
+            assertThat(reply.status()).isEqualTo(307);
+            assertThat(reply.headers().firstValue("Location")).contains(first.uri() + path);
+        }
+    }
+
+    @Test
+    void theNextLeaderCarriesOnWhereAKilledOneStopped() throws IOException {
+        String done = first.ada().complete(1, 5000);
+        String held = first.ada().submit("{'script': 'hold', 'request_id': 'r'}");
+        await().until(() -> cluster.engine.started.size() == 2);
+
+        first.stop();
+        Analyst ada = cluster.leader().ada();
+        cluster.engine.release.countDown();
+
+        ada.assertDrawn(done, 1, 5000);
+        assertThat(ada.submit("{'script': 'hold', 'request_id': 'r'}")).isEqualTo(held);
+        assertThat(ada.awaitEnd(held).get("attempt").asInt()).isEqualTo(2);
+        assertThat(cluster.terms).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aLeaderThatIsCutOffAcknowledgesNothingAndDeniesNothing() throws Exception {
+        String held = first.ada().submit("{'script': 'hold'}");
+        await().until(() -> cluster.engine.started.size() == 1);
+
+        first.cut(true);
+        cluster.engine.release.countDown();
+        List<Callable<Reply>> requests = List.of(
+                () -> first.ada().post("/v1/jobs", "{'script': 'draw'}"),
+                () -> first.ada().get("/v1/jobs/" + held),
+                () -> first.ada().get("/v1/jobs/" + held + "?wait=60"),
+                () -> first.ada().get("/v1/jobs/" + held + "/outputs/drawn"),
+                () -> first.ada().delete("/v1/jobs/" + held),
+                () -> first.ada().get("/v1/jobs/unknown"));
+        try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Reply> reply : clients.invokeAll(requests)) {
+                assertThat(reply.get().status()).isEqualTo(503);
+            }
+        }
+        JsonNode ended = cluster.leaderAmong(cluster.others(first)).ada().awaitEnd(held);
+        assertThat(ended.get("state").asText()).isEqualTo("COMPLETED");
+        assertThat(ended.get("attempt").asInt()).isEqualTo(2);
+
+        first.cut(false);
+        await().atMost(Coordinators.PATIENCE)
+                .until(() -> first.ada().get("/v1/jobs/" + held).status() == 200);
+        assertThat(first.ada().job(held)).isEqualTo(ended);
+        assertThat(first.ada().get("/v1/jobs/" + held + "/outputs/attempt").body())
+                .contains("[2.0]");
+    }
+
+    @Test
+    void afterAllAreKilledAnyTwoComeBackByThemselves() throws IOException {
+        String done = first.ada().complete(1, 10);
+        String held = first.ada().submit("{'script': 'hold'}");
+        for (Node node : cluster.nodes) {
+            node.stop();
+        }
+
+        for (Node node : cluster.others(first)) {
+            node.start();
+        }
+        cluster.engine.release.countDown();
+
+        Analyst ada = cluster.leader().ada();
+        ada.assertDrawn(done, 1, 10);
+        assertThat(ada.awaitEnd(held).get("state").asText()).isEqualTo("COMPLETED");
+    }
+
+    /** Holding a mark's lock stalls its coordinator just where a slow sync would. */
+    @Test
+    void stalledDisksCauseNoElection() throws InterruptedException {
+        String held = first.ada().submit("{'script': 'hold'}");
+        await().until(() -> cluster.engine.started.size() == 1);
+
+        synchronized (cluster.nodes.get(0).ledger.mark()) {
+            synchronized (cluster.nodes.get(1).ledger.mark()) {
+                synchronized (cluster.nodes.get(2).ledger.mark()) {
+                    cluster.engine.release.countDown();
+                    Thread.sleep(Duration.ofSeconds(9));
+                }
+            }
+        }
+
+        assertThat(first.ada().awaitEnd(held).path("state").asText()).isEqualTo("COMPLETED");
+        assertThat(cluster.terms).hasSize(1);
+    }
+
+    @Test
+    void onlyAFellowCoordinatorIsAnsweredOnTheLedgerPort() throws IOException {
+        String fellow = cluster.others(first).getFirst().name;
+        Authority authority = Coordinators.AUTHORITY;
+        Credentials genuine = authority.issueToCoordinator(fellow, List.of("127.0.0.1"));
+        Credentials foreign = Authority.create().issueToCoordinator(fellow, List.of("127.0.0.1"));
+
+        assertThat(call(genuine)).hasSize(Position.BYTES);
+        for (Credentials impostor : List.of(
+                authority.issueToSite(fellow),
+                authority.issueToCoordinator("coordinator-9", List.of("127.0.0.1")),
+                new Credentials(genuine.authority(), foreign.certificate(), foreign.key()))) {
+            assertThatThrownBy(() -> call(impostor)).isInstanceOf(IOException.class);
+        }
+    }
+
+    private byte[] call(Credentials caller) throws IOException {
+        try (PeerLine line = new PeerLine(first.name, first.ledgerAddress, caller.sslContext())) {
+            return line.call(PeerCall.WORD, new byte[0]);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What can befall a disk. */
+final class Folders {
+    private Folders() {}
+
+    static void empty(Path folder) throws IOException {
+        for (Path path : walk(folder).reversed()) {
+            if (!path.equals(folder)) {
+                Files.delete(path);
+            }
+        }
+    }
+
+    static void copy(Path from, Path to) throws IOException {
+        empty(Files.createDirectories(to));
+        for (Path path : walk(from)) {
+            if (!path.equals(from)) {
+                Files.copy(path, to.resolve(from.relativize(path)));
+            }
+        }
+    }
+
+    static List<Path> named(Path folder, String prefix) throws IOException {
+        return walk(folder).stream()
+                .filter(path -> path.getFileName().toString().startsWith(prefix))
+                .toList();
+    }
+
+    static long size(Path folder) throws IOException {
+        return walk(folder).stream().mapToLong(path -> path.toFile().length()).sum();
+    }
+
+    static void flipByte(Path file, long position) throws IOException {
+        try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+            open.seek(position);
+            int old = open.read();
+            open.seek(position);
+            open.write(~old);
+        }
+    }
+
+    private static List<Path> walk(Path folder) throws IOException {
+        try (Stream<Path> paths = Files.walk(folder)) {
+            return paths.toList();
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package org.larkspur.coordinator.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+
+class JobTableTest {
+    private static final AnalystId ADA = new AnalystId("ada");
+    private static final JobId JOB = new JobId("job");
+
+    @TempDir
+    Path folder;
+
+    private Packs packs;
+    private JobTable table;
+
+    @BeforeEach
+    void open() {
+        packs = new Packs(folder);
+        table = new JobTable(JobTable.Image.EMPTY, new Retention(Duration.ofSeconds(100), 3, 20, 1), packs);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        packs.close();
+    }
+
+    @Test
+    void theFirstEndIsTheOnlyOne() throws IOException {
+        accept(JOB);
+        apply(new Command.Start(attempt(1), 2));
+        apply(new Command.Complete(attempt(1), 3), "result");
+        JobTable.Row ended = table.row(JOB).orElseThrow();
+
+        apply(new Command.Fail(JOB, 4), "late");
+        apply(new Command.Start(attempt(2), 5));
+        apply(new Command.Extend(attempt(1)), "late");
+        apply(new Command.Complete(attempt(2), 6), "late");
+
+        assertThat(table.row(JOB)).contains(ended);
+        assertThat(ended.job().outcome()).isEqualTo(Job.Outcome.COMPLETED);
+    }
+
+    @Test
+    void aResultHoldsNothingOfAnEarlierAttempt() throws IOException {
+        accept(JOB);
+        apply(new Command.Start(attempt(1), 2));
+        apply(new Command.Extend(attempt(1)), "old ");
+        apply(new Command.Start(attempt(2), 3));
+        apply(new Command.Extend(attempt(2)), "new ");
+        apply(new Command.Complete(attempt(1), 4), "old");
+        apply(new Command.Complete(attempt(2), 5), "result");
+
+        ByteArrayOutputStream outputs = new ByteArrayOutputStream();
+        for (Extent extent : table.row(JOB).orElseThrow().documents().get(Document.OUTPUTS)) {
+            outputs.write(packs.read(extent));
+        }
+        assertThat(outputs).hasToString("new result");
+    }
+
+    @Test
+    void anEntryFromAnEarlierTenureIsVoid() throws IOException {
+        apply(new Command.Inaugurate(50));
+        apply(new Command.Inaugurate(7));
+
+        assertThat(table.term()).isEqualTo(51);
+        assertThat(table.apply(new Entry(50, new Command.Accept(JOB, ADA, null, 1), Map.of())))
+                .isFalse();
+        assertThat(table.unfinished()).isEmpty();
+    }
+
+    @Test
+    void endedJobsAreForgottenByCountSizeAndAgeButUnfinishedOnesNever() throws IOException {
+        accept(JOB);
+        for (String name : List.of("a", "b", "c", "d")) {
+            end(name, 1000, "12345");
+        }
+        assertThat(kept()).containsExactly("b", "c", "d", "job");
+        assertThat(table.requested(ADA, "a")).isEmpty();
+
+        end("e", 2000, "123456789012345");
+        assertThat(kept()).containsExactly("d", "e", "job");
+
+        end("f", 101_001, "");
+        assertThat(kept()).containsExactly("e", "f", "job");
+    }
+
+    @Test
+    void anImageRestoresEverything() throws IOException {
+        apply(new Command.Inaugurate(50));
+        apply(new Command.Put("site/a", new byte[] {1, 2}));
+        accept(JOB);
+        end("a", 5, "12345");
+
+        JobTable.Image image = Entry.JSON.readValue(Entry.JSON.writeValueAsBytes(table.image()), JobTable.Image.class);
+        JobTable restored = new JobTable(image, Retention.STANDARD, packs);
+
+        assertThat(restored.term()).isEqualTo(50);
+        assertThat(restored.image().rows()).isEqualTo(table.image().rows());
+        assertThat(restored.requested(ADA, "a")).isPresent();
+        assertThat(restored.valuesWithPrefix("site/").get("site/a")).containsExactly(1, 2);
+    }
+
+    private List<String> kept() {
+        return table.jobsOf(ADA).stream().map(job -> job.id().name()).toList();
+    }
+
+    private void accept(JobId id) throws IOException {
+        apply(new Command.Accept(id, ADA, id.name(), 1));
+    }
+
+    private void end(String name, long time, String outputs) throws IOException {
+        accept(new JobId(name));
+        AttemptId attempt = new AttemptId(new JobId(name), 1);
+        apply(new Command.Start(attempt, time));
+        apply(new Command.Complete(attempt, time), outputs);
+    }
+
+    private static AttemptId attempt(int number) {
+        return new AttemptId(JOB, number);
+    }
+
+    private void apply(Command command) throws IOException {
+        table.apply(Entry.decode(new Entry(table.term(), command, Map.of()).encode()));
+    }
+
+    private void apply(Command command, String outputs) throws IOException {
+        Map<Document, byte[]> attached = Map.of(Document.OUTPUTS, outputs.getBytes(StandardCharsets.UTF_8));
+        table.apply(Entry.decode(new Entry(table.term(), command, attached).encode()));
+    }
+}

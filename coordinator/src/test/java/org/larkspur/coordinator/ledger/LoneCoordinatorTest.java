@@ -1,0 +1,123 @@
+package org.larkspur.coordinator.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.coordinator.Coordinators;
+import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.coordinator.jobs.JobLimits;
+
+class LoneCoordinatorTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aRestartKeepsResultsAndGivesUnfinishedJobsANewAttempt() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String done = node.ada().complete(1, 3000);
+            JsonNode before = node.ada().job(done);
+            String held = node.ada().submit("{'script': 'hold', 'request_id': 'r'}");
+            await().until(() -> cluster.engine.started.size() == 2);
+
+            restart(cluster);
+            cluster.engine.release.countDown();
+
+            assertThat(node.ada().job(done)).isEqualTo(before);
+            node.ada().assertDrawn(done, 1, 3000);
+            assertThat(node.ada().submit("{'script': 'hold', 'request_id': 'r'}"))
+                    .isEqualTo(held);
+            JsonNode job = node.ada().awaitEnd(held);
+            assertThat(job.get("attempt").asInt()).isEqualTo(2);
+            assertThat(job.at("/versions/lender-01").asText()).isEqualTo("v2");
+        }
+    }
+
+    @Test
+    void termsGrowEvenWhenTheDiskAndThenTheMarkAreLost() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            node.stop();
+            Folders.empty(node.stateDir);
+            Folders.empty(node.markDir);
+            restart(cluster);
+
+            // As if the clock had since been put back by a year.
+            node.stop();
+            long future = System.currentTimeMillis() + Duration.ofDays(365).toMillis();
+            try (Mark mark = new Mark(node.markDir)) {
+                mark.led(future);
+            }
+            Folders.empty(node.stateDir);
+            restart(cluster);
+
+            assertThat(cluster.terms).hasSize(3).isSorted().doesNotHaveDuplicates();
+            assertThat(cluster.terms.getLast()).isGreaterThan(future);
+            node.ada().complete(1, 1);
+        }
+    }
+
+    @Test
+    void theDiskHoldsOnlyWhatIsRetained() throws IOException {
+        Retention tenJobs = new Retention(Duration.ofDays(1), 10, Long.MAX_VALUE, 12);
+        try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, tenJobs)) {
+            Node node = cluster.leader();
+            List<String> ids = IntStream.range(0, 100)
+                    .mapToObj(seed -> node.ada().complete(seed, 1250))
+                    .toList();
+
+            restart(cluster);
+
+            assertThat(Folders.size(node.stateDir))
+                    .as("after 100 MB of results")
+                    .isLessThan(45_000_000);
+            assertThat(node.ada().get("/v1/jobs/" + ids.get(89)).status()).isEqualTo(404);
+            IntStream.range(90, 100).forEach(seed -> node.ada().assertDrawn(ids.get(seed), seed, 1250));
+        }
+    }
+
+    @Test
+    void aDamagedResultIsNeverServed() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String id = node.ada().complete(1, 1000);
+
+            Folders.flipByte(Folders.named(node.stateDir, "pack-").getFirst(), 400_000);
+
+            assertThat(node.ada().get("/v1/jobs/" + id + "/outputs/drawn").status())
+                    .isEqualTo(503);
+        }
+    }
+
+    @Test
+    void anEntryTornByACrashDoesNotKeepTheLedgerFromOpening() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String whole = node.ada().complete(1, 1);
+            String torn = node.ada().complete(2, 1000);
+            node.stop();
+
+            Folders.flipByte(Folders.named(node.stateDir, "log_inprogress").getFirst(), 400_000);
+            restart(cluster);
+
+            node.ada().assertDrawn(whole, 1, 1);
+            assertThat(node.ada().awaitEnd(torn).get("attempt").asInt()).isEqualTo(2);
+            restart(cluster);
+            node.ada().assertDrawn(torn, 2, 1000);
+        }
+    }
+
+    private static void restart(Coordinators cluster) throws IOException {
+        cluster.nodes.getFirst().stop();
+        cluster.nodes.getFirst().start();
+        cluster.leader();
+    }
+}

@@ -1,0 +1,186 @@
+package org.larkspur.coordinator.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.larkspur.coordinator.Coordinators;
+import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.coordinator.jobs.JobLimits;
+
+/** Three coordinators, of which one comes back with less than it had. */
+@Execution(ExecutionMode.CONCURRENT)
+class LostDiskTest {
+    /** More than two rounds of elections. */
+    private static final Duration TIME_TO_ELECT = Duration.ofSeconds(9);
+
+    enum Loss {
+        OLD_DISK,
+        EMPTY_DISK,
+        EMPTY_DISK_AND_NO_MARK,
+        OLD_DISK_AND_NO_MARK
+    }
+
+    @TempDir
+    Path folder;
+
+    /**
+     * A result is on two disks only. One loses it and the other goes down, which leaves a majority that has never heard
+     * of it. Plain Raft would elect one of those, and the result would be gone.
+     */
+    @ParameterizedTest
+    @EnumSource
+    void aMajorityThatLacksAResultElectsNobody(Loss loss) throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node leader = cluster.leader();
+            Node victim = cluster.others(leader).getFirst();
+            Node laggard = cluster.others(leader).getLast();
+            String early = leader.ada().complete(1, 10);
+            awaitServed(laggard, early);
+            backUp(victim, early);
+            laggard.stop();
+            String late = leader.ada().complete(2, 10);
+            leader.stop();
+            suffer(victim, loss);
+            laggard.start();
+
+            await().during(TIME_TO_ELECT)
+                    .atMost(Coordinators.PATIENCE)
+                    .failFast(() -> victim.leads() || laggard.leads())
+                    .until(() -> victim.ada().get("/v1/jobs/" + early).status() == 503
+                            && laggard.ada().get("/v1/jobs/" + late).status() == 503);
+
+            leader.start();
+            awaitServed(victim, late);
+            victim.ada().assertDrawn(late, 2, 10);
+            cluster.leader().ada().assertDrawn(early, 1, 10);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFollowerCatchesUpAndThenCountsAgain(Loss loss) throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node leader = cluster.leader();
+            Node victim = cluster.others(leader).getFirst();
+            backUp(victim, leader.ada().complete(1, 10));
+            String late = leader.ada().complete(2, 10);
+            awaitServed(victim, late);
+
+            suffer(victim, loss);
+            victim.awaitRole(Standing.Role.FOLLOWER);
+            assertThat(cluster.terms).as("the leader was not disturbed").hasSize(1);
+            leader.stop();
+
+            cluster.leader().ada().assertDrawn(late, 2, 10);
+            cluster.leader().ada().complete(3, 10);
+        }
+    }
+
+    @Test
+    void aLeaderThatReturnsWithAnOldDiskFollows() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node victim = cluster.leader();
+            String early = victim.ada().complete(1, 10);
+            Folders.copy(victim.stateDir, folder.resolve("backup"));
+            String late = victim.ada().complete(2, 10);
+
+            suffer(victim, Loss.OLD_DISK);
+
+            assertThat(cluster.leader()).isNotSameAs(victim);
+            awaitServed(victim, late);
+            victim.ada().assertDrawn(early, 1, 10);
+        }
+    }
+
+    /** Each in turn, so that in the end every copy has come through a snapshot. */
+    @Test
+    void disksAreRefilledFromSnapshotsOnceTheLogIsCut() throws IOException {
+        Retention shortLog = new Retention(Duration.ofDays(1), 1000, Long.MAX_VALUE, 8);
+        try (Coordinators cluster = new Coordinators(folder, 3, JobLimits.STANDARD, shortLog)) {
+            Node leader = cluster.leader();
+            Node stale = cluster.others(leader).getFirst();
+            Node damaged = cluster.others(leader).getLast();
+            List<String> ids = new ArrayList<>(List.of(leader.ada().complete(0, 2500)));
+            backUp(stale, ids.getFirst());
+            IntStream.range(1, 12).forEach(seed -> ids.add(leader.ada().complete(seed, 2500)));
+            assertThat(Folders.named(leader.stateDir, "log_0-"))
+                    .as("the start of the log")
+                    .isEmpty();
+
+            suffer(stale, Loss.OLD_DISK);
+            awaitServed(stale, ids.getLast());
+            awaitServed(damaged, ids.getLast());
+            damaged.stop();
+            Folders.flipByte(Folders.named(damaged.stateDir, "image-").getFirst(), 40);
+            damaged.start();
+            awaitServed(damaged, ids.getLast());
+            suffer(leader, Loss.EMPTY_DISK);
+
+            for (Node node : cluster.nodes) {
+                awaitServed(node, ids.getLast());
+                node.stop();
+                node.start();
+                awaitServed(node, ids.getLast());
+                IntStream.range(0, 12).forEach(seed -> node.ada().assertDrawn(ids.get(seed), seed, 2500));
+            }
+        }
+    }
+
+    @Test
+    void twoLostDisksAreRestoredByCopyingTheThird() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node survivor = cluster.leader();
+            String done = survivor.ada().complete(1, 10);
+            for (Node node : cluster.nodes) {
+                node.stop();
+            }
+
+            for (Node node : cluster.others(survivor)) {
+                Folders.copy(survivor.stateDir, node.stateDir);
+                node.start();
+            }
+
+            cluster.leader().ada().assertDrawn(done, 1, 10);
+        }
+    }
+
+    private void backUp(Node node, String lastJob) throws IOException {
+        awaitServed(node, lastJob);
+        node.stop();
+        Folders.copy(node.stateDir, folder.resolve("backup"));
+        node.start();
+    }
+
+    private void suffer(Node node, Loss loss) throws IOException {
+        node.stop();
+        switch (loss) {
+            case OLD_DISK, OLD_DISK_AND_NO_MARK -> Folders.copy(folder.resolve("backup"), node.stateDir);
+            case EMPTY_DISK, EMPTY_DISK_AND_NO_MARK -> Folders.empty(node.stateDir);
+        }
+        if (loss == Loss.EMPTY_DISK_AND_NO_MARK || loss == Loss.OLD_DISK_AND_NO_MARK) {
+            Folders.empty(node.markDir);
+        }
+        node.start();
+    }
+
+    /** On the way the node may redirect or be unavailable, but it must never deny the job. */
+    private static void awaitServed(Node node, String id) {
+        await().atMost(Coordinators.PATIENCE).until(() -> {
+            int status = node.ada().get("/v1/jobs/" + id).status();
+            assertThat(status).isIn(200, 307, 503);
+            return status == 200;
+        });
+    }
+}
