@@ -130,7 +130,9 @@ final class ParquetSource implements RowSource {
         settings.put("autoload_known_extensions", "false");
         settings.put("enable_external_file_cache", "false");
         settings.put("temp_directory", "");
-        settings.put("memory_limit", "2GB");
+        // Memory then follows the size of one row group, which is the writer's choice, and not that of the file.
+        settings.put("read_ahead_depth", "0");
+        settings.put("memory_limit", "8GB");
         settings.put("threads", "1");
         settings.put("jdbc_stream_results", "true");
         return DriverManager.getConnection("jdbc:duckdb:", settings);

@@ -31,7 +31,11 @@ public final class ImportProcess {
     static List<TableId> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException, ImportException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xms64m",
                 "-Xmx768m",
+                // With AVX-512 this intrinsic can make SHA-256 a hundred times slower (journal/0029).
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:DisableIntrinsic=_digestBase_implCompressMB",
                 "-XX:+UseSerialGC",
                 "-XX:-CreateCoredumpOnCrash",
                 "-XX:ErrorFile=" + scratch.resolve("crash.log"),
