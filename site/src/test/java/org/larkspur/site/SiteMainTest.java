@@ -1,0 +1,186 @@
+package org.larkspur.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.protocol.identity.Authority;
+import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.source.ImportException;
+
+/** A site as its operator meets it: a process, with no coordinator in reach. */
+@Timeout(180)
+class SiteMainTest {
+    private final HttpClient http = HttpClient.newHttpClient();
+    private final List<Process> started = new ArrayList<>();
+
+    @TempDir
+    Path root;
+
+    private SiteConfig config;
+
+    @BeforeEach
+    void configure() throws IOException {
+        Authority.create().issueToSite("lender-01").save(root);
+        SitePolicy.OPEN.write(root.resolve("policy.json"));
+        try (ServerSocket free = new ServerSocket(0)) {
+            config = new SiteConfig(
+                    "lender-01",
+                    root.resolve("state"),
+                    loans("source", 1),
+                    root.resolve("log"),
+                    root.resolve("log-copy"),
+                    root.resolve("marks"),
+                    root.resolve("policy.json"),
+                    new SiteConfig.Tls(root.resolve("cert.pem"), root.resolve("key.pem"), root.resolve("ca.pem")),
+                    Files.writeString(root.resolve("shared.key"), "known to all the sites"),
+                    Files.writeString(root.resolve("own.key"), "known only to this site"),
+                    List.of(),
+                    64 << 20,
+                    1,
+                    new SiteConfig.Http("127.0.0.1", free.getLocalPort()));
+        }
+        config.write(root.resolve("site.json"));
+    }
+
+    @AfterEach
+    void stop() {
+        started.forEach(site -> site.destroyForcibly().onExit().join());
+        http.close();
+    }
+
+    @Test
+    void publishesAndStillServesThatVersionAfterAKillAndALostDisk() throws Exception {
+        Process site = start();
+        DataVersion second = SiteAdmin.publish(config, loans("next", 2));
+        assertThat(get("/health")).contains(second.name());
+        assertThat(get("/metrics"))
+                .containsPattern("(?m)^larkspur_site_row_memory_peak_bytes \\d")
+                .containsPattern("(?m)^larkspur_site_intermediates 0")
+                .containsPattern("(?m)^larkspur_site_scanned_bytes_total \\d")
+                .containsPattern("(?m)^larkspur_site_cpu_seconds_total \\d");
+        assertThat(output(start())).contains("error: lender-01 is running already");
+
+        site.destroyForcibly().waitFor();
+        Files.move(config.stateDir(), root.resolve("lost"));
+        site = start();
+        await(() -> get("/health").contains(second.name()));
+
+        site.destroy();
+        site.waitFor();
+        assertThat(config.boundaryLog().resolve("head.seal")).exists();
+    }
+
+    @Test
+    void refusesBadDataAndStrangers() throws Exception {
+        start();
+        Path bad = loans("bad", 2);
+        Files.writeString(bad.resolve("loans.csv"), "7,3\n", StandardOpenOption.APPEND);
+        assertThatThrownBy(() -> SiteAdmin.publish(config, bad))
+                .isInstanceOf(ImportException.class)
+                .hasMessageStartingWith(bad.resolve("loans.csv") + ": column 'key' has a duplicate");
+
+        String before = get("/health");
+        HttpRequest forged = HttpRequest.newBuilder(address("/publish"))
+                .header("Authorization", SiteAdmin.proof(config, bad.toString()))
+                .POST(BodyPublishers.ofString(loans("good", 2).toString()))
+                .build();
+        assertThat(http.send(forged, BodyHandlers.discarding()).statusCode()).isEqualTo(403);
+        assertThat(get("/health")).isEqualTo(before);
+    }
+
+    @Test
+    void healsATableThatIsDamagedWhileItRuns() throws Exception {
+        start();
+        await(() -> get("/health").contains("serving"));
+        String healthy = get("/health");
+        Path table;
+        try (Stream<Path> tables = Files.list(config.stateDir().resolve("store/tables"))) {
+            table = tables.findAny().orElseThrow();
+        }
+        byte[] sound = Files.readAllBytes(table);
+        Files.write(table, new byte[] {1, 2, 3}, StandardOpenOption.WRITE);
+        await(() -> Arrays.equals(Files.readAllBytes(table), sound)
+                && get("/health").equals(healthy));
+    }
+
+    @Test
+    void aBadFirstVersionEndsTheSiteWithOneLine() throws Exception {
+        Path file = Files.writeString(config.sourceDir().resolve("loans.csv"), "id,a\n1,2\n");
+        assertThat(output(start()))
+                .contains("error: " + file + ": column 'key' is missing\n")
+                .doesNotContain("\tat ");
+    }
+
+    private Process start() throws IOException {
+        Process site = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--add-modules=jdk.incubator.vector",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        SiteMain.class.getName(),
+                        root.resolve("site.json").toString())
+                .redirectErrorStream(true)
+                .redirectOutput(root.resolve("output-" + started.size()).toFile())
+                .start();
+        started.add(site);
+        return site;
+    }
+
+    private String output(Process failing) throws IOException, InterruptedException {
+        assertThat(failing.waitFor()).isEqualTo(1);
+        return Files.readString(root.resolve("output-" + started.indexOf(failing)));
+    }
+
+    private Path loans(String folder, int value) throws IOException {
+        Path path = Files.createDirectory(root.resolve(folder));
+        Files.writeString(
+                path.resolve("loans.csv"),
+                IntStream.range(0, 100)
+                        .mapToObj(key -> key + "," + value + "\n")
+                        .collect(Collectors.joining("", "key,a\n", "")));
+        return path;
+    }
+
+    private String get(String path) throws IOException, InterruptedException {
+        try {
+            return http.send(HttpRequest.newBuilder(address(path)).build(), BodyHandlers.ofString())
+                    .body();
+        } catch (ConnectException e) {
+            return "not listening";
+        }
+    }
+
+    private URI address(String path) {
+        return URI.create("http://127.0.0.1:" + config.http().port() + path);
+    }
+
+    private static void await(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(50);
+        }
+    }
+}
