@@ -26,6 +26,11 @@
       <version>${jmh.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.ojalgo</groupId>
+      <artifactId>ojalgo</artifactId>
+      <version>55.0.1</version>
+    </dependency>
   </dependencies>
 
   <build>

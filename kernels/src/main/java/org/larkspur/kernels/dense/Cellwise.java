@@ -1,0 +1,69 @@
+package org.larkspur.kernels.dense;
+
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+
+/** Element-wise functions. An operand of one row or one column is repeated to fit the others. */
+public final class Cellwise {
+    private Cellwise() {}
+
+    public static Matrix map(UnaryOp function, Matrix input) {
+        double[] cells = input.values();
+        double[] result = new double[cells.length];
+        for (int i = 0; i < cells.length; i++) {
+            result[i] = function.apply(cells[i]);
+        }
+        return new Matrix(input.rows(), input.cols(), result);
+    }
+
+    public static Matrix zip(BinaryOp function, Matrix left, Matrix right) {
+        int rows = left.rows() == 1 ? right.rows() : left.rows();
+        int cols = left.cols() == 1 ? right.cols() : left.cols();
+        double[] result = new double[rows * cols];
+        double[] x = left.values().length == 1
+                ? left.values()
+                : repeat(left, rows, cols).values();
+        double[] y = right.values().length == 1
+                ? right.values()
+                : repeat(right, rows, cols).values();
+        int xStep = x.length == 1 ? 0 : 1;
+        int yStep = y.length == 1 ? 0 : 1;
+        for (int i = 0; i < result.length; i++) {
+            result[i] = function.apply(x[i * xStep], y[i * yStep]);
+        }
+        return new Matrix(rows, cols, result);
+    }
+
+    /** The three operands have one shape. */
+    public static Matrix choose(Matrix test, Matrix ifTrue, Matrix ifFalse) {
+        double[] result = new double[test.values().length];
+        for (int i = 0; i < result.length; i++) {
+            result[i] = (test.values()[i] != 0 ? ifTrue : ifFalse).values()[i];
+        }
+        return new Matrix(test.rows(), test.cols(), result);
+    }
+
+    public static Matrix repeat(Matrix input, int rows, int cols) {
+        if (input.rows() == rows && input.cols() == cols) {
+            return input;
+        }
+        return tabulate(rows, cols, (row, col) -> input.get(input.rows() == 1 ? 0 : row, input.cols() == 1 ? 0 : col));
+    }
+
+    /** Asks for the cells in row-major order. */
+    public static Matrix tabulate(int rows, int cols, Cell cell) {
+        double[] values = new double[Math.multiplyExact(rows, cols)];
+        for (int row = 0; row < rows; row++) {
+            for (int col = 0; col < cols; col++) {
+                values[row * cols + col] = cell.at(row, col);
+            }
+        }
+        return new Matrix(rows, cols, values);
+    }
+
+    @FunctionalInterface
+    public interface Cell {
+        double at(int row, int col);
+    }
+}
