@@ -20,5 +20,18 @@
       <groupId>org.larkspur</groupId>
       <artifactId>larkspur-kernels</artifactId>
     </dependency>
+    <!-- Only for the DML scripts inside it, which the tests run unchanged. -->
+    <dependency>
+      <groupId>org.apache.systemds</groupId>
+      <artifactId>systemds</artifactId>
+      <version>3.3.0</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 </project>

@@ -2,18 +2,30 @@ package org.larkspur.language;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.language.machine.DryRun;
+import org.larkspur.language.machine.Run;
+import org.larkspur.language.program.Program;
+import org.larkspur.language.value.Datasets;
 
 /** A compiled DML script. It is immutable, and may be shared between threads. */
 public final class Script {
-    private Script() {}
+    private final Program program;
+
+    private Script(Program program) {
+        this.program = program;
+    }
 
     /** @throws LarkspurException if the text is not DML, or uses a name that it never defines */
     public static Script compile(String text) {
-        throw new UnsupportedOperationException();
+        return new Script(Program.compile(text));
     }
 
     /** An argument is a Long, a Double, a Boolean or a String. */
@@ -22,7 +34,7 @@ public final class Script {
     }
 
     public Execution start(Map<String, Object> args, Catalog catalog, Rounding rounding, Speculation speculation) {
-        throw new UnsupportedOperationException();
+        return new Run(program, args, new Datasets.Federated(catalog), rounding, speculation);
     }
 
     public Rehearsal rehearse(Map<String, Object> args, Catalog catalog) {
@@ -30,16 +42,21 @@ public final class Script {
     }
 
     public Rehearsal rehearse(Map<String, Object> args, Catalog catalog, Speculation speculation) {
-        throw new UnsupportedOperationException();
+        return new DryRun(program, args, catalog, speculation);
     }
 
-    /** The catalog's datasets that the script might read. */
+    /** The catalog's datasets that the script might read. A name that the script computes might be any of them. */
     public Set<DatasetName> datasets(Map<String, Object> args, Catalog catalog) {
-        throw new UnsupportedOperationException();
+        Predicate<String> mayBeRead = program.readNames().given(args);
+        return catalog.datasets().stream()
+                .map(FederationMap::dataset)
+                .filter(dataset -> mayBeRead.test(dataset.name()))
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Runs on whole matrices in this process, with no rewrites, no privacy rules and no limit on memory. */
     public Progress.Finished runPooled(Map<String, Object> args, Function<DatasetName, Matrix> data) {
-        throw new UnsupportedOperationException();
+        return (Progress.Finished)
+                new Run(program, args, new Datasets.Pooled(data), Rounding.NONE, Speculation.OFF).advance();
     }
 }

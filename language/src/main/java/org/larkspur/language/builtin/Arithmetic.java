@@ -1,0 +1,125 @@
+package org.larkspur.language.builtin;
+
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.language.operator.Axis;
+import org.larkspur.language.operator.Elementwise;
+import org.larkspur.language.operator.Folds;
+import org.larkspur.language.operator.MatrixProduct;
+import org.larkspur.language.operator.Shapes;
+import org.larkspur.language.operator.Wording;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Text;
+import org.larkspur.language.value.Value;
+
+/** The operators, and the functions of cells. They run wherever their operands are. */
+final class Arithmetic {
+    private Arithmetic() {}
+
+    static void defineIn(Library library) {
+        for (BinaryOp function : EnumSet.complementOf(EnumSet.of(BinaryOp.MIN, BinaryOp.MAX))) {
+            library.define(function.symbol(), "x, y", call -> operator(call, function));
+        }
+        for (UnaryOp function : UnaryOp.values()) {
+            switch (function) {
+                case NEGATE -> library.define("unary -", "x", 1, call -> unary(call, function, "x"));
+                case LOG -> library.define("log", "x, base?", Arithmetic::log);
+                default -> library.define(namesOf(function), "X", call -> unary(call, function, "X"));
+            }
+        }
+        library.define("%*%", "x, y", call -> MatrixProduct.times(call.graph(), call.value("x"), call.value("y")));
+        library.define("ifelse", "test, yes, no", Arithmetic::ifElse);
+        library.define("outer", "x, y, op", Arithmetic::outer);
+        library.define("ppred", "x, y, op", call -> call.apply(named(call), call.value("x"), call.value("y")));
+        library.define(
+                "replace",
+                "target, pattern, replacement",
+                call -> Elementwise.choose(
+                        call.graph(), matches(call), call.scalar("replacement"), call.value("target")));
+        library.define(
+                "contains",
+                "target, pattern",
+                call -> call.apply(
+                        BinaryOp.GREATER,
+                        Folds.fold(call.graph(), RowFold.SUM, Axis.ALL, matches(call)),
+                        Central.ZERO));
+    }
+
+    private static String namesOf(UnaryOp function) {
+        return switch (function) {
+            case NOT -> "!";
+            case CEIL -> "ceil ceiling";
+            case IS_NAN -> "is.nan isNaN is.na isNA";
+            case IS_INFINITE -> "is.infinite isInf";
+            default -> function.name().toLowerCase(Locale.ROOT);
+        };
+    }
+
+    private static Value unary(Call call, UnaryOp function, String parameter) {
+        return Elementwise.unary(call.graph(), function, call.value(parameter));
+    }
+
+    private static Value operator(Call call, BinaryOp function) {
+        Value left = call.value("x");
+        Value right = call.value("y");
+        if (left instanceof Text || right instanceof Text) {
+            if (function == BinaryOp.ADD) {
+                return Wording.join(call.graph(), call.wording(left), call.wording(right));
+            }
+            if (function == BinaryOp.EQUAL || function == BinaryOp.NOT_EQUAL) {
+                return Central.truth(call.text("x").equals(call.text("y")) == (function == BinaryOp.EQUAL));
+            }
+        }
+        return call.apply(function, left, right);
+    }
+
+    private static Value log(Call call) {
+        Value natural = unary(call, UnaryOp.LOG, "x");
+        return call.has("base") ? call.apply(BinaryOp.DIVIDE, natural, unary(call, UnaryOp.LOG, "base")) : natural;
+    }
+
+    /** A test that is a plain truth value picks between whole matrices, whatever their shapes, as it does strings. */
+    private static Value ifElse(Call call) {
+        Value yes = call.value("yes");
+        Value no = call.value("no");
+        boolean decided = call.value("test") instanceof Central test && test.isScalar() && test.isKnown();
+        if (yes instanceof Text || no instanceof Text || (decided && !isScalar(yes) && !isScalar(no))) {
+            return call.number("test") != 0 ? yes : no;
+        }
+        return Elementwise.choose(call.graph(), call.value("test"), yes, no);
+    }
+
+    private static boolean isScalar(Value value) {
+        return value instanceof Central central && central.isScalar();
+    }
+
+    private static Value outer(Call call) {
+        Value column = call.value("x");
+        Value row = call.value("y");
+        Central width = Shapes.width(call.graph(), column);
+        Central height = Shapes.height(call.graph(), row);
+        if (!width.isKnown() || width.number() != 1 || !height.isKnown() || height.number() != 1) {
+            throw Errors.shapes("outer, which takes a column and a row,", column, row);
+        }
+        return call.apply(named(call), column, row);
+    }
+
+    private static BinaryOp named(Call call) {
+        String symbol = call.text("op");
+        return Stream.of(BinaryOp.values())
+                .filter(function -> function.symbol().equals(symbol))
+                .findAny()
+                .orElseThrow(() -> Errors.script("op is not an operator", "Give one such as \"==\" or \"*\"."));
+    }
+
+    private static Value matches(Call call) {
+        return Double.isNaN(call.number("pattern"))
+                ? unary(call, UnaryOp.IS_NAN, "target")
+                : call.apply(BinaryOp.EQUAL, call.value("target"), call.scalar("pattern"));
+    }
+}

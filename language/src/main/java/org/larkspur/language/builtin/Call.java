@@ -1,0 +1,123 @@
+package org.larkspur.language.builtin;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.operator.Elementwise;
+import org.larkspur.language.operator.Shapes;
+import org.larkspur.language.operator.Span;
+import org.larkspur.language.operator.Wording;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Text;
+import org.larkspur.language.value.Value;
+
+/** The operands of one call of a built-in. Reading one as a number or a string waits until it is known. */
+public final class Call {
+    private final Graph graph;
+    private final Builtin builtin;
+    private final Value[] operands;
+    private final List<String> furtherNames;
+
+    /** @param operands one for each parameter, null if it is not given, and then the further ones */
+    public Call(Graph graph, Builtin builtin, Value[] operands, List<String> furtherNames) {
+        this.graph = graph;
+        this.builtin = builtin;
+        this.operands = operands;
+        this.furtherNames = furtherNames;
+    }
+
+    Graph graph() {
+        return graph;
+    }
+
+    String name() {
+        return builtin.name();
+    }
+
+    Value value(String parameter) {
+        return operands[builtin.parameters().indexOf(parameter)];
+    }
+
+    Optional<Value> optional(String parameter) {
+        return Optional.ofNullable(value(parameter));
+    }
+
+    boolean has(String parameter) {
+        return value(parameter) != null;
+    }
+
+    List<Value> further() {
+        return Arrays.asList(operands).subList(builtin.parameters().size(), operands.length);
+    }
+
+    List<String> furtherNames() {
+        return furtherNames;
+    }
+
+    List<Value> all() {
+        return Stream.of(operands).filter(Objects::nonNull).toList();
+    }
+
+    Central central(String parameter) {
+        return Shapes.central(graph, value(parameter), name());
+    }
+
+    Central square(String parameter) {
+        Central matrix = central(parameter);
+        if (matrix.rows() != matrix.cols() || matrix.rows() == 0) {
+            throw Errors.script(name() + " needs a square matrix, not " + matrix.description(), "Check its shape.");
+        }
+        return matrix;
+    }
+
+    Central scalar(String parameter) {
+        return Shapes.scalar(graph, value(parameter), name());
+    }
+
+    double number(String parameter) {
+        return graph.need(scalar(parameter)).get(0, 0);
+    }
+
+    double number(String parameter, double fallback) {
+        return has(parameter) ? number(parameter) : fallback;
+    }
+
+    boolean flag(String parameter, boolean fallback) {
+        return has(parameter) ? number(parameter) != 0 : fallback;
+    }
+
+    long size(String parameter) {
+        double size = number(parameter);
+        if (!(size >= 0)) {
+            throw Errors.script(name() + " cannot take a negative " + parameter, "Give a whole number from 0.");
+        }
+        return Span.whole(size);
+    }
+
+    String text(String parameter) {
+        return graph.need(wording(value(parameter)).characters());
+    }
+
+    String text(String parameter, String fallback) {
+        return has(parameter) ? text(parameter) : fallback;
+    }
+
+    Text wording(Value value) {
+        return Wording.of(graph, value, Wording.Layout.USUAL, name());
+    }
+
+    Value apply(BinaryOp function, Value left, Value right) {
+        return Elementwise.binary(graph, function, left, right);
+    }
+
+    /** A central result, cell by cell. The cells may read the inputs. */
+    Central tabulate(long rows, long cols, Cellwise.Cell cell, Central... inputs) {
+        return graph.matrix(name(), rows, cols, () -> Cellwise.tabulate((int) rows, (int) cols, cell), inputs);
+    }
+}

@@ -1,0 +1,77 @@
+package org.larkspur.language.builtin;
+
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.language.operator.Wording;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Text;
+import org.larkspur.language.value.Value;
+
+/** All that a script can do besides computing. It deals in names only, and never touches a file. */
+final class InputOutput {
+    private static final int MAX_NAME = 256;
+    private static final int MAX_DECIMALS = 400;
+
+    private InputOutput() {}
+
+    static void defineIn(Library library) {
+        library.define("read", "name, data_type?, ...", InputOutput::read);
+        library.defineEffect("write", "value, name, ...", InputOutput::write);
+        library.defineEffect("print", "value?, ...", InputOutput::print);
+        library.define("toString", "target, rows?, cols?, decimal?, sparse?, sep?, linesep?", InputOutput::toText);
+        library.defineEffect("stop", "message?", call -> {
+            throw Errors.script(call.text("message", "the script stopped"), "The script called stop.");
+        });
+        library.defineEffect("assert", "condition", call -> {
+            Central holds = call.scalar("condition");
+            call.graph()
+                    .check(
+                            () -> holds.number() != 0,
+                            () -> Errors.script("the assertion failed", "See its line."),
+                            holds);
+        });
+    }
+
+    private static Value read(Call call) {
+        if (!call.text("data_type", "matrix").equals("matrix")) {
+            throw Errors.unsupported("reading anything but a matrix", "Pass scalars as arguments.");
+        }
+        DatasetName dataset;
+        try {
+            dataset = new DatasetName(call.text("name"));
+        } catch (IllegalArgumentException _) {
+            throw Errors.script("read takes the name of a dataset, not a path", "Pass the name, such as X=loans.");
+        }
+        return call.graph().datasets().read(call.graph(), dataset);
+    }
+
+    private static void write(Call call) {
+        if (call.value("value") instanceof Text) {
+            throw Errors.unsupported("writing a string", "Print it instead.");
+        }
+        Central value = call.central("value");
+        String name = call.text("name");
+        if (name.isEmpty() || name.length() > MAX_NAME || name.chars().anyMatch(Character::isISOControl)) {
+            throw Errors.script("an output's name is 1 to " + MAX_NAME + " printable characters", "Shorten it.");
+        }
+        call.graph().effects().write(name, value, call.graph().line());
+    }
+
+    private static void print(Call call) {
+        Text first = call.wording(call.optional("value").orElse(Text.of("")));
+        call.graph()
+                .effects()
+                .print(call.further().isEmpty() ? first : Wording.format(call.graph(), first, call.further()));
+    }
+
+    private static Value toText(Call call) {
+        Wording.Layout usual = Wording.Layout.USUAL;
+        Wording.Layout layout = new Wording.Layout(
+                (int) call.number("rows", usual.rows()),
+                (int) call.number("cols", usual.cols()),
+                Math.clamp((long) call.number("decimal", usual.decimals()), 0, MAX_DECIMALS),
+                call.text("sep", usual.separator()),
+                call.text("linesep", usual.lineSeparator()));
+        return Wording.of(call.graph(), call.value("target"), layout, call.name());
+    }
+}

@@ -1,0 +1,132 @@
+package org.larkspur.language.builtin;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.dense.Solvers;
+import org.larkspur.kernels.dense.Spectra;
+import org.larkspur.language.operator.Axis;
+import org.larkspur.language.operator.Disturbance;
+import org.larkspur.language.operator.Folds;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Diagonal;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Items;
+import org.larkspur.language.value.Lazy;
+import org.larkspur.language.value.Rows;
+import org.larkspur.language.value.Value;
+
+/** Solvers, decompositions and diagonals, on central values. */
+final class LinearAlgebra {
+    private LinearAlgebra() {}
+
+    static void defineIn(Library library) {
+        library.define("solve", "A, b", LinearAlgebra::solve);
+        library.define("inv inverse", "A", call -> ofSquare(call, Solvers::inverse));
+        library.define("cholesky", "A", call -> ofSquare(call, Solvers::cholesky));
+        library.define("det", "A", LinearAlgebra::determinant);
+        library.define("eigen", "A", 2, LinearAlgebra::eigen);
+        library.define("svd", "A", 3, LinearAlgebra::singular);
+        library.define("diag", "X", LinearAlgebra::diagonal);
+        library.define(
+                "trace",
+                "X",
+                call -> Folds.fold(call.graph(), RowFold.SUM, Axis.ALL, diagonalOf(call, call.square("X"))));
+        library.define("lower.tri", "target, diag?, values?", call -> triangle(call, 1));
+        library.define("upper.tri", "target, diag?, values?", call -> triangle(call, -1));
+    }
+
+    /** The input of a decomposition, paid for. */
+    private static Matrix input(Graph graph, Central matrix) {
+        graph.meter().work((double) matrix.size() * Math.min(matrix.rows(), matrix.cols()));
+        return Disturbance.input(graph.rounding(), matrix.matrix());
+    }
+
+    private static Value solve(Call call) {
+        Graph graph = call.graph();
+        Central system = call.square("A");
+        Central sides = call.central("b");
+        if (sides.rows() != system.rows() || sides.cols() == 0) {
+            throw Errors.shapes("solve", system, sides);
+        }
+        Supplier<Matrix> recipe = () -> {
+            graph.meter().work((double) system.size() * sides.cols());
+            return Solvers.solve(input(graph, system), Disturbance.input(graph.rounding(), sides.matrix()));
+        };
+        return graph.matrix("solve", sides.rows(), sides.cols(), recipe, system, sides);
+    }
+
+    private static Value ofSquare(Call call, Function<Matrix, Matrix> function) {
+        Graph graph = call.graph();
+        Central square = call.square("A");
+        return graph.matrix(
+                call.name(), square.rows(), square.cols(), () -> function.apply(input(graph, square)), square);
+    }
+
+    private static Value determinant(Call call) {
+        Graph graph = call.graph();
+        Central square = call.square("A");
+        Supplier<Matrix> recipe = () -> Matrix.scalar(Solvers.determinant(input(graph, square)));
+        return graph.compute("det", Central.Type.DOUBLE, 1, 1, recipe, square);
+    }
+
+    private static Value eigen(Call call) {
+        Graph graph = call.graph();
+        Central square = call.square("A");
+        Lazy<Spectra.Eigen> found = graph.derive(() -> Spectra.eigen(input(graph, square)), square.cells());
+        return Items.of(List.of(
+                graph.part("eigenvalues", square.rows(), 1, found, Spectra.Eigen::values),
+                graph.part("eigenvectors", square.rows(), square.rows(), found, Spectra.Eigen::vectors)));
+    }
+
+    private static Value singular(Call call) {
+        Graph graph = call.graph();
+        Central matrix = call.central("A");
+        int rank = Math.min(matrix.rows(), matrix.cols());
+        if (rank == 0) {
+            throw Errors.script("svd needs a matrix that has cells", "Check its shape.");
+        }
+        Lazy<Spectra.Singular> found = graph.derive(() -> Spectra.singular(input(graph, matrix)), matrix.cells());
+        return Items.of(List.of(
+                graph.part("left singular vectors", matrix.rows(), rank, found, Spectra.Singular::left),
+                graph.part("singular values", rank, rank, found, Spectra.Singular::values),
+                graph.part("right singular vectors", matrix.cols(), rank, found, Spectra.Singular::right)));
+    }
+
+    private static Value diagonal(Call call) {
+        if (call.value("X") instanceof Rows weights && weights.width() == 1 && !weights.transposed()) {
+            return new Diagonal(weights);
+        }
+        if (call.value("X") instanceof Diagonal(Rows weights)) {
+            return weights;
+        }
+        Central input = call.central("X");
+        if (input.cols() != 1) {
+            return diagonalOf(call, call.square("X"));
+        }
+        return call.tabulate(
+                input.rows(),
+                input.rows(),
+                (row, col) -> row == col ? input.matrix().get(row, 0) : 0,
+                input);
+    }
+
+    private static Central diagonalOf(Call call, Central square) {
+        return call.tabulate(square.rows(), 1, (row, _) -> square.matrix().get(row, row), square);
+    }
+
+    private static Value triangle(Call call, int side) {
+        Central input = call.central("target");
+        int nearest = call.flag("diag", false) ? 0 : 1;
+        boolean values = call.flag("values", false);
+        Cellwise.Cell cell = (row, col) -> {
+            double given = input.matrix().get(row, col);
+            return side * (row - col) < nearest || given == 0 ? 0 : values ? given : 1;
+        };
+        return call.tabulate(input.rows(), input.cols(), cell, input);
+    }
+}

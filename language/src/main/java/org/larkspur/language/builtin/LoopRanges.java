@@ -1,0 +1,32 @@
+package org.larkspur.language.builtin;
+
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Errors;
+
+/** What {@code for} is compiled to. A script cannot spell these names. */
+public final class LoopRanges {
+    public static final String STEP = "for step";
+    public static final String LENGTH = "for length";
+
+    /** So that 0 to 0.3 in steps of 0.1 reaches 0.3. */
+    private static final double SLACK = 1e-12;
+
+    private LoopRanges() {}
+
+    static void defineIn(Library library) {
+        library.define(STEP, "from, to", 1, call -> Central.integer(call.number("from") <= call.number("to") ? 1 : -1));
+        library.define(
+                LENGTH,
+                "from, to, step",
+                1,
+                call -> Central.integer(length(call.number("from"), call.number("to"), call.number("step"))));
+    }
+
+    static long length(double from, double to, double step) {
+        double steps = (to - from) / step;
+        if (!Double.isFinite(steps)) {
+            throw Errors.script("the range never ends", "Give finite bounds, and a step that is not zero.");
+        }
+        return steps < 0 ? 0 : (long) (Math.floor(steps * (1 + SLACK)) + 1);
+    }
+}

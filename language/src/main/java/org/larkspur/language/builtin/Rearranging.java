@@ -1,0 +1,117 @@
+package org.larkspur.language.builtin;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.larkspur.language.operator.Filters;
+import org.larkspur.language.operator.Joins;
+import org.larkspur.language.operator.Shapes;
+import org.larkspur.language.operator.Slices;
+import org.larkspur.language.operator.Span;
+import org.larkspur.language.operator.Wording;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Items;
+import org.larkspur.language.value.Text;
+import org.larkspur.language.value.Value;
+
+/** Sizes, indexing, joining and filtering, and lists. */
+final class Rearranging {
+    private static final String INDICES = "target, row?, lastRow?, col?, lastCol?";
+
+    private Rearranging() {}
+
+    static void defineIn(Library library) {
+        library.define("nrow", "X", call -> Shapes.height(call.graph(), call.value("X")));
+        library.define("ncol", "X", call -> Shapes.width(call.graph(), call.value("X")));
+        library.define("length", "X", call -> Shapes.cellCount(call.graph(), call.value("X")));
+        library.define("t", "X", call -> Shapes.transpose(call.graph(), call.value("X")));
+        library.define("[", INDICES, Rearranging::read);
+        library.define("[<-", INDICES + ", value", Rearranging::write);
+        library.define("cbind", "x, ...", call -> Joins.sideBySide(call.graph(), parts(call)));
+        library.define("rbind", "x, ...", call -> Joins.stacked(call.graph(), parts(call)));
+        library.define("append", "x, y", Rearranging::append);
+        library.define("removeEmpty", "target, margin, select?, empty.return?", Rearranging::removeEmpty);
+        library.define("list", "...", call -> Items.of(call.further(), call.furtherNames()));
+    }
+
+    private static Value read(Call call) {
+        if (call.value("target") instanceof Items items) {
+            Span.Range range = range(call, items);
+            return Items.of(
+                    items.values().subList(range.from(), range.to()),
+                    items.names().subList(range.from(), range.to()));
+        }
+        return Slices.read(
+                call.graph(), call.value("target"), span(call, "row", "lastRow"), span(call, "col", "lastCol"));
+    }
+
+    private static Value write(Call call) {
+        Value value = call.value("value");
+        if (call.value("target") instanceof Items items) {
+            Span.Range range = range(call, items);
+            List<Value> values = new ArrayList<>(items.values());
+            Collections.fill(values.subList(range.from(), range.to()), Conversions.unwrapped(value));
+            return Items.of(values, items.names());
+        }
+        return Slices.write(
+                call.graph(), call.value("target"), span(call, "row", "lastRow"), span(call, "col", "lastCol"), value);
+    }
+
+    private static Span.Range range(Call call, Items items) {
+        call.graph().meter().allocate(items.total());
+        if (call.value("row") instanceof Text) {
+            int position = items.names().indexOf(call.text("row"));
+            if (position < 0) {
+                throw Errors.script("the list has no item of that name", "Check the spelling.");
+            }
+            return new Span.Range(position, position + 1);
+        }
+        return span(call, "row", "lastRow").within(call.graph(), items.values().size(), "items");
+    }
+
+    private static Span span(Call call, String first, String last) {
+        if (!call.has(first)) {
+            return new Span.All();
+        }
+        Central from = Shapes.scalar(call.graph(), call.value(first), "an index");
+        return new Span.Between(
+                from, call.has(last) ? Shapes.scalar(call.graph(), call.value(last), "an index") : from);
+    }
+
+    private static List<Value> parts(Call call) {
+        boolean listed = call.further().isEmpty() && call.value("x") instanceof Items items && items.total() > 0;
+        return listed ? ((Items) call.value("x")).values() : call.all();
+    }
+
+    private static Value append(Call call) {
+        Graph graph = call.graph();
+        return switch (call.value("x")) {
+            case Text text ->
+                Wording.join(graph, Wording.join(graph, text, Text.of("\n")), call.wording(call.value("y")));
+            case Items items -> {
+                graph.meter().allocate(items.total());
+                yield Items.of(
+                        Stream.concat(items.values().stream(), Stream.of(call.value("y")))
+                                .toList(),
+                        Stream.concat(items.names().stream(), Stream.of("")).toList());
+            }
+            default -> Joins.sideBySide(graph, call.all());
+        };
+    }
+
+    private static Value removeEmpty(Call call) {
+        Graph graph = call.graph();
+        boolean neverEmpty = call.flag("empty.return", true);
+        return switch (call.text("margin")) {
+            case "rows" -> Filters.keepRows(graph, call.value("target"), call.optional("select"), neverEmpty);
+            case "cols" -> {
+                Value turned = Shapes.transpose(graph, call.value("target"));
+                yield Shapes.transpose(graph, Filters.keepRows(graph, turned, call.optional("select"), neverEmpty));
+            }
+            default -> throw Errors.script("the margin is neither \"rows\" nor \"cols\"", "Give one of them.");
+        };
+    }
+}

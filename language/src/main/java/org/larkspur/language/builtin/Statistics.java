@@ -1,0 +1,96 @@
+package org.larkspur.language.builtin;
+
+import java.util.Optional;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.language.operator.Axis;
+import org.larkspur.language.operator.Elementwise;
+import org.larkspur.language.operator.Folds;
+import org.larkspur.language.operator.Groups;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Value;
+
+/** Folds and tables. Over the rows of a value at the sites, each of them is an aggregate. */
+final class Statistics {
+    private Statistics() {}
+
+    private interface Statistic {
+        Value of(Graph graph, Axis axis, Value input);
+    }
+
+    static void defineIn(Library library) {
+        onEachAxis(library, "sum", "Sums", fold(RowFold.SUM));
+        onEachAxis(library, "prod", "Prods", fold(RowFold.PRODUCT));
+        onEachAxis(library, "mean avg", "Means", Folds::mean);
+        onEachAxis(library, "var", "Vars", Folds::variance);
+        onEachAxis(
+                library,
+                "sd",
+                "Sds",
+                (graph, axis, input) -> Elementwise.unary(graph, UnaryOp.SQRT, Folds.variance(graph, axis, input)));
+        onRowsAndColumns(library, "Mins", fold(RowFold.MIN));
+        onRowsAndColumns(library, "Maxs", fold(RowFold.MAX));
+        define(library, "rowIndexMin", Axis.ROW, fold(RowFold.INDEX_OF_MIN));
+        define(library, "rowIndexMax", Axis.ROW, fold(RowFold.INDEX_OF_MAX));
+        library.define("min pmin", "x, ...", call -> extreme(call, RowFold.MIN, BinaryOp.MIN));
+        library.define("max pmax", "x, ...", call -> extreme(call, RowFold.MAX, BinaryOp.MAX));
+        library.define("table ctable", "A, B, weights?, odim1?, odim2?", Statistics::table);
+        library.define("aggregate", "target, groups, fn, weights?, ngroups?", Statistics::aggregate);
+    }
+
+    private static Statistic fold(RowFold function) {
+        return (graph, axis, input) -> Folds.fold(graph, function, axis, input);
+    }
+
+    private static void onEachAxis(Library library, String names, String plural, Statistic statistic) {
+        define(library, names, Axis.ALL, statistic);
+        onRowsAndColumns(library, plural, statistic);
+    }
+
+    private static void onRowsAndColumns(Library library, String plural, Statistic statistic) {
+        define(library, "row" + plural, Axis.ROW, statistic);
+        define(library, "col" + plural, Axis.COLUMN, statistic);
+    }
+
+    private static void define(Library library, String names, Axis axis, Statistic statistic) {
+        library.define(names, "X", call -> statistic.of(call.graph(), axis, call.value("X")));
+    }
+
+    /** Of one operand's cells, or cell by cell of several. */
+    private static Value extreme(Call call, RowFold ofOne, BinaryOp ofSeveral) {
+        if (call.further().isEmpty()) {
+            return Folds.fold(call.graph(), ofOne, Axis.ALL, call.value("x"));
+        }
+        return call.all().stream()
+                .reduce((left, right) -> call.apply(ofSeveral, left, right))
+                .orElseThrow();
+    }
+
+    /** With four operands by position, the last two are the sizes. */
+    private static Value table(Call call) {
+        boolean shifted = call.has("weights") && call.has("odim1") && !call.has("odim2");
+        return Groups.table(
+                call.graph(),
+                call.value("A"),
+                call.value("B"),
+                shifted ? Central.ONE : call.optional("weights").orElse(Central.ONE),
+                size(call, shifted ? "weights" : "odim1"),
+                size(call, shifted ? "odim1" : "odim2"));
+    }
+
+    private static Value aggregate(Call call) {
+        return Groups.aggregate(
+                call.graph(),
+                call.value("target"),
+                call.value("groups"),
+                call.optional("weights").orElse(Central.ONE),
+                call.text("fn"),
+                size(call, "ngroups"));
+    }
+
+    private static Optional<Central> size(Call call, String parameter) {
+        return call.optional(parameter).map(_ -> call.scalar(parameter));
+    }
+}

@@ -1,0 +1,59 @@
+package org.larkspur.language.machine;
+
+import java.util.BitSet;
+import java.util.function.Consumer;
+import org.larkspur.language.program.Instruction;
+import org.larkspur.language.program.Routine;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Lazy;
+import org.larkspur.language.value.Value;
+
+/** One call in progress. */
+final class Frame {
+    final Routine routine;
+
+    /** Null where a variable has no value. */
+    final Value[] slots;
+
+    /** A caller stays at its call until the callee returns. */
+    int position;
+
+    Frame(Routine routine) {
+        this(routine, new Value[routine.variables().size()], 0);
+    }
+
+    private Frame(Routine routine, Value[] slots, int position) {
+        this.routine = routine;
+        this.slots = slots;
+        this.position = position;
+    }
+
+    Frame copy() {
+        return new Frame(routine, slots.clone(), position);
+    }
+
+    Instruction instruction() {
+        return routine.code()[position];
+    }
+
+    Value get(int slot) {
+        if (slots[slot] == null) {
+            throw Errors.script(
+                    "'" + routine.variables().get(slot) + "' has no value yet",
+                    "Assign it on every path that leads here.");
+        }
+        return slots[slot];
+    }
+
+    /** Names what the live variables rest on, and lets go of the others. */
+    void visitLive(Consumer<Lazy<?>> visitor) {
+        BitSet live = routine.live()[position];
+        for (int slot = 0; slot < slots.length; slot++) {
+            if (!live.get(slot)) {
+                slots[slot] = null;
+            } else if (slots[slot] != null) {
+                slots[slot].visit(visitor);
+            }
+        }
+    }
+}

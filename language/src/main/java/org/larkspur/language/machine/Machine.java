@@ -1,0 +1,202 @@
+package org.larkspur.language.machine;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.language.builtin.Builtin;
+import org.larkspur.language.builtin.Call;
+import org.larkspur.language.builtin.Conversions;
+import org.larkspur.language.operator.Shapes;
+import org.larkspur.language.program.Instruction;
+import org.larkspur.language.program.Program;
+import org.larkspur.language.syntax.Definition;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Items;
+import org.larkspur.language.value.Lazy;
+import org.larkspur.language.value.Value;
+
+/**
+ * The stack machine. An instruction that throws leaves it as it was, so that the instruction can be run again. Branches
+ * are taken from outside, since their conditions may not be known.
+ */
+final class Machine {
+    private static final int MAX_CALL_DEPTH = 1000;
+
+    private final Program program;
+    private final Map<String, Object> args;
+    private final Graph graph;
+    private final List<Frame> frames;
+    private final List<Value> stack;
+    private final BranchHistory history;
+
+    Machine(Program program, Map<String, Object> args, Graph graph) {
+        this.program = program;
+        this.args = args;
+        this.graph = graph;
+        this.frames = new ArrayList<>(List.of(new Frame(program.main())));
+        this.stack = new ArrayList<>();
+        this.history = new BranchHistory(program.branches());
+    }
+
+    Machine(Machine original) {
+        program = original.program;
+        args = original.args;
+        graph = original.graph;
+        frames = new ArrayList<>(original.frames);
+        frames.replaceAll(Frame::copy);
+        stack = new ArrayList<>(original.stack);
+        history = new BranchHistory(original.history);
+    }
+
+    boolean hasEnded() {
+        return frames.size() == 1 && next() instanceof Instruction.Return;
+    }
+
+    Instruction next() {
+        return frames.getLast().instruction();
+    }
+
+    /** Inside the prelude, it is the line of the script's call. */
+    int line() {
+        int depth = frames.size() - 1;
+        while (lineOf(frames.get(depth)) == LarkspurException.NO_LINE) {
+            depth--;
+        }
+        return lineOf(frames.get(depth));
+    }
+
+    private static int lineOf(Frame frame) {
+        return frame.routine.lines()[frame.position];
+    }
+
+    /** Runs the next instruction, which is not a branch. */
+    void step() {
+        Frame frame = frames.getLast();
+        int following = frame.position + 1;
+        switch (frame.instruction()) {
+            case Instruction.Load(int slot) -> stack.add(frame.get(slot));
+            case Instruction.Apply apply -> apply(apply);
+            case Instruction.Push(Value constant) -> stack.add(constant);
+            case Instruction.Store(int slot) -> frame.slots[slot] = stack.removeLast();
+            case Instruction.Argument argument -> argument(argument);
+            case Instruction.Jump(int target) -> following = target;
+            case Instruction.Repeat(int target) -> following = target;
+            case Instruction.SkipIfGiven(int slot, int target) ->
+                following = frame.slots[slot] == null ? following : target;
+            case Instruction.Invoke invoke -> {
+                invoke(invoke);
+                return;
+            }
+            case Instruction.Return _ -> leave(frame);
+            case Instruction.Branch _ -> throw new IllegalStateException("a branch is taken, not run");
+        }
+        frame.position = following;
+    }
+
+    Central condition() {
+        return Shapes.scalar(graph, stack.getLast(), "a condition");
+    }
+
+    void take(Instruction.Branch branch, boolean outcome) {
+        stack.removeLast();
+        history.record(branch, outcome);
+        Frame frame = frames.getLast();
+        frame.position = outcome ? frame.position + 1 : branch.otherwise();
+    }
+
+    Optional<Boolean> predict(Instruction.Branch branch) {
+        return history.predict(branch);
+    }
+
+    private void argument(Instruction.Argument argument) {
+        Object given = args.get(argument.name());
+        if (given == null && !argument.hasFallback()) {
+            throw Errors.script(
+                    "the argument $" + argument.name() + " is not given", "Pass it, or give it a default with ifdef.");
+        }
+        if (given != null) {
+            Value value = Value.of(given);
+            drop(argument.hasFallback() ? 1 : 0);
+            stack.add(value);
+        }
+    }
+
+    private void apply(Instruction.Apply apply) {
+        Builtin builtin = apply.builtin();
+        int[] positions = apply.positions();
+        Value[] operands =
+                new Value[builtin.parameters().size() + apply.furtherNames().size()];
+        for (int i = 0; i < positions.length; i++) {
+            operands[positions[i]] = stack.get(stack.size() - positions.length + i);
+        }
+        Value result = builtin.body().apply(new Call(graph, builtin, operands, apply.furtherNames()));
+        drop(positions.length);
+        if (builtin.results() > 1) {
+            stack.addAll(((Items) result).values().subList(0, apply.results()));
+        } else if (apply.results() == 1) {
+            stack.add(result);
+        }
+    }
+
+    private void invoke(Instruction.Invoke invoke) {
+        if (frames.size() > MAX_CALL_DEPTH) {
+            throw Errors.limit("calls are nested more than " + MAX_CALL_DEPTH + " deep", "Use a loop instead.");
+        }
+        int[] positions = invoke.positions();
+        int first = stack.size() - positions.length;
+        boolean scalar = positions.length > 0 && stack.get(first) instanceof Central central && central.isScalar();
+        Frame callee = new Frame(program.functions().get(scalar ? invoke.forScalars() : invoke.routine()));
+        graph.meter().work(callee.slots.length);
+        for (int i = 0; i < positions.length; i++) {
+            Definition.Parameter declared =
+                    callee.routine.definition().parameters().get(positions[i]);
+            callee.slots[positions[i]] = Conversions.conform(graph, stack.get(first + i), declared);
+        }
+        drop(positions.length);
+        frames.add(callee);
+    }
+
+    private void leave(Frame callee) {
+        Frame caller = frames.get(frames.size() - 2);
+        Value[] results = new Value[((Instruction.Invoke) caller.instruction()).results()];
+        for (int i = 0; i < results.length; i++) {
+            Definition.Parameter declared =
+                    callee.routine.definition().results().get(i);
+            results[i] = Conversions.conform(graph, callee.get(callee.routine.resultSlots()[i]), declared);
+        }
+        Collections.addAll(stack, results);
+        frames.removeLast();
+        caller.position++;
+    }
+
+    private void drop(int count) {
+        for (int i = 0; i < count; i++) {
+            stack.removeLast();
+        }
+    }
+
+    /** Names the nodes of all that the script may still use. */
+    void visitLive(Consumer<Lazy<?>> visitor) {
+        frames.forEach(frame -> frame.visitLive(visitor));
+        stack.forEach(value -> value.visit(visitor));
+    }
+
+    int depth() {
+        return frames.size();
+    }
+
+    int position() {
+        return frames.getLast().position;
+    }
+
+    boolean isCalledFromLoop() {
+        return frames.subList(0, frames.size() - 1).stream()
+                .anyMatch(caller -> ((Instruction.Invoke) caller.instruction()).inLoop());
+    }
+}

@@ -1,0 +1,206 @@
+package org.larkspur.language.machine;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.Execution;
+import org.larkspur.language.Progress;
+import org.larkspur.language.Rounding;
+import org.larkspur.language.Speculation;
+import org.larkspur.language.program.Instruction;
+import org.larkspur.language.program.Program;
+import org.larkspur.language.value.Blocked;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Datasets;
+import org.larkspur.language.value.Effects;
+import org.larkspur.language.value.Footprint;
+import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Lazy;
+import org.larkspur.language.value.Limits;
+import org.larkspur.language.value.Meter;
+import org.larkspur.language.value.Sweep;
+import org.larkspur.language.value.Trace;
+
+/**
+ * Drives the machine between round trips. At a condition that the next round trip will decide, it keeps a copy of the
+ * machine and goes on along the predicted path, so that the aggregates there share that trip. A right guess costs
+ * nothing; after a wrong one the copy takes over.
+ */
+public sealed class Run implements Execution permits DryRun {
+    private static final int MAX_GUESSES = 4;
+    private static final int MAX_INSTRUCTIONS_ON_A_GUESS = 5000;
+
+    final Graph graph;
+    Machine machine;
+    private final Speculation speculation;
+    private final List<Guess> guesses = new ArrayList<>();
+    private Optional<Lazy<?>> awaited = Optional.empty();
+    private boolean atBackEdge;
+
+    /** @param before the machine at the branch */
+    private record Guess(Central condition, boolean outcome, Machine before, Effects.Mark effects, long instructions) {}
+
+    public Run(
+            Program program, Map<String, Object> args, Datasets datasets, Rounding rounding, Speculation speculation) {
+        this(
+                program,
+                args,
+                datasets,
+                rounding,
+                speculation,
+                datasets instanceof Datasets.Pooled ? Limits.POOLED : Limits.FEDERATED,
+                Optional.empty());
+    }
+
+    Run(
+            Program program,
+            Map<String, Object> args,
+            Datasets datasets,
+            Rounding rounding,
+            Speculation speculation,
+            Limits limits,
+            Optional<Trace> rehearsal) {
+        this.graph = new Graph(datasets, rounding, new Meter(limits, this::liveCells), rehearsal);
+        this.machine = new Machine(program, Map.copyOf(args), graph);
+        this.speculation = speculation;
+    }
+
+    @Override
+    public Progress advance() {
+        while (true) {
+            // Answers first settle the nodes, and the nodes the guesses; only then is it known where to go on from.
+            boolean pending = sweep().finish();
+            settleGuesses();
+            if (!atBackEdge || !pending || graph.backlog().allowsIteration()) {
+                run();
+            }
+            Sweep sweep = sweep();
+            if (sweep.finish()) {
+                return sweep.startTrip();
+            }
+            if (guesses.isEmpty() && machine.hasEnded()) {
+                return graph.effects().finish();
+            }
+        }
+    }
+
+    private Sweep sweep() {
+        Sweep sweep = graph.sweep();
+        Effects effects = graph.effects();
+        Consumer<Lazy<?>> visitor = sweep::certain;
+        for (Guess guess : guesses) {
+            effects.visitUnsettled(guess.effects, visitor);
+            guess.before.visitLive(visitor);
+            guess.condition.visit(visitor);
+            if (!isConfirmed(guess)) {
+                visitor = sweep::speculative;
+            }
+        }
+        effects.visitUnsettled(effects.mark(), visitor);
+        machine.visitLive(visitor);
+        awaited.ifPresent(visitor);
+        return sweep;
+    }
+
+    private boolean isConfirmed(Guess guess) {
+        return guess.condition.isKnown() && (guess.condition.number() != 0) == guess.outcome;
+    }
+
+    private void settleGuesses() {
+        for (int i = 0; i < guesses.size(); i++) {
+            Guess guess = guesses.get(i);
+            if (guess.condition.cells().state() == Lazy.State.UNKNOWN || isConfirmed(guess)) {
+                guesses.remove(i--);
+            } else if (!guess.condition.cells().isPending()) {
+                machine = guess.before;
+                graph.effects().revertTo(guess.effects);
+                guesses.subList(i, guesses.size()).clear();
+                awaited = Optional.empty();
+                atBackEdge = false;
+                graph.backlog().startIteration();
+            }
+        }
+    }
+
+    /** Runs until a value is missing, a loop is far enough ahead, or the script ends. */
+    private void run() {
+        awaited = Optional.empty();
+        try {
+            while (!machine.hasEnded() && !hasStrayed()) {
+                if (atBackEdge) {
+                    graph.backlog().startIteration();
+                }
+                atBackEdge = machine.next() instanceof Instruction.Repeat;
+                graph.at(machine.line());
+                graph.meter().instruction();
+                if (machine.next() instanceof Instruction.Branch branch) {
+                    machine.take(branch, decide(branch, machine.condition()));
+                } else {
+                    machine.step();
+                }
+                if (atBackEdge && !graph.backlog().allowsIteration()) {
+                    return;
+                }
+            }
+        } catch (Blocked blocked) {
+            awaited = Optional.of(blocked.awaited());
+        } catch (LarkspurException failure) {
+            // Beyond a guess, the instruction just waits. It fails again if the guess turns out right.
+            if (guesses.isEmpty() || failure.code() == ErrorCode.CANCELLED) {
+                throw failure.at(machine.line());
+            }
+        }
+    }
+
+    private boolean hasStrayed() {
+        return !guesses.isEmpty()
+                && graph.meter().instructions() - guesses.getFirst().instructions > MAX_INSTRUCTIONS_ON_A_GUESS;
+    }
+
+    /** @throws Blocked if the condition is pending and is not worth a guess */
+    boolean decide(Instruction.Branch branch, Central condition) {
+        Optional<Boolean> predicted = prediction(branch, condition);
+        predicted.ifPresent(outcome -> guess(condition, outcome));
+        return predicted.orElseGet(() -> graph.need(condition).get(0, 0) != 0);
+    }
+
+    Optional<Boolean> prediction(Instruction.Branch branch, Central condition) {
+        boolean decidedByNextTrip = condition.cells().trips() == 1;
+        return decidedByNextTrip && speculation == Speculation.ON && guesses.size() < MAX_GUESSES
+                ? machine.predict(branch)
+                : Optional.empty();
+    }
+
+    void guess(Central condition, boolean outcome) {
+        long instructions = graph.meter().instructions();
+        guesses.add(new Guess(
+                condition, outcome, new Machine(machine), graph.effects().mark(), instructions));
+    }
+
+    @Override
+    public Collection<RowExpr> liveRows() {
+        Footprint footprint = footprint();
+        graph.effects().visitUnsettled(graph.effects().mark(), footprint);
+        return footprint.rows();
+    }
+
+    private long liveCells() {
+        Footprint footprint = footprint();
+        graph.effects().visitAll(footprint);
+        return footprint.cells();
+    }
+
+    private Footprint footprint() {
+        Footprint footprint = new Footprint();
+        guesses.forEach(guess -> guess.before.visitLive(footprint));
+        machine.visitLive(footprint);
+        awaited.ifPresent(footprint);
+        return footprint;
+    }
+}

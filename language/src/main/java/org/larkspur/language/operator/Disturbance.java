@@ -1,0 +1,89 @@
+package org.larkspur.language.operator;
+
+import org.larkspur.algebra.Matrix;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.dense.Products;
+import org.larkspur.language.Rounding;
+
+/** Applies a twin's {@link Rounding} to central results, sparing those that any order of operations gets exactly. */
+public final class Disturbance {
+    private Disturbance() {}
+
+    static Matrix product(Rounding rounding, Matrix left, Matrix right, Matrix product) {
+        if (rounding == Rounding.NONE || left.cols() == 1 || (isWhole(left.values()) && isWhole(right.values()))) {
+            return product;
+        }
+        Matrix magnitudes = Products.magnitudes(left, right);
+        return Cellwise.tabulate(
+                product.rows(),
+                product.cols(),
+                (row, col) -> sum(rounding, product.get(row, col), magnitudes.get(row, col)));
+    }
+
+    /** The sum of the terms in a range. */
+    static double sum(Rounding rounding, double sum, double[] terms, int from, int to) {
+        if (rounding == Rounding.NONE) {
+            return sum;
+        }
+        double squares = 0;
+        boolean whole = true;
+        for (int i = from; i < to; i++) {
+            squares += terms[i] * terms[i];
+            whole &= isWhole(terms[i]);
+        }
+        return whole ? sum : sum(rounding, sum, Math.sqrt(squares));
+    }
+
+    /** A sum is as large as the root of its squared terms when it has only one. */
+    private static double sum(Rounding rounding, double sum, double magnitude) {
+        boolean oneTerm = Math.abs(Math.abs(sum) - magnitude) <= 2 * Math.ulp(sum);
+        return oneTerm || !Double.isFinite(magnitude) ? sum : rounding.disturb(sum, magnitude);
+    }
+
+    /** The results of a function that libraries round differently. */
+    static Matrix results(Rounding rounding, Matrix results) {
+        if (rounding == Rounding.NONE) {
+            return results;
+        }
+        return Cellwise.tabulate(results.rows(), results.cols(), (row, col) -> {
+            double cell = results.get(row, col);
+            return isWhole(cell) ? cell : relative(rounding, cell);
+        });
+    }
+
+    /** The input of a decomposition, whose own rounding amounts to a change of its input. Symmetry is kept. */
+    public static Matrix input(Rounding rounding, Matrix input) {
+        if (rounding == Rounding.NONE) {
+            return input;
+        }
+        int cols = input.cols();
+        double[] cells = input.values();
+        double[] disturbed = new double[cells.length];
+        for (int row = 0; row < input.rows(); row++) {
+            for (int col = 0; col < cols; col++) {
+                int at = row * cols + col;
+                int mirror = col * cols + row;
+                boolean mirrored = input.rows() == cols && col < row && cells[mirror] == cells[at];
+                disturbed[at] = mirrored ? disturbed[mirror] : relative(rounding, cells[at]);
+            }
+        }
+        return new Matrix(input.rows(), cols, disturbed);
+    }
+
+    private static double relative(Rounding rounding, double value) {
+        return Double.isFinite(value) ? rounding.disturb(value, Math.abs(value)) : value;
+    }
+
+    private static boolean isWhole(double[] values) {
+        for (double value : values) {
+            if (!isWhole(value)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isWhole(double value) {
+        return Math.abs(value) < 0x1p53 && value == Math.rint(value);
+    }
+}

@@ -1,0 +1,207 @@
+package org.larkspur.language.operator;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Columns;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Filled;
+import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Lazy;
+import org.larkspur.language.value.Rows;
+import org.larkspur.language.value.Value;
+
+/** Functions of cells, with broadcasting of scalars, rows and columns. */
+public final class Elementwise {
+    private static final int WORK_OF_A_TRANSCENDENTAL = 20;
+
+    private Elementwise() {}
+
+    public static Value unary(Graph graph, UnaryOp function, Value input) {
+        return anywhere(
+                graph,
+                function.name().toLowerCase(Locale.ROOT),
+                List.of(input),
+                (name, in) -> central(graph, name, function, in[0]),
+                in -> in[0].map(function));
+    }
+
+    public static Value binary(Graph graph, BinaryOp function, Value left, Value right) {
+        if (left instanceof Central x && right instanceof Central y) {
+            return central(graph, function, x, y);
+        }
+        return anywhere(
+                graph,
+                function.symbol(),
+                List.of(left, right),
+                (_, in) -> central(graph, function, in[0], in[1]),
+                in -> in[0].zip(function, in[1]));
+    }
+
+    public static Value choose(Graph graph, Value test, Value ifTrue, Value ifFalse) {
+        return anywhere(
+                graph,
+                "ifelse",
+                List.of(test, ifTrue, ifFalse),
+                (_, in) -> chooseCentrally(graph, in[0], in[1], in[2]),
+                in -> in[0].choose(in[1], in[2]));
+    }
+
+    private static Value anywhere(
+            Graph graph,
+            String name,
+            List<Value> operands,
+            BiFunction<String, Central[], Central> centrally,
+            Function<RowExpr[], RowExpr> atSites) {
+        Optional<Alignment> alignment = Alignment.of(graph, name, operands);
+        if (alignment.isPresent()) {
+            return atSites(alignment.get(), operands, atSites);
+        }
+        for (Value operand : operands) {
+            if (operand instanceof Filled filled
+                    && operands.stream().allMatch(other -> repeats(graph, filled, other))) {
+                Central[] rows = operands.stream()
+                        .map(other -> repeatedRow(graph, filled, other))
+                        .toArray(Central[]::new);
+                return filled.with(centrally.apply(name, rows));
+            }
+        }
+        Central[] cells = new Central[operands.size()];
+        Arrays.setAll(cells, i -> Shapes.central(graph, operands.get(i), name));
+        return centrally.apply(name, cells);
+    }
+
+    private static Rows atSites(Alignment alignment, List<Value> operands, Function<RowExpr[], RowExpr> step) {
+        Graph graph = alignment.graph();
+        int width = alignment.leader().width();
+        Lazy<?>[] inputs = new Lazy<?>[operands.size()];
+        for (int i = 0; i < inputs.length; i++) {
+            Columns columns = alignment.broadcast(operands.get(i));
+            if (width != 1 && columns.count() != 1 && columns.count() != width) {
+                throw alignment.misfit(operands.get(i));
+            }
+            width = Math.max(width, columns.count());
+            inputs[i] = columns.expr(graph);
+        }
+        Supplier<RowExpr> recipe = () -> {
+            RowExpr[] known = new RowExpr[inputs.length];
+            Arrays.setAll(known, i -> (RowExpr) inputs[i].get());
+            return step.apply(known);
+        };
+        return alignment.leader().with(Columns.of(graph, width, recipe, inputs));
+    }
+
+    /** Whether the operand, beside a constant matrix, is the same in every row too. */
+    private static boolean repeats(Graph graph, Filled filled, Value operand) {
+        return switch (operand) {
+            case Filled other ->
+                other == filled
+                        || (other.transposed() == filled.transposed() && Shapes.haveOneHeight(graph, filled, other));
+            case Central central -> (filled.transposed() ? central.cols() : central.rows()) == 1;
+            default -> false;
+        };
+    }
+
+    private static Central repeatedRow(Graph graph, Filled filled, Value operand) {
+        if (operand instanceof Filled other) {
+            return other.row();
+        }
+        return filled.transposed() ? Shapes.transpose(graph, (Central) operand) : (Central) operand;
+    }
+
+    private static Central central(Graph graph, String name, UnaryOp function, Central input) {
+        Central.Type type = !input.isScalar()
+                ? Central.Type.MATRIX
+                : function.isLogical()
+                        ? Central.Type.BOOLEAN
+                        : function == UnaryOp.NEGATE && input.type() == Central.Type.INTEGER
+                                ? Central.Type.INTEGER
+                                : Central.Type.DOUBLE;
+        Supplier<Matrix> recipe = () -> {
+            Matrix result = Cellwise.map(function, input.matrix());
+            return isTranscendental(function) ? transcendental(graph, result) : result;
+        };
+        return graph.compute(name, type, input.rows(), input.cols(), recipe, input);
+    }
+
+    public static Central central(Graph graph, BinaryOp function, Central left, Central right) {
+        if (left.isScalar() && right.isScalar() && (decides(function, left) || decides(function, right))) {
+            return Central.truth(function == BinaryOp.OR);
+        }
+        int rows = common(left.rows(), right.rows());
+        int cols = common(left.cols(), right.cols());
+        if (rows < 0 || cols < 0) {
+            throw Errors.shapes(function.symbol(), left, right);
+        }
+        Supplier<Matrix> recipe = () -> {
+            Matrix result = Cellwise.zip(function, left.matrix(), right.matrix());
+            boolean power = function == BinaryOp.POWER && !(right.size() == 1 && right.number() == 2);
+            return power ? transcendental(graph, result) : result;
+        };
+        return graph.compute(function.symbol(), typeOf(function, left, right), rows, cols, recipe, left, right);
+    }
+
+    /** {@code i < 300 & norm > tolerance} need not wait for the norm once i reaches 300. */
+    private static boolean decides(BinaryOp function, Central operand) {
+        return (function == BinaryOp.AND || function == BinaryOp.OR)
+                && operand.isKnown()
+                && (operand.number() != 0) == (function == BinaryOp.OR);
+    }
+
+    private static Central.Type typeOf(BinaryOp function, Central left, Central right) {
+        if (!left.isScalar() || !right.isScalar()) {
+            return Central.Type.MATRIX;
+        }
+        if (function.isLogical()) {
+            return Central.Type.BOOLEAN;
+        }
+        boolean whole = left.type() == Central.Type.INTEGER
+                && right.type() == Central.Type.INTEGER
+                && function != BinaryOp.DIVIDE
+                && function != BinaryOp.POWER;
+        return whole ? Central.Type.INTEGER : Central.Type.DOUBLE;
+    }
+
+    private static Central chooseCentrally(Graph graph, Central test, Central ifTrue, Central ifFalse) {
+        int rows = common(test.rows(), common(ifTrue.rows(), ifFalse.rows()));
+        int cols = common(test.cols(), common(ifTrue.cols(), ifFalse.cols()));
+        if (rows < 0 || cols < 0) {
+            throw Errors.shapes("ifelse", test.isScalar() ? ifFalse : test, ifTrue.isScalar() ? ifFalse : ifTrue);
+        }
+        Central.Type type = !(test.isScalar() && ifTrue.isScalar() && ifFalse.isScalar())
+                ? Central.Type.MATRIX
+                : ifTrue.type() == ifFalse.type() ? ifTrue.type() : Central.Type.DOUBLE;
+        Supplier<Matrix> recipe = () -> Cellwise.choose(
+                Cellwise.repeat(test.matrix(), rows, cols),
+                Cellwise.repeat(ifTrue.matrix(), rows, cols),
+                Cellwise.repeat(ifFalse.matrix(), rows, cols));
+        return graph.compute("ifelse", type, rows, cols, recipe, test, ifTrue, ifFalse);
+    }
+
+    /** The extent that both broadcast to, or a negative number. */
+    private static int common(int one, int other) {
+        return one == 1 ? other : other == 1 || other == one ? one : -1;
+    }
+
+    private static Matrix transcendental(Graph graph, Matrix result) {
+        graph.meter().work((double) WORK_OF_A_TRANSCENDENTAL * result.values().length);
+        return Disturbance.results(graph.rounding(), result);
+    }
+
+    private static boolean isTranscendental(UnaryOp function) {
+        return switch (function) {
+            case EXP, LOG, SIGMOID, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH, TANH -> true;
+            case NEGATE, NOT, ABS, SIGN, SQRT, ROUND, FLOOR, CEIL, IS_NAN, IS_INFINITE -> false;
+        };
+    }
+}

@@ -1,0 +1,63 @@
+package org.larkspur.language.operator;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Columns;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Rows;
+import org.larkspur.language.value.Tall;
+import org.larkspur.language.value.Value;
+
+/** {@code removeEmpty}. At the sites, dropping rows only narrows the cohort of later aggregates. */
+public final class Filters {
+    private static final String NAME = "removeEmpty";
+
+    private Filters() {}
+
+    /** @param neverEmpty whether a central result has one row of zeros instead of none */
+    public static Value keepRows(Graph graph, Value target, Optional<Value> select, boolean neverEmpty) {
+        Value chosen = select.orElseGet(() -> Folds.fold(
+                graph, RowFold.MAX, Axis.ROW, Elementwise.binary(graph, BinaryOp.NOT_EQUAL, target, Central.ZERO)));
+        if (target instanceof Rows rows && rows.transposed()) {
+            int[] kept = nonZero(graph, chosen, rows.width());
+            return rows.with(rows.columns().select(graph, kept));
+        }
+        Value mask = chosen instanceof Tall tall && tall.transposed() ? tall.turned() : chosen;
+        Optional<Alignment> alignment = Alignment.of(graph, NAME, List.of(target, mask));
+        if (alignment.isPresent()) {
+            Columns columns = alignment.get().columns(target);
+            Columns filter = alignment.get().columns(mask);
+            if (filter.count() != 1) {
+                throw alignment.get().misfit(mask);
+            }
+            return new Rows(alignment.get().leader().set().and(filter.expr(graph)), columns, false);
+        }
+        Central source = Shapes.central(graph, target, NAME);
+        int[] kept = nonZero(graph, mask, source.rows());
+        if (kept.length == 0 && neverEmpty) {
+            return Central.of(Matrix.filled(1, source.cols(), 0));
+        }
+        Cellwise.Cell cell = (row, col) -> source.matrix().get(kept[row], col);
+        return graph.matrix(
+                NAME, kept.length, source.cols(), () -> Cellwise.tabulate(kept.length, source.cols(), cell), source);
+    }
+
+    private static int[] nonZero(Graph graph, Value select, int length) {
+        Central mask = Shapes.central(graph, select, NAME);
+        if (mask.size() != length) {
+            throw Errors.script(
+                    "select is " + mask.description() + ", where " + length + " cells are needed",
+                    "Check the margin, and the shape of select.");
+        }
+        double[] cells = graph.need(mask).values();
+        graph.meter().work(length);
+        return IntStream.range(0, length).filter(i -> cells[i] != 0).toArray();
+    }
+}

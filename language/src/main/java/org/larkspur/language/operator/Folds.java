@@ -1,0 +1,138 @@
+package org.larkspur.language.operator;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.kernels.dense.CompensatedSum;
+import org.larkspur.language.Rounding;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Columns;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Filled;
+import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Lazy;
+import org.larkspur.language.value.Rows;
+import org.larkspur.language.value.Tall;
+import org.larkspur.language.value.Value;
+
+/** Sums, extremes, means and variances: of all cells, of each row or of each column. */
+public final class Folds {
+    private Folds() {}
+
+    public static Value fold(Graph graph, RowFold function, Axis axis, Value input) {
+        if (input instanceof Tall tall && tall.transposed()) {
+            return Shapes.transpose(graph, fold(graph, function, axis.turned(), tall.turned()));
+        }
+        if (input instanceof Tall tall && axis == Axis.ALL) {
+            Value column = tall.width() == 1 ? tall : fold(graph, function, Axis.ROW, tall);
+            return ((Central) fold(graph, function, Axis.COLUMN, column)).as(Central.Type.DOUBLE);
+        }
+        return switch (input) {
+            case Rows rows -> axis == Axis.ROW ? eachRow(graph, function, rows) : aggregate(graph, function, rows);
+            case Filled filled when axis == Axis.ROW -> filled.with(central(graph, function, axis, filled.row()));
+            case Filled filled
+            when function == RowFold.SUM ->
+                Elementwise.central(graph, BinaryOp.MULTIPLY, filled.row(), filled.height());
+            case Filled filled when function == RowFold.MIN || function == RowFold.MAX -> filled.row();
+            default -> central(graph, function, axis, Shapes.central(graph, input, nameOf(function, axis)));
+        };
+    }
+
+    public static Value mean(Graph graph, Axis axis, Value input) {
+        Value sum = fold(graph, RowFold.SUM, axis, input);
+        return Elementwise.binary(graph, BinaryOp.DIVIDE, sum, count(graph, axis, input));
+    }
+
+    /** In two passes, since the sum of squares less the squared mean cancels. */
+    public static Value variance(Graph graph, Axis axis, Value input) {
+        Value deviations = Elementwise.binary(graph, BinaryOp.SUBTRACT, input, mean(graph, axis, input));
+        Value squares = Elementwise.binary(graph, BinaryOp.POWER, deviations, Central.integer(2));
+        Value sum = fold(graph, RowFold.SUM, axis, squares);
+        return Elementwise.binary(graph, BinaryOp.DIVIDE, sum, degreesOfFreedom(graph, count(graph, axis, input)));
+    }
+
+    /** At least one, so that a single value has no variance. */
+    static Value degreesOfFreedom(Graph graph, Value count) {
+        Value less = Elementwise.binary(graph, BinaryOp.SUBTRACT, count, Central.ONE);
+        return Elementwise.binary(graph, BinaryOp.MAX, less, Central.ONE);
+    }
+
+    private static Central count(Graph graph, Axis axis, Value input) {
+        return switch (axis) {
+            case ALL -> Shapes.cellCount(graph, input);
+            case ROW -> Shapes.width(graph, input);
+            case COLUMN -> Shapes.height(graph, input);
+        };
+    }
+
+    private static Rows eachRow(Graph graph, RowFold function, Rows rows) {
+        Lazy<RowExpr> input = rows.columns().expr(graph);
+        return rows.with(Columns.of(graph, 1, () -> input.get().fold(function), input));
+    }
+
+    private static Central aggregate(Graph graph, RowFold function, Rows rows) {
+        Lazy<RowExpr> input = rows.columns().expr(graph);
+        Function<Cohort, Fragment> fragment = switch (function) {
+            case SUM -> cohort -> new Fragment.Sums(cohort, input.get());
+            case MIN, MAX -> cohort -> new Fragment.Extremes(cohort, input.get(), function == RowFold.MAX);
+            case PRODUCT -> throw Errors.unsupported("a product over all borrowers", "Sum the logarithms instead.");
+            case INDEX_OF_MIN, INDEX_OF_MAX -> throw Errors.addressesRows("the index of the extreme row");
+        };
+        return rows.set().aggregate(graph, 1, rows.width(), fragment, List.of(input));
+    }
+
+    private static Central central(Graph graph, RowFold function, Axis axis, Central input) {
+        int rows = axis == Axis.ROW ? input.rows() : 1;
+        int cols = axis == Axis.COLUMN ? input.cols() : 1;
+        Supplier<Matrix> recipe = () -> {
+            graph.meter().work(2.0 * input.size());
+            double[] cells = (axis == Axis.COLUMN ? input.matrix().transpose() : input.matrix()).values();
+            double[] results = new double[rows * cols];
+            int run = cells.length / Math.max(1, results.length);
+            Arrays.setAll(results, i -> fold(graph.rounding(), function, cells, i * run, (i + 1) * run));
+            return new Matrix(rows, cols, results);
+        };
+        Central.Type type = axis == Axis.ALL ? Central.Type.DOUBLE : Central.Type.MATRIX;
+        return graph.compute(nameOf(function, axis), type, rows, cols, recipe, input);
+    }
+
+    private static double fold(Rounding rounding, RowFold function, double[] cells, int from, int to) {
+        return switch (function) {
+            case SUM -> {
+                CompensatedSum sum = new CompensatedSum();
+                for (int i = from; i < to; i++) {
+                    sum.add(cells[i]);
+                }
+                yield Disturbance.sum(rounding, sum.value(), cells, from, to);
+            }
+            case PRODUCT -> Arrays.stream(cells, from, to).reduce(1, (x, y) -> x * y);
+            case MIN -> Arrays.stream(cells, from, to).reduce(Double.POSITIVE_INFINITY, Math::min);
+            case MAX -> Arrays.stream(cells, from, to).reduce(Double.NEGATIVE_INFINITY, Math::max);
+            case INDEX_OF_MIN, INDEX_OF_MAX -> {
+                double sign = function == RowFold.INDEX_OF_MAX ? 1 : -1;
+                int best = from;
+                for (int i = from + 1; i < to; i++) {
+                    best = sign * cells[i] >= sign * cells[best] ? i : best;
+                }
+                yield best - from + 1;
+            }
+        };
+    }
+
+    private static String nameOf(RowFold function, Axis axis) {
+        String name = function.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        return switch (axis) {
+            case ALL -> name;
+            case ROW -> "row " + name;
+            case COLUMN -> "column " + name;
+        };
+    }
+}

@@ -1,0 +1,171 @@
+package org.larkspur.language.operator;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Positions;
+import org.larkspur.language.value.Rows;
+import org.larkspur.language.value.Value;
+
+/** {@code table} and {@code aggregate}. At the sites a code becomes its indicator columns, and the rest is a product. */
+public final class Groups {
+    private static final String NAME = "table";
+
+    private Groups() {}
+
+    /** A size that is not given is the greatest code. Greater codes than a given size are left out. */
+    public static Value table(
+            Graph graph, Value first, Value second, Value weights, Optional<Central> rows, Optional<Central> cols) {
+        if (second instanceof Rows codes && positions(first).isPresent()) {
+            Alignment alignment = new Alignment(graph, NAME, codes);
+            Supplier<LarkspurException> refusal = () -> Errors.addressesRows("a table of some of the rows");
+            alignment.requireHeight(positions(first).get(), refusal);
+            rows.ifPresent(height -> alignment.requireHeight(height, refusal));
+            return weighted(graph, indicators(graph, codes, cols.orElseGet(() -> greatest(graph, codes))), weights);
+        }
+        if (first instanceof Rows && positions(second).isPresent()) {
+            return Shapes.transpose(graph, table(graph, second, first, weights, cols, rows));
+        }
+        Optional<Alignment> alignment = Alignment.of(graph, NAME, List.of(first, second, weights));
+        if (alignment.isEmpty()) {
+            return centralTable(graph, first, second, weights, rows, cols);
+        }
+        Central height = rows.orElseGet(() -> greatest(graph, first));
+        Central width = cols.orElseGet(() -> greatest(graph, second));
+        // Waiting for both at once spares a round trip.
+        graph.need(Elementwise.central(graph, BinaryOp.ADD, height, width));
+        Rows leader = alignment.get().leader();
+        Value down = leader.with(alignment.get().broadcast(indicators(graph, first, height)));
+        Value across =
+                leader.with(alignment.get().broadcast(weighted(graph, indicators(graph, second, width), weights)));
+        return MatrixProduct.times(graph, Shapes.transpose(graph, down), across);
+    }
+
+    /** One row for each group. An empty group gives zero. */
+    public static Value aggregate(
+            Graph graph, Value target, Value groups, Value weights, String function, Optional<Central> count) {
+        Value members = indicators(graph, groups, count.orElseGet(() -> greatest(graph, groups)));
+        Value counted = weighted(graph, members, weights);
+        Value sizes = Shapes.transpose(graph, Folds.fold(graph, RowFold.SUM, Axis.COLUMN, counted));
+        Function<Value, Value> sums = cells -> MatrixProduct.times(graph, Shapes.transpose(graph, counted), cells);
+        Function<Value, Value> orZero = results -> Elementwise.choose(graph, sizes, results, Central.ZERO);
+        Supplier<Value> means =
+                () -> orZero.apply(Elementwise.binary(graph, BinaryOp.DIVIDE, sums.apply(target), sizes));
+        return switch (function) {
+            case "count" -> sizes;
+            case "sum" -> sums.apply(target);
+            case "mean" -> means.get();
+            case "variance" -> {
+                Value centres = MatrixProduct.times(graph, members, means.get());
+                Value deviations = Elementwise.binary(graph, BinaryOp.SUBTRACT, target, centres);
+                Value squares = sums.apply(Elementwise.binary(graph, BinaryOp.POWER, deviations, Central.integer(2)));
+                yield Elementwise.binary(graph, BinaryOp.DIVIDE, squares, Folds.degreesOfFreedom(graph, sizes));
+            }
+            case "min" -> orZero.apply(extremes(graph, RowFold.MIN, members, target));
+            case "max" -> orZero.apply(extremes(graph, RowFold.MAX, members, target));
+            default -> throw Errors.unsupported("this fn of aggregate", "Use count, sum, mean, variance, min or max.");
+        };
+    }
+
+    private static Value extremes(Graph graph, RowFold function, Value members, Value target) {
+        requireColumn(graph, target);
+        Central never = Central.number(function == RowFold.MIN ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
+        Value spread = Elementwise.choose(graph, members, target, never);
+        return Shapes.transpose(graph, Folds.fold(graph, function, Axis.COLUMN, spread));
+    }
+
+    /** The length of a value that is 1, 2, 3 and so on. */
+    private static Optional<Central> positions(Value value) {
+        if (value instanceof Central central && central.isKnown() && central.cols() == 1 && central.rows() > 1) {
+            boolean counts = IntStream.range(0, central.rows())
+                    .allMatch(i -> central.matrix().get(i, 0) == i + 1);
+            return counts ? Optional.of(Central.integer(central.rows())) : Optional.empty();
+        }
+        return value instanceof Positions(Central height) ? Optional.of(height) : Optional.empty();
+    }
+
+    private static Value indicators(Graph graph, Value codes, Central count) {
+        requireColumn(graph, codes);
+        long width = Span.whole(graph.need(count).get(0, 0));
+        Value tooLow = Elementwise.binary(graph, BinaryOp.LESS, codes, Central.ONE);
+        Central faults = (Central) Folds.fold(graph, RowFold.SUM, Axis.ALL, tooLow);
+        if (width < 1) {
+            throw codeBelowOne();
+        }
+        graph.check(() -> faults.number() == 0, Groups::codeBelowOne, faults);
+        Central each = graph.matrix("seq", 1, width, () -> Cellwise.tabulate(1, (int) width, (_, col) -> col + 1));
+        return Elementwise.binary(graph, BinaryOp.EQUAL, Elementwise.unary(graph, UnaryOp.FLOOR, codes), each);
+    }
+
+    private static Value weighted(Graph graph, Value indicators, Value weights) {
+        requireColumn(graph, weights);
+        return weights == Central.ONE ? indicators : Elementwise.binary(graph, BinaryOp.MULTIPLY, indicators, weights);
+    }
+
+    private static Central greatest(Graph graph, Value codes) {
+        return (Central) Folds.fold(graph, RowFold.MAX, Axis.ALL, codes);
+    }
+
+    private static Central centralTable(
+            Graph graph, Value first, Value second, Value weights, Optional<Central> rows, Optional<Central> cols) {
+        Central[] columns = Stream.of(first, second, weights)
+                .map(column -> Shapes.central(graph, column, NAME))
+                .toArray(Central[]::new);
+        for (Central column : columns) {
+            if (!column.isScalar() && (column.rows() != columns[0].rows() || column.cols() != columns[0].cols())) {
+                throw Errors.shapes(NAME, first, column);
+            }
+        }
+        long height = Span.whole(
+                graph.need(rows.orElseGet(() -> greatest(graph, columns[0]))).get(0, 0));
+        long width = Span.whole(
+                graph.need(cols.orElseGet(() -> greatest(graph, columns[1]))).get(0, 0));
+        if (height < 1 || width < 1) {
+            throw codeBelowOne();
+        }
+        graph.meter().work(columns[0].size());
+        return graph.matrix(NAME, height, width, () -> count(columns, (int) height, (int) width), columns);
+    }
+
+    private static Matrix count(Central[] columns, int rows, int cols) {
+        double[][] given = Stream.of(columns)
+                .map(column -> Cellwise.repeat(column.matrix(), columns[0].rows(), columns[0].cols())
+                        .values())
+                .toArray(double[][]::new);
+        double[] cells = new double[rows * cols];
+        for (int i = 0; i < given[0].length; i++) {
+            double row = Math.floor(given[0][i]);
+            double col = Math.floor(given[1][i]);
+            if (row < 1 || col < 1) {
+                throw codeBelowOne();
+            }
+            if (row <= rows && col <= cols) {
+                cells[((int) row - 1) * cols + (int) col - 1] += given[2][i];
+            }
+        }
+        return new Matrix(rows, cols, cells);
+    }
+
+    private static void requireColumn(Graph graph, Value value) {
+        Central width = Shapes.width(graph, value);
+        if (!width.isKnown() || width.number() != 1) {
+            throw Errors.script("grouping needs single columns, not " + value.description(), "Pick one with X[, j].");
+        }
+    }
+
+    private static LarkspurException codeBelowOne() {
+        return Errors.script("a group's code is below 1", "Codes count from 1: add 1 to a label of 0 and 1.");
+    }
+}

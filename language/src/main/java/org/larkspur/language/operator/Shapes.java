@@ -1,0 +1,111 @@
+package org.larkspur.language.operator;
+
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Diagonal;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Filled;
+import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Items;
+import org.larkspur.language.value.Positions;
+import org.larkspur.language.value.Rows;
+import org.larkspur.language.value.Tall;
+import org.larkspur.language.value.Text;
+import org.larkspur.language.value.Value;
+
+/** Sizes, transposes, and the way from a symbolic matrix to a central one. */
+public final class Shapes {
+    private Shapes() {}
+
+    /** The value as cells at the centre. This is where every attempt to fetch rows from the sites ends. */
+    public static Central central(Graph graph, Value value, String operation) {
+        return switch (value) {
+            case Central central -> central;
+            case Filled(Central height, Central row, boolean transposed) -> {
+                long rows = (long) graph.need(height).get(0, 0);
+                Central all = graph.matrix(
+                        "matrix", rows, row.cols(), () -> Cellwise.repeat(row.matrix(), (int) rows, row.cols()), row);
+                yield transposed ? transpose(graph, all) : all;
+            }
+            case Positions(Central height) -> {
+                long rows = (long) graph.need(height).get(0, 0);
+                yield graph.matrix("seq", rows, 1, () -> Cellwise.tabulate((int) rows, 1, (row, _) -> row + 1));
+            }
+            case Rows _, Diagonal _ -> throw Errors.releasesRows(operation);
+            case Text _, Items _ ->
+                throw Errors.script(
+                        operation + " needs numbers, not " + value.description(), "Check what the variable holds.");
+        };
+    }
+
+    public static Central scalar(Graph graph, Value value, String operation) {
+        Central central = central(graph, value, operation);
+        if (central.size() != 1) {
+            throw Errors.script(
+                    operation + " needs a scalar, not " + central.description(), "Pick one cell, or aggregate them.");
+        }
+        return central.isScalar() ? central : central.as(Central.Type.DOUBLE);
+    }
+
+    public static Central height(Graph graph, Value value) {
+        return switch (value) {
+            case Tall tall when tall.transposed() -> Central.integer(tall.width());
+            case Rows rows -> rows.set().count(graph);
+            case Filled filled -> filled.height();
+            case Positions positions -> positions.height();
+            case Diagonal diagonal -> height(graph, diagonal.weights());
+            case Items items -> Central.integer(items.values().size());
+            case Central _, Text _ ->
+                Central.integer(central(graph, value, "nrow").rows());
+        };
+    }
+
+    public static Central width(Graph graph, Value value) {
+        return switch (value) {
+            case Tall tall -> height(graph, tall.turned());
+            case Diagonal _ -> height(graph, value);
+            case Positions _, Items _ -> Central.ONE;
+            case Central _, Text _ ->
+                Central.integer(central(graph, value, "ncol").cols());
+        };
+    }
+
+    public static Central cellCount(Graph graph, Value value) {
+        return Elementwise.central(graph, BinaryOp.MULTIPLY, height(graph, value), width(graph, value));
+    }
+
+    public static Value transpose(Graph graph, Value value) {
+        return switch (value) {
+            case Tall tall -> tall.turned();
+            case Diagonal _ -> value;
+            case Central _, Positions _, Text _, Items _ -> transpose(graph, central(graph, value, "t"));
+        };
+    }
+
+    public static Central transpose(Graph graph, Central value) {
+        if (value.size() == 1) {
+            return value;
+        }
+        return graph.matrix(
+                "t", value.cols(), value.rows(), () -> value.matrix().transpose(), value);
+    }
+
+    /** Whether a matrix of this height had better stay symbolic, in case it meets rows at the sites. */
+    public static boolean mayCountBorrowers(Graph graph, Central height) {
+        return !height.isKnown()
+                || graph.countedBy(height).isPresent()
+                || graph.datasets().mayBeBorrowers((long) height.number());
+    }
+
+    /** Whether two constant matrices can be combined row by row. Heights that are not known yet are checked later. */
+    static boolean haveOneHeight(Graph graph, Filled left, Filled right) {
+        Central one = left.height();
+        Central other = right.height();
+        if (one.isKnown() && other.isKnown()) {
+            return one.number() == other.number();
+        }
+        graph.check(() -> one.number() == other.number(), () -> Errors.shapes("this", left, right), one, other);
+        return true;
+    }
+}

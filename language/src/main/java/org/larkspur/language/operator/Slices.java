@@ -1,0 +1,134 @@
+package org.larkspur.language.operator;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Columns;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Filled;
+import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Rows;
+import org.larkspur.language.value.Tall;
+import org.larkspur.language.value.Value;
+
+/** Right and left indexing. At the sites it may choose columns, but it must take all the rows. */
+public final class Slices {
+    private static final String NAME = "indexing";
+
+    /** No cohort that the gate would pass is smaller, so a shorter range is refused without counting the rows. */
+    private static final int SMALLEST_COHORT = 50;
+
+    private Slices() {}
+
+    public static Value read(Graph graph, Value target, Span rows, Span cols) {
+        if (target instanceof Tall tall && tall.transposed()) {
+            return Shapes.transpose(graph, read(graph, tall.turned(), cols, rows));
+        }
+        if (target instanceof Rows all) {
+            requireAllRows(new Alignment(graph, NAME, all), rows);
+            return all.with(all.columns()
+                    .select(graph, cols.within(graph, all.width(), "columns").positions()));
+        }
+        if (target instanceof Filled filled && rows instanceof Span.All) {
+            return filled.with((Central) read(graph, filled.row(), rows, cols));
+        }
+        Central source = Shapes.central(graph, target, NAME);
+        Span.Range down = rows.within(graph, source.rows(), "rows");
+        Span.Range across = cols.within(graph, source.cols(), "columns");
+        Cellwise.Cell cell = (row, col) -> source.matrix().get(down.from() + row, across.from() + col);
+        return graph.matrix(
+                "[",
+                down.length(),
+                across.length(),
+                () -> Cellwise.tabulate(down.length(), across.length(), cell),
+                source);
+    }
+
+    /** The target with some of its cells replaced. */
+    public static Value write(Graph graph, Value target, Span rows, Span cols, Value value) {
+        Optional<Alignment> alignment = Alignment.of(graph, NAME, List.of(target, value));
+        if (alignment.isPresent() && alignment.get().leader().transposed()) {
+            Value turned = write(graph, Shapes.transpose(graph, target), cols, rows, Shapes.transpose(graph, value));
+            return Shapes.transpose(graph, turned);
+        }
+        if (alignment.isPresent()) {
+            return writeAtSites(alignment.get(), target, rows, cols, value);
+        }
+        if (target instanceof Filled filled && !filled.transposed() && rows instanceof Span.All) {
+            if (value instanceof Filled other && !other.transposed() && Shapes.haveOneHeight(graph, filled, other)) {
+                return filled.with(writeCentrally(graph, filled.row(), rows, cols, other.row()));
+            }
+            if (value instanceof Central scalar && scalar.isScalar()) {
+                return filled.with(writeCentrally(graph, filled.row(), rows, cols, scalar));
+            }
+        }
+        return writeCentrally(
+                graph, Shapes.central(graph, target, NAME), rows, cols, Shapes.central(graph, value, NAME));
+    }
+
+    private static Rows writeAtSites(Alignment alignment, Value target, Span rows, Span cols, Value value) {
+        Graph graph = alignment.graph();
+        requireAllRows(alignment, rows);
+        Columns old = alignment.columns(target);
+        Span.Range across = cols.within(graph, old.count(), "columns");
+        Columns fresh = value instanceof Central scalar && scalar.isScalar()
+                ? Columns.join(graph, Collections.nCopies(across.length(), alignment.broadcast(scalar)))
+                : alignment.columns(value);
+        if (fresh.count() != across.length()) {
+            throw misfit(value, "n", across.length());
+        }
+        List<Columns> parts = new ArrayList<>();
+        if (across.from() > 0) {
+            parts.add(old.select(graph, new Span.Range(0, across.from()).positions()));
+        }
+        parts.add(fresh);
+        if (across.to() < old.count()) {
+            parts.add(old.select(graph, new Span.Range(across.to(), old.count()).positions()));
+        }
+        return alignment.leader().with(Columns.join(graph, parts));
+    }
+
+    private static Central writeCentrally(Graph graph, Central target, Span rows, Span cols, Central value) {
+        Span.Range down = rows.within(graph, target.rows(), "rows");
+        Span.Range across = cols.within(graph, target.cols(), "columns");
+        if (!value.isScalar() && (value.rows() != down.length() || value.cols() != across.length())) {
+            throw misfit(value, Integer.toString(down.length()), across.length());
+        }
+        Supplier<Matrix> recipe = () -> {
+            double[] cells = target.matrix().values().clone();
+            double[] block = Cellwise.repeat(value.matrix(), down.length(), across.length())
+                    .values();
+            for (int row = 0; row < down.length(); row++) {
+                int at = (down.from() + row) * target.cols() + across.from();
+                System.arraycopy(block, row * across.length(), cells, at, across.length());
+            }
+            return new Matrix(target.rows(), target.cols(), cells);
+        };
+        return graph.matrix("[<-", target.rows(), target.cols(), recipe, target, value);
+    }
+
+    private static void requireAllRows(Alignment alignment, Span rows) {
+        if (!(rows instanceof Span.Between(Central first, Central last))) {
+            return;
+        }
+        Supplier<LarkspurException> refusal = () -> Errors.addressesRows("an index short of all the rows");
+        boolean filtered = !alignment.leader().set().filters().isEmpty();
+        if (first == last || (filtered && last.isKnown() && last.number() < SMALLEST_COHORT)) {
+            throw refusal.get();
+        }
+        alignment.graph().check(() -> first.number() == 1, refusal, first);
+        alignment.requireHeight(last, refusal);
+    }
+
+    private static LarkspurException misfit(Value value, String rows, int cols) {
+        return Errors.script(
+                "%s does not fit the %s x %d cells that it is assigned to".formatted(value.description(), rows, cols),
+                "Check the shapes with nrow and ncol; a t() may be missing.");
+    }
+}

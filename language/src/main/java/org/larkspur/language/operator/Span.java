@@ -1,0 +1,43 @@
+package org.larkspur.language.operator;
+
+import java.util.stream.IntStream;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Graph;
+
+/** What stands on one side of the comma in {@code X[ , ]}. Positions count from 1, and both ends are included. */
+public sealed interface Span {
+    record All() implements Span {}
+
+    record Between(Central first, Central last) implements Span {}
+
+    /** Positions counted from 0, up to but not including {@code to}. */
+    record Range(int from, int to) {
+        public int length() {
+            return to - from;
+        }
+
+        int[] positions() {
+            return IntStream.range(from, to).toArray();
+        }
+    }
+
+    default Range within(Graph graph, int extent, String what) {
+        if (!(this instanceof Between(Central first, Central last))) {
+            return new Range(0, extent);
+        }
+        long from = whole(graph.need(first).get(0, 0));
+        long to = whole(graph.need(last).get(0, 0));
+        if (from < 1 || to < from || to > extent) {
+            throw Errors.script(
+                    "the index %s is outside the %d %s".formatted(from == to ? from : from + ":" + to, extent, what),
+                    "Indices count from 1, and a range must ascend.");
+        }
+        return new Range((int) from - 1, (int) to);
+    }
+
+    /** Rounds down, but not from just below a whole number that a division was meant to give. */
+    static long whole(double number) {
+        return (long) Math.floor(number + 4 * Math.ulp(number));
+    }
+}

@@ -1,0 +1,58 @@
+package org.larkspur.language.program;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.language.syntax.Expr;
+
+/** Follows what {@code read} is given back to literals and arguments, whatever the order of the statements. */
+public final class ReadNames {
+    /** A value that cannot be followed, such as a function's result. */
+    static final Expr ANYTHING = Expr.Application.of("", LarkspurException.NO_LINE);
+
+    private final Map<String, List<Expr>> assigned = new HashMap<>();
+    private final List<Expr> read = new ArrayList<>();
+
+    ReadNames() {}
+
+    /** Variables of one name are taken together, across functions. */
+    void assign(String variable, Expr value) {
+        assigned.computeIfAbsent(variable, _ -> new ArrayList<>()).add(value);
+    }
+
+    void read(Expr name) {
+        read.add(name);
+    }
+
+    /** Whether the script might read a dataset of a given name. */
+    public Predicate<String> given(Map<String, Object> args) {
+        Set<String> names = new HashSet<>();
+        Set<String> followed = new HashSet<>();
+        Deque<Expr> open = new ArrayDeque<>(read);
+        while (!open.isEmpty()) {
+            switch (open.pop()) {
+                case Expr.Literal(Object value, _) -> names.add(value.toString());
+                case Expr.Argument(String name, _) -> names.add(args.getOrDefault(name, "").toString());
+                case Expr.Variable(String name, _) -> {
+                    if (followed.add(name)) {
+                        open.addAll(assigned.getOrDefault(name, List.of()));
+                    }
+                }
+                case Expr.Application call
+                when call.function().equals("ifdef") && call.operand(0) instanceof Expr.Argument(String name, _) ->
+                    open.push(call.operand(args.containsKey(name) ? 0 : 1));
+                case Expr.Application _ -> {
+                    return _ -> true;
+                }
+            }
+        }
+        return names::contains;
+    }
+}

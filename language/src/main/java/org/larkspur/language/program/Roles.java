@@ -1,0 +1,67 @@
+package org.larkspur.language.program;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.larkspur.language.syntax.Expr;
+import org.larkspur.language.syntax.Statement;
+
+/** Reads from the text of a loop or a branch what it is probably for. */
+final class Roles {
+    private Roles() {}
+
+    /** @param tested the variables in the condition of the enclosing loop */
+    static Instruction.Role of(Statement.If choice, Set<String> tested) {
+        if (stops(choice.then())) {
+            return Instruction.Role.STOPS_IF_TRUE;
+        }
+        if (stops(choice.otherwise())) {
+            return Instruction.Role.STOPS_IF_FALSE;
+        }
+        if (endsLoop(choice.then(), tested)) {
+            return Instruction.Role.ENDS_LOOP_IF_TRUE;
+        }
+        return endsLoop(choice.otherwise(), tested) ? Instruction.Role.ENDS_LOOP_IF_FALSE : Instruction.Role.CHOOSES;
+    }
+
+    /** Whether the body has something like {@code step = step / 2}. */
+    static boolean backtracks(List<Statement> body) {
+        return body.stream().anyMatch(statement -> switch (statement) {
+            case Statement.Assignment(List<String> targets, Expr.Application value) ->
+                (value.function().equals("*") || value.function().equals("/"))
+                        && value.height() == 1
+                        && variablesIn(value).stream().anyMatch(targets::contains);
+            case Statement.If choice -> backtracks(choice.then()) || backtracks(choice.otherwise());
+            default -> false;
+        });
+    }
+
+    static Set<String> variablesIn(Expr expr) {
+        Set<String> names = new HashSet<>();
+        Deque<Expr> open = new ArrayDeque<>(List.of(expr));
+        while (!open.isEmpty()) {
+            switch (open.pop()) {
+                case Expr.Variable variable -> names.add(variable.name());
+                case Expr.Application call -> call.operands().forEach(operand -> open.push(operand.value()));
+                case Expr.Literal _, Expr.Argument _ -> {}
+            }
+        }
+        return names;
+    }
+
+    private static boolean stops(List<Statement> arm) {
+        return arm.stream()
+                .anyMatch(statement -> statement instanceof Statement.Assignment(_, Expr.Application call)
+                        && call.function().equals("stop"));
+    }
+
+    /** {@code done = TRUE} and {@code i = limit} do, and {@code i = i + 1} does not. */
+    private static boolean endsLoop(List<Statement> arm, Set<String> tested) {
+        return arm.stream()
+                .anyMatch(statement -> statement instanceof Statement.Assignment(List<String> targets, Expr value)
+                        && targets.stream().anyMatch(tested::contains)
+                        && variablesIn(value).stream().noneMatch(targets::contains));
+    }
+}

@@ -1,0 +1,200 @@
+package org.larkspur.language.program;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.larkspur.language.builtin.Builtin;
+import org.larkspur.language.builtin.Library;
+import org.larkspur.language.builtin.LoopRanges;
+import org.larkspur.language.builtin.Unimplemented;
+import org.larkspur.language.syntax.Definition;
+import org.larkspur.language.syntax.Expr;
+import org.larkspur.language.syntax.Statement;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Value;
+
+/** Compiles one function, or the main body. */
+final class RoutineCompiler {
+    private final Scope scope;
+    private final Assembly assembly = new Assembly();
+    private Optional<Instruction.Loop> innermostWhile = Optional.empty();
+    private Set<String> testedByWhile = Set.of();
+    private int loopDepth;
+
+    private RoutineCompiler(Scope scope) {
+        this.scope = scope;
+    }
+
+    static Routine compile(Scope scope, Definition definition, boolean withLines) {
+        RoutineCompiler compiler = new RoutineCompiler(scope);
+        compiler.parameters(definition);
+        compiler.block(definition.body());
+        compiler.assembly.emit(new Instruction.Return(), definition.line());
+        return compiler.assembly.finish(definition, withLines);
+    }
+
+    private void parameters(Definition definition) {
+        int line = definition.line();
+        List<Definition.Parameter> parameters = definition.parameters();
+        for (int slot = 0; slot < parameters.size(); slot++) {
+            if (assembly.slotToAssign(parameters.get(slot).name(), line) != slot) {
+                throw Errors.script("two parameters have the same name", "Rename one of them.").at(line);
+            }
+        }
+        for (Definition.Parameter parameter : parameters) {
+            parameter.fallback().ifPresent(fallback -> {
+                int skip = assembly.reserve(line);
+                assign(parameter.name(), fallback);
+                assembly.fill(skip, new Instruction.SkipIfGiven(assembly.slot(parameter.name(), line), assembly.here()));
+            });
+        }
+    }
+
+    private void block(List<Statement> statements) {
+        for (Statement statement : statements) {
+            switch (statement) {
+                case Statement.Assignment(List<String> targets, Expr value)
+                when targets.size() == 1 -> assign(targets.getFirst(), value);
+                case Statement.Assignment(List<String> targets, Expr call) -> {
+                    call((Expr.Application) call, targets.size());
+                    targets.reversed().forEach(target -> store(target, ReadNames.ANYTHING, call.line()));
+                }
+                case Statement.If choice -> choice(choice);
+                case Statement.While loop -> whileLoop(loop);
+                case Statement.For loop -> forLoop(loop);
+            }
+        }
+    }
+
+    private void assign(String variable, Expr value) {
+        expression(value);
+        store(variable, value, value.line());
+    }
+
+    private void store(String variable, Expr value, int line) {
+        scope.readNames().assign(variable, value);
+        assembly.emit(new Instruction.Store(assembly.slotToAssign(variable, line)), line);
+    }
+
+    private void choice(Statement.If choice) {
+        int line = choice.condition().line();
+        expression(choice.condition());
+        int branch = assembly.reserve(line);
+        block(choice.then());
+        int skip = assembly.reserve(line);
+        block(choice.otherwise());
+        assembly.fill(skip, new Instruction.Jump(assembly.here()));
+        Instruction.Role role = Roles.of(choice, testedByWhile);
+        assembly.fill(branch, new Instruction.Branch(scope.newBranch(), skip + 1, assembly.here(), role, innermostWhile));
+    }
+
+    private void whileLoop(Statement.While loop) {
+        Optional<Instruction.Loop> outer = innermostWhile;
+        Set<String> testedByOuter = testedByWhile;
+        Instruction.Loop self = new Instruction.Loop(scope.newBranch(), loopDepth > 0, Roles.backtracks(loop.body()));
+        innermostWhile = Optional.of(self);
+        testedByWhile = Roles.variablesIn(loop.condition());
+        loop(self, loop.condition(), () -> block(loop.body()));
+        innermostWhile = outer;
+        testedByWhile = testedByOuter;
+    }
+
+    /** Counts from 0 in hidden variables, so that the body cannot change the range and steps do not add up errors. */
+    private void forLoop(Statement.For loop) {
+        int line = loop.from().line();
+        Function<String, Expr.Variable> hidden = role -> new Expr.Variable(role + " of loop " + loopDepth, line);
+        Expr.Variable from = hidden.apply("start");
+        Expr.Variable to = hidden.apply("end");
+        Expr.Variable step = hidden.apply("step");
+        Expr.Variable length = hidden.apply("length");
+        Expr.Variable done = hidden.apply("count");
+        assign(from.name(), loop.from());
+        assign(to.name(), loop.to());
+        assign(step.name(), loop.step().orElse(Expr.Application.of(LoopRanges.STEP, line, from, to)));
+        assign(length.name(), Expr.Application.of(LoopRanges.LENGTH, line, from, to, step));
+        assign(done.name(), new Expr.Literal(0L, line));
+        Instruction.Loop self = new Instruction.Loop(scope.newBranch(), loopDepth > 0, false);
+        loop(self, Expr.Application.of("<", line, done, length), () -> {
+            assign(loop.variable(), Expr.Application.of("+", line, from, Expr.Application.of("*", line, done, step)));
+            assign(done.name(), Expr.Application.of("+", line, done, new Expr.Literal(1L, line)));
+            block(loop.body());
+        });
+    }
+
+    private void loop(Instruction.Loop self, Expr condition, Runnable body) {
+        int top = assembly.here();
+        loopDepth++;
+        expression(condition);
+        int branch = assembly.reserve(condition.line());
+        body.run();
+        loopDepth--;
+        assembly.emit(new Instruction.Repeat(top), condition.line());
+        int end = assembly.here();
+        assembly.fill(branch, new Instruction.Branch(self.id(), end, end, Instruction.Role.TESTS_LOOP, Optional.of(self)));
+    }
+
+    private void expression(Expr expr) {
+        switch (expr) {
+            case Expr.Literal(Object value, int line) -> assembly.emit(new Instruction.Push(Value.of(value)), line);
+            case Expr.Variable(String name, int line) -> assembly.emit(new Instruction.Load(assembly.slot(name, line)), line);
+            case Expr.Argument(String name, int line) -> assembly.emit(new Instruction.Argument(name, false), line);
+            case Expr.Application call when call.function().equals("ifdef") -> ifDefined(call);
+            case Expr.Application call -> call(call, 1);
+        }
+    }
+
+    private void ifDefined(Expr.Application call) {
+        if (call.operands().size() != 2 || !(call.operand(0) instanceof Expr.Argument(String name, _))) {
+            throw Errors.script("ifdef takes an argument and a default", "Write ifdef($name, default).").at(call.line());
+        }
+        expression(call.operand(1));
+        assembly.emit(new Instruction.Argument(name, true), call.line());
+    }
+
+    private void call(Expr.Application call, int wanted) {
+        for (Expr.Operand operand : call.operands()) {
+            expression(operand.value());
+        }
+        Optional<Scope.Callee> callee = scope.find(call.function());
+        assembly.emit(callee.isPresent() ? invoke(call, callee.get(), wanted) : apply(call, wanted), call.line());
+    }
+
+    private Instruction invoke(Expr.Application call, Scope.Callee callee, int wanted) {
+        Definition definition = scope.definition(callee.routine());
+        requireResults(call, definition.results().size(), wanted);
+        List<String> names = definition.parameters().stream().map(Definition.Parameter::name).toList();
+        Predicate<String> optional = name -> definition.parameters().get(names.indexOf(name)).fallback().isPresent();
+        int[] positions = Binding.of(call, names, optional, false).positions();
+        for (int i = 0; i < positions.length; i++) {
+            scope.readNames().assign(names.get(positions[i]), call.operand(i));
+            String forScalars = scope.definition(callee.forScalars()).parameters().get(positions[i]).name();
+            scope.readNames().assign(forScalars, call.operand(i));
+        }
+        return new Instruction.Invoke(callee.routine(), callee.forScalars(), positions, wanted, loopDepth > 0);
+    }
+
+    private Instruction apply(Expr.Application call, int wanted) {
+        Builtin builtin = Library.STANDARD.find(call.function()).orElseThrow(() -> scope.unknown(call));
+        if (builtin.results() != Unimplemented.ANY_RESULTS) {
+            requireResults(call, builtin.results(), wanted);
+        }
+        Binding binding = Binding.of(call, builtin.parameters(), builtin.optional()::contains, builtin.variadic());
+        for (int i = 0; i < binding.positions().length; i++) {
+            if (builtin.name().equals("read") && binding.positions()[i] == 0) {
+                scope.readNames().read(call.operand(i));
+            }
+        }
+        return new Instruction.Apply(builtin, binding.positions(), binding.furtherNames(), wanted);
+    }
+
+    private static void requireResults(Expr.Application call, int given, int wanted) {
+        if (wanted > given) {
+            throw Errors.script(
+                            "%s gives %d values, where %d are needed".formatted(call.function(), given, wanted),
+                            "Assign as many variables as it returns.")
+                    .at(call.line());
+        }
+    }
+}

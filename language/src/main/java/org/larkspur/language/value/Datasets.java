@@ -1,0 +1,56 @@
+package org.larkspur.language.value;
+
+import java.util.List;
+import java.util.function.Function;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.RowExpr;
+
+/** What {@code read} reads. */
+public sealed interface Datasets {
+    Value read(Graph graph, DatasetName name);
+
+    /** Whether a matrix of this many rows may be meant to stand beside rows at the sites. */
+    boolean mayBeBorrowers(long rows);
+
+    /** Datasets that stay at their sites. */
+    record Federated(Catalog catalog) implements Datasets {
+        /** Few matrices of coefficients are this tall, and a cohort may be of any size. */
+        private static final long SURELY_TALL = 1 << 16;
+
+        @Override
+        public Value read(Graph graph, DatasetName name) {
+            FederationMap map = catalog.map(name);
+            Columns columns = Columns.of(graph, map.cols(), () -> RowExpr.source(name, map.cols()));
+            return new Rows(new RowSet(map, List.of()), columns, false);
+        }
+
+        @Override
+        public boolean mayBeBorrowers(long rows) {
+            return rows >= SURELY_TALL || (rows > 1 && isHeight(rows));
+        }
+
+        boolean isHeight(long rows) {
+            return catalog.datasets().stream().anyMatch(map -> map.rows() == rows);
+        }
+    }
+
+    /** Datasets that are ordinary matrices. */
+    record Pooled(Function<DatasetName, Matrix> matrices) implements Datasets {
+        @Override
+        public Value read(Graph graph, DatasetName name) {
+            Matrix matrix = matrices.apply(name);
+            if (matrix == null) {
+                throw Errors.script("there is no dataset named '" + name + "'", "Check the name.");
+            }
+            return Central.of(matrix);
+        }
+
+        @Override
+        public boolean mayBeBorrowers(long rows) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package org.larkspur.language.value;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.larkspur.language.Progress;
+
+/** What a run has printed, written and promised to check, in order. A wrong guess takes the latest back. */
+public final class Effects {
+    private static final int MAX_LINES = 20_000;
+    private static final int MAX_PRINTED_CHARACTERS = 2 << 20;
+    private static final int MAX_WRITES = 1000;
+
+    private final List<Lazy<?>> nodes = new ArrayList<>();
+    private final List<Lazy<String>> printed = new ArrayList<>();
+    private final List<Written> written = new ArrayList<>();
+    private int settled;
+    private long draws;
+
+    private record Written(String name, Central value, int line) {}
+
+    /** A moment in the run. */
+    public record Mark(int nodes, int printed, int written, long draws) {}
+
+    public void print(Text line) {
+        if (printed.size() == MAX_LINES) {
+            throw Errors.limit("the script printed more than " + MAX_LINES + " lines", "Print less often.");
+        }
+        printed.add(line.characters());
+        check(line.characters());
+    }
+
+    public void write(String name, Central value, int line) {
+        if (written.size() == MAX_WRITES) {
+            throw Errors.limit("the script wrote more than " + MAX_WRITES + " outputs", "Join them with cbind.");
+        }
+        written.add(new Written(name, value, line));
+        check(value.cells());
+    }
+
+    /** The run does not finish until the node is known, and fails if the node does. */
+    public void check(Lazy<?> node) {
+        if (!node.isKnown()) {
+            nodes.add(node);
+        }
+    }
+
+    /** A seed for a script that gave none. Every run of the script gets the same series. */
+    public long nextSeed() {
+        return Long.MIN_VALUE + draws++;
+    }
+
+    public Mark mark() {
+        return new Mark(nodes.size(), printed.size(), written.size(), draws);
+    }
+
+    public void revertTo(Mark mark) {
+        nodes.subList(mark.nodes, nodes.size()).clear();
+        printed.subList(mark.printed, printed.size()).clear();
+        written.subList(mark.written, written.size()).clear();
+        settled = Math.min(settled, mark.nodes);
+        draws = mark.draws;
+    }
+
+    /** Names the nodes before the mark that may be pending or failed. */
+    public void visitUnsettled(Mark mark, Consumer<Lazy<?>> visitor) {
+        while (settled < mark.nodes
+                && (nodes.get(settled).isKnown() || nodes.get(settled).state == Lazy.State.UNKNOWN)) {
+            settled++;
+        }
+        for (int i = settled; i < mark.nodes; i++) {
+            visitor.accept(nodes.get(i));
+        }
+    }
+
+    public void visitAll(Consumer<Lazy<?>> visitor) {
+        nodes.forEach(visitor);
+        printed.forEach(visitor);
+        written.forEach(output -> output.value.visit(visitor));
+    }
+
+    /** What is not known, as in a rehearsal, is left out. The last write to a name wins. */
+    public Progress.Finished finish() {
+        Map<String, Progress.Output> outputs = new LinkedHashMap<>();
+        for (Written output : written) {
+            if (output.value.isKnown()) {
+                outputs.put(output.name, new Progress.Output(output.name, output.value.matrix(), output.line));
+            }
+        }
+        List<String> lines =
+                printed.stream().filter(Lazy::isKnown).map(Lazy::get).toList();
+        if (lines.stream().mapToLong(String::length).sum() > MAX_PRINTED_CHARACTERS) {
+            throw Errors.limit("the script printed too much text", "Write large matrices instead of printing them.");
+        }
+        return new Progress.Finished(List.copyOf(outputs.values()), lines);
+    }
+}

@@ -1,0 +1,80 @@
+package org.larkspur.language.value;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+
+/** What some roots hold on to, found by a walk that computes nothing. */
+public final class Footprint implements Consumer<Lazy<?>> {
+    private static final int CELLS_OF_A_REFERENCE = 8;
+    private static final int CELLS_OF_A_RECIPE_STEP = 32;
+
+    private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<RowExpr> rows = new LinkedHashSet<>();
+    private final List<RowExpr> asked = new ArrayList<>();
+    private final Deque<Lazy<?>> open = new ArrayDeque<>();
+    private long cells;
+
+    /** The memory, in doubles, that a node's result adds to that of its inputs. */
+    static long of(Object result) {
+        return switch (result) {
+            case Matrix matrix -> matrix.values().length;
+            case String text -> text.length() / 4;
+            case RowExpr step ->
+                CELLS_OF_A_RECIPE_STEP
+                        + step.inputs().size()
+                        + switch (step.op()) {
+                            case RowOp.Product(Matrix factor) -> factor.values().length;
+                            case RowOp.Constant _, RowOp.Select _ -> step.cols();
+                            default -> 0;
+                        };
+            default -> 0;
+        };
+    }
+
+    @Override
+    public void accept(Lazy<?> root) {
+        open.push(root);
+        while (!open.isEmpty()) {
+            Lazy<?> node = open.pop();
+            cells += CELLS_OF_A_REFERENCE;
+            if (node.isPending() && seen.add(node)) {
+                Collections.addAll(open, node.inputs);
+            } else if (node.isKnown()) {
+                hold(node.value);
+            }
+        }
+    }
+
+    private void hold(Object result) {
+        switch (result) {
+            case RowExpr expr -> rows.add(expr);
+            case Fragment fragment -> asked.addAll(fragment.roots());
+            case Matrix matrix -> cells += seen.add(matrix.values()) ? of(matrix) : 0;
+            default -> cells += seen.add(result) ? of(result) : 0;
+        }
+    }
+
+    /** The known values at the sites that the roots are, or wait on. */
+    public Collection<RowExpr> rows() {
+        return rows;
+    }
+
+    public long cells() {
+        List<RowExpr> roots = Stream.concat(rows.stream(), asked.stream()).toList();
+        return cells
+                + RowExpr.inputsFirst(roots).stream().mapToLong(Footprint::of).sum();
+    }
+}

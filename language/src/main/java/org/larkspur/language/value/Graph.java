@@ -1,0 +1,269 @@
+package org.larkspur.language.value;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.WeakHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.Rounding;
+
+/** One run's operator DAG. A node whose inputs are known is computed at once; any other waits for a {@link Sweep}. */
+public final class Graph {
+    private static final int CELLS_OF_A_NODE = 16;
+
+    private final Datasets datasets;
+    private final Rounding rounding;
+    private final Meter meter;
+    private final Optional<Trace> rehearsal;
+    private final Effects effects = new Effects();
+    private final Backlog backlog = new Backlog();
+    private final Memo memo = new Memo();
+    private final Map<Lazy<Matrix>, RowSet> counted = new WeakHashMap<>();
+    private long placeholders;
+    private int sweeps;
+    private int line;
+
+    /** @param rehearsal present if no aggregate is ever to be known */
+    public Graph(Datasets datasets, Rounding rounding, Meter meter, Optional<Trace> rehearsal) {
+        this.datasets = datasets;
+        this.rounding = rounding;
+        this.meter = meter;
+        this.rehearsal = rehearsal;
+    }
+
+    /** A central operator. The recipe may read its inputs, and must give a matrix of this shape. */
+    public Central compute(
+            String name, Central.Type type, long rows, long cols, Supplier<Matrix> recipe, Central... inputs) {
+        requireRoom(rows, cols);
+        meter.work(rows * cols);
+        if (rehearsal.isPresent()) {
+            rehearsal.get().central(line, name, rows, cols);
+        }
+        Lazy<?>[] nodes = new Lazy<?>[inputs.length];
+        long read = 0;
+        for (int i = 0; i < inputs.length; i++) {
+            nodes[i] = inputs[i].cells();
+            read += inputs[i].isKnown() ? inputs[i].size() : 0;
+        }
+        Lazy<Matrix> cells = derive(recipe, nodes);
+        if (cells.isPending()) {
+            backlog.addCells(read);
+        }
+        return new Central(type, (int) rows, (int) cols, cells);
+    }
+
+    public Central matrix(String name, long rows, long cols, Supplier<Matrix> recipe, Central... inputs) {
+        return compute(name, Central.Type.MATRIX, rows, cols, recipe, inputs);
+    }
+
+    /** One of the several results of a decomposition. */
+    public <T> Central part(String name, int rows, int cols, Lazy<T> whole, Function<T, Matrix> part) {
+        rehearsal.ifPresent(trace -> trace.central(line, name, rows, cols));
+        return new Central(Central.Type.MATRIX, rows, cols, derive(() -> part.apply(whole.get()), whole));
+    }
+
+    /** Anything else that is computed from the contents of its inputs. */
+    public <T> Lazy<T> derive(Supplier<T> recipe, Lazy<?>... inputs) {
+        return add(new Lazy<>(Lazy.Kind.COMPUTED, line, recipe, inputs));
+    }
+
+    /** A recipe for the sites. It reads central inputs through {@link #broadcast}. */
+    public <T> Lazy<T> describe(Supplier<T> recipe, Lazy<?>... inputs) {
+        meter.work(Meter.WORK_OF_A_RECIPE);
+        return add(new Lazy<>(Lazy.Kind.DESCRIBED, line, recipe, inputs));
+    }
+
+    Central aggregate(int rows, int cols, Lazy<Fragment> fragment) {
+        requireRoom(rows, cols);
+        Lazy<Matrix> node = new Lazy<>(Lazy.Kind.AGGREGATE, line, null, new Lazy<?>[] {fragment});
+        if (fragment.isKnown()) {
+            Lineage lineage = fragment.get().lineage();
+            node.question = memo.find(lineage).orElseGet(() -> {
+                backlog.addQuestion();
+                return ask(lineage, fragment.get());
+            });
+        } else {
+            backlog.addDependent(node);
+        }
+        if (add(node).isPending()) {
+            backlog.addCells((long) rows * cols);
+        }
+        return new Central(Central.Type.MATRIX, rows, cols, node);
+    }
+
+    private <T> Lazy<T> add(Lazy<T> node) {
+        meter.allocate(CELLS_OF_A_NODE);
+        update(node);
+        if (node.isPending()) {
+            backlog.addNode();
+        }
+        return node;
+    }
+
+    /** Settles the node if its inputs allow. */
+    <T> void update(Lazy<T> node) {
+        int trips = 0;
+        boolean unknown = false;
+        for (Lazy<?> input : node.inputs) {
+            if (input.state == Lazy.State.FAILED) {
+                node.fail(input.failure);
+                return;
+            }
+            trips = Math.max(trips, input.trips);
+            unknown |= input.state == Lazy.State.UNKNOWN;
+            node.restsOnPlaceholder |= unknown || input.restsOnPlaceholder;
+        }
+        node.trips = node.kind == Lazy.Kind.AGGREGATE ? trips + 1 : trips;
+        if (trips > 0) {
+            return;
+        }
+        if (node.kind == Lazy.Kind.AGGREGATE) {
+            @SuppressWarnings("unchecked")
+            Lazy<Matrix> aggregate = (Lazy<Matrix>) node;
+            collect(aggregate);
+        } else if (unknown && node.kind == Lazy.Kind.COMPUTED) {
+            node.settle(Lazy.State.UNKNOWN);
+        } else {
+            node.value = node.recipe.get();
+            node.settle(Lazy.State.KNOWN);
+            meter.allocate(Footprint.of(node.value));
+            if (rehearsal.isPresent() && node.value instanceof RowExpr expr) {
+                rehearsal.get().recipe(expr, node.line);
+            }
+        }
+    }
+
+    private void collect(Lazy<Matrix> aggregate) {
+        Fragment fragment = (Fragment) aggregate.inputs[0].get();
+        if (aggregate.question == null) {
+            Lineage lineage = fragment.lineage();
+            aggregate.question = memo.find(lineage).orElseGet(() -> ask(lineage, fragment));
+        }
+        Question question = aggregate.question;
+        if (question.refusal != null) {
+            aggregate.fail(question.refusal);
+        } else if (question.answer != null) {
+            aggregate.value = rehearsal.isPresent() ? null : question.answer;
+            aggregate.settle(rehearsal.isPresent() ? Lazy.State.UNKNOWN : Lazy.State.KNOWN);
+            meter.allocate(question.cells);
+        }
+    }
+
+    private Question ask(Lineage lineage, Fragment fragment) {
+        meter.aggregate();
+        return memo.add(lineage, (long) fragment.resultRows() * fragment.resultCols());
+    }
+
+    /** A central value for the sites. One that a rehearsal does not know gets made-up contents of its own. */
+    public Matrix broadcast(Central value) {
+        Lazy<Matrix> node = value.cells();
+        if (node.value == null) {
+            SplittableRandom random = new SplittableRandom(placeholders++);
+            node.value = Cellwise.tabulate(value.rows(), value.cols(), (_, _) -> 0.25 + random.nextDouble() / 2);
+        }
+        return node.value;
+    }
+
+    /**
+     * The contents, now.
+     *
+     * @throws Blocked if they are pending
+     */
+    public <T> T need(Lazy<T> node) {
+        node.throwIfFailed();
+        if (node.isPending()) {
+            throw new Blocked(node);
+        }
+        if (!node.isKnown()) {
+            rehearsal.orElseThrow().guess();
+            throw Errors.script("what follows depends on the data", "Run the script.");
+        }
+        return node.get();
+    }
+
+    /** As {@link #need(Lazy)}, but a rehearsal goes on with ones, which will do for any index, size or selection. */
+    public Matrix need(Central value) {
+        if (value.cells().state == Lazy.State.UNKNOWN) {
+            rehearsal.orElseThrow().guess();
+            return Matrix.filled(value.rows(), value.cols(), 1);
+        }
+        return need(value.cells());
+    }
+
+    /** Makes the run fail unless the test holds, without waiting for the inputs. */
+    public void check(BooleanSupplier test, Supplier<LarkspurException> otherwise, Central... inputs) {
+        Supplier<Boolean> verdict = () -> {
+            if (!test.getAsBoolean()) {
+                throw otherwise.get();
+            }
+            return true;
+        };
+        effects.check(derive(verdict, Stream.of(inputs).map(Central::cells).toArray(Lazy<?>[]::new)));
+    }
+
+    private void requireRoom(long rows, long cols) {
+        if (meter.fits(rows, cols)) {
+            return;
+        }
+        if (datasets instanceof Datasets.Federated federated && federated.isHeight(Math.max(rows, cols))) {
+            throw Errors.addressesRows("a matrix of the script's own making with one row for each borrower");
+        }
+        throw Errors.limit(
+                "a " + rows + " x " + cols + " matrix is too large for the coordinator", "Use a smaller matrix.");
+    }
+
+    void rememberCount(Central count, RowSet set) {
+        counted.put(count.cells(), set);
+    }
+
+    /** The cohort whose rows this number counts, if it came straight from {@code nrow}. */
+    public Optional<RowSet> countedBy(Central number) {
+        return Optional.ofNullable(counted.get(number.cells()));
+    }
+
+    public Sweep sweep() {
+        return new Sweep(this, ++sweeps);
+    }
+
+    void startTrip() {
+        memo.startTrip();
+    }
+
+    /** Sets the script's line for the nodes that follow. */
+    public void at(int scriptLine) {
+        line = scriptLine;
+    }
+
+    public int line() {
+        return line;
+    }
+
+    public Datasets datasets() {
+        return datasets;
+    }
+
+    public Rounding rounding() {
+        return rounding;
+    }
+
+    public Meter meter() {
+        return meter;
+    }
+
+    public Effects effects() {
+        return effects;
+    }
+
+    public Backlog backlog() {
+        return backlog;
+    }
+}

@@ -1,0 +1,103 @@
+package org.larkspur.language.value;
+
+import java.util.function.Supplier;
+import org.larkspur.algebra.LarkspurException;
+
+/** A node of the operator DAG. Once it is settled it lets go of its inputs, so a long loop leaves no chain behind. */
+public final class Lazy<T> {
+    private static final Lazy<?>[] NO_INPUTS = {};
+
+    public enum State {
+        PENDING,
+        KNOWN,
+        /** Only in a rehearsal: it would be known by now. */
+        UNKNOWN,
+        FAILED
+    }
+
+    enum Kind {
+        /** Computed at the centre from its inputs' contents. */
+        COMPUTED,
+        /** A recipe for the sites, for which placeholders will do as inputs. */
+        DESCRIBED,
+        /** The answer to the fragment that is its one input. */
+        AGGREGATE
+    }
+
+    final Kind kind;
+    final int line;
+    Lazy<?>[] inputs;
+    Supplier<T> recipe;
+    State state = State.PENDING;
+    T value;
+    LarkspurException failure;
+    boolean restsOnPlaceholder;
+
+    /** An aggregate's question, from when its fragment is known until it is answered. */
+    Question question;
+
+    /** How many round trips away it is, as of the last sweep. */
+    int trips;
+
+    int sweep;
+
+    Lazy(Kind kind, int line, Supplier<T> recipe, Lazy<?>[] inputs) {
+        this.kind = kind;
+        this.line = line;
+        this.recipe = recipe;
+        this.inputs = inputs;
+    }
+
+    public static <T> Lazy<T> known(T value) {
+        Lazy<T> node = new Lazy<>(Kind.COMPUTED, LarkspurException.NO_LINE, null, NO_INPUTS);
+        node.state = State.KNOWN;
+        node.value = value;
+        return node;
+    }
+
+    public State state() {
+        return state;
+    }
+
+    public boolean isKnown() {
+        return state == State.KNOWN;
+    }
+
+    public boolean isPending() {
+        return state == State.PENDING;
+    }
+
+    public int trips() {
+        return trips;
+    }
+
+    boolean restsOnPlaceholder() {
+        return restsOnPlaceholder;
+    }
+
+    public T get() {
+        if (state != State.KNOWN) {
+            throw new IllegalStateException("the value is " + state);
+        }
+        return value;
+    }
+
+    public void throwIfFailed() {
+        if (state == State.FAILED) {
+            throw failure;
+        }
+    }
+
+    void settle(State outcome) {
+        state = outcome;
+        inputs = NO_INPUTS;
+        recipe = null;
+        question = null;
+        trips = 0;
+    }
+
+    void fail(LarkspurException reason) {
+        failure = reason.at(line);
+        settle(State.FAILED);
+    }
+}

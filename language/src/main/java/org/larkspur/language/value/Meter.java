@@ -1,0 +1,80 @@
+package org.larkspur.language.value;
+
+import java.util.function.LongSupplier;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+
+/** Holds a run to its {@link Limits}, and notices when its thread is interrupted. */
+public final class Meter {
+    static final long WORK_OF_A_RECIPE = 2000;
+
+    /** Live memory is counted by a walk over all values, once this many cells have been allocated since the last. */
+    private static final long CELLS_BETWEEN_COUNTS = 1 << 23;
+
+    private final Limits limits;
+    private final LongSupplier liveCells;
+    private long instructions;
+    private double work;
+    private long aggregates;
+    private long allocated;
+
+    public Meter(Limits limits, LongSupplier liveCells) {
+        this.limits = limits;
+        this.liveCells = liveCells;
+    }
+
+    public void instruction() {
+        if (++instructions > limits.instructions()) {
+            throw Errors.limit(
+                    "the script ran more than " + limits.instructions() + " operations",
+                    "Look for a loop that never ends, or replace a loop over cells with a matrix operation.");
+        }
+        if (Thread.currentThread().isInterrupted()) {
+            throw new LarkspurException(ErrorCode.CANCELLED, "the job was cancelled", "Submit it again to rerun it.");
+        }
+    }
+
+    /** Called before the work is done. */
+    public void work(double units) {
+        work += units;
+        if (work > limits.work()) {
+            throw Errors.limit(
+                    "the script needs too much arithmetic at the coordinator",
+                    "Use smaller matrices or fewer iterations.");
+        }
+    }
+
+    void aggregate() {
+        if (++aggregates > limits.aggregates()) {
+            throw Errors.limit(
+                    "the script asked for more than " + limits.aggregates() + " aggregates",
+                    "Look for a loop that never ends, or aggregate many columns at once.");
+        }
+    }
+
+    public void allocate(long cells) {
+        work(cells);
+        allocated += cells;
+        if (allocated > CELLS_BETWEEN_COUNTS && limits.liveCells() < Long.MAX_VALUE) {
+            allocated = 0;
+            if (liveCells.getAsLong() > limits.liveCells()) {
+                throw Errors.limit(
+                        "the script holds more than " + (limits.liveCells() >> 17) + " MiB at the coordinator",
+                        "Use smaller matrices, or fewer at a time.");
+            }
+        }
+    }
+
+    boolean fits(long rows, long cols) {
+        return Math.max(rows, cols) <= limits.matrixCells() && rows * cols <= limits.matrixCells();
+    }
+
+    public long instructions() {
+        return instructions;
+    }
+
+    /** Whether the run has used up its time, as opposed to its space. */
+    public boolean isSpent() {
+        return instructions > limits.instructions() || work > limits.work() || aggregates > limits.aggregates();
+    }
+}
