@@ -38,16 +38,17 @@ public final class ReadNames {
         Deque<Expr> open = new ArrayDeque<>(read);
         while (!open.isEmpty()) {
             switch (open.pop()) {
-                case Expr.Literal(Object value, _) -> names.add(value.toString());
-                case Expr.Argument(String name, _) -> names.add(args.getOrDefault(name, "").toString());
-                case Expr.Variable(String name, _) -> {
-                    if (followed.add(name)) {
-                        open.addAll(assigned.getOrDefault(name, List.of()));
+                case Expr.Literal literal -> names.add(literal.value().toString());
+                case Expr.Argument argument ->
+                    names.add(args.getOrDefault(argument.name(), "").toString());
+                case Expr.Variable variable -> {
+                    if (followed.add(variable.name())) {
+                        open.addAll(assigned.getOrDefault(variable.name(), List.of()));
                     }
                 }
                 case Expr.Application call
-                when call.function().equals("ifdef") && call.operand(0) instanceof Expr.Argument(String name, _) ->
-                    open.push(call.operand(args.containsKey(name) ? 0 : 1));
+                when call.function().equals("ifdef") && call.operand(0) instanceof Expr.Argument argument ->
+                    open.push(call.operand(args.containsKey(argument.name()) ? 0 : 1));
                 case Expr.Application _ -> {
                     return _ -> true;
                 }

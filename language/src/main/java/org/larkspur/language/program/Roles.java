@@ -53,7 +53,8 @@ final class Roles {
 
     private static boolean stops(List<Statement> arm) {
         return arm.stream()
-                .anyMatch(statement -> statement instanceof Statement.Assignment(_, Expr.Application call)
+                .anyMatch(statement -> statement instanceof Statement.Assignment assignment
+                        && assignment.value() instanceof Expr.Application call
                         && call.function().equals("stop"));
     }
 

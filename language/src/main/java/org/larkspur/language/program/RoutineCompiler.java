@@ -40,14 +40,16 @@ final class RoutineCompiler {
         List<Definition.Parameter> parameters = definition.parameters();
         for (int slot = 0; slot < parameters.size(); slot++) {
             if (assembly.slotToAssign(parameters.get(slot).name(), line) != slot) {
-                throw Errors.script("two parameters have the same name", "Rename one of them.").at(line);
+                throw Errors.script("two parameters have the same name", "Rename one of them.")
+                        .at(line);
             }
         }
         for (Definition.Parameter parameter : parameters) {
             parameter.fallback().ifPresent(fallback -> {
                 int skip = assembly.reserve(line);
                 assign(parameter.name(), fallback);
-                assembly.fill(skip, new Instruction.SkipIfGiven(assembly.slot(parameter.name(), line), assembly.here()));
+                assembly.fill(
+                        skip, new Instruction.SkipIfGiven(assembly.slot(parameter.name(), line), assembly.here()));
             });
         }
     }
@@ -87,7 +89,8 @@ final class RoutineCompiler {
         block(choice.otherwise());
         assembly.fill(skip, new Instruction.Jump(assembly.here()));
         Instruction.Role role = Roles.of(choice, testedByWhile);
-        assembly.fill(branch, new Instruction.Branch(scope.newBranch(), skip + 1, assembly.here(), role, innermostWhile));
+        assembly.fill(
+                branch, new Instruction.Branch(scope.newBranch(), skip + 1, assembly.here(), role, innermostWhile));
     }
 
     private void whileLoop(Statement.While loop) {
@@ -132,13 +135,15 @@ final class RoutineCompiler {
         loopDepth--;
         assembly.emit(new Instruction.Repeat(top), condition.line());
         int end = assembly.here();
-        assembly.fill(branch, new Instruction.Branch(self.id(), end, end, Instruction.Role.TESTS_LOOP, Optional.of(self)));
+        assembly.fill(
+                branch, new Instruction.Branch(self.id(), end, end, Instruction.Role.TESTS_LOOP, Optional.of(self)));
     }
 
     private void expression(Expr expr) {
         switch (expr) {
             case Expr.Literal(Object value, int line) -> assembly.emit(new Instruction.Push(Value.of(value)), line);
-            case Expr.Variable(String name, int line) -> assembly.emit(new Instruction.Load(assembly.slot(name, line)), line);
+            case Expr.Variable(String name, int line) ->
+                assembly.emit(new Instruction.Load(assembly.slot(name, line)), line);
             case Expr.Argument(String name, int line) -> assembly.emit(new Instruction.Argument(name, false), line);
             case Expr.Application call when call.function().equals("ifdef") -> ifDefined(call);
             case Expr.Application call -> call(call, 1);
@@ -146,11 +151,12 @@ final class RoutineCompiler {
     }
 
     private void ifDefined(Expr.Application call) {
-        if (call.operands().size() != 2 || !(call.operand(0) instanceof Expr.Argument(String name, _))) {
-            throw Errors.script("ifdef takes an argument and a default", "Write ifdef($name, default).").at(call.line());
+        if (call.operands().size() != 2 || !(call.operand(0) instanceof Expr.Argument argument)) {
+            throw Errors.script("ifdef takes an argument and a default", "Write ifdef($name, default).")
+                    .at(call.line());
         }
         expression(call.operand(1));
-        assembly.emit(new Instruction.Argument(name, true), call.line());
+        assembly.emit(new Instruction.Argument(argument.name(), true), call.line());
     }
 
     private void call(Expr.Application call, int wanted) {
@@ -164,12 +170,17 @@ final class RoutineCompiler {
     private Instruction invoke(Expr.Application call, Scope.Callee callee, int wanted) {
         Definition definition = scope.definition(callee.routine());
         requireResults(call, definition.results().size(), wanted);
-        List<String> names = definition.parameters().stream().map(Definition.Parameter::name).toList();
-        Predicate<String> optional = name -> definition.parameters().get(names.indexOf(name)).fallback().isPresent();
+        List<String> names =
+                definition.parameters().stream().map(Definition.Parameter::name).toList();
+        Predicate<String> optional = name ->
+                definition.parameters().get(names.indexOf(name)).fallback().isPresent();
         int[] positions = Binding.of(call, names, optional, false).positions();
         for (int i = 0; i < positions.length; i++) {
             scope.readNames().assign(names.get(positions[i]), call.operand(i));
-            String forScalars = scope.definition(callee.forScalars()).parameters().get(positions[i]).name();
+            String forScalars = scope.definition(callee.forScalars())
+                    .parameters()
+                    .get(positions[i])
+                    .name();
             scope.readNames().assign(forScalars, call.operand(i));
         }
         return new Instruction.Invoke(callee.routine(), callee.forScalars(), positions, wanted, loopDepth > 0);

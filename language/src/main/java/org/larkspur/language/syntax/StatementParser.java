@@ -146,7 +146,8 @@ final class StatementParser {
             expressions.operand();
         }
         tokens.expect(")");
-        return new Statement.For(variable, range.get(0), range.get(1), range.stream().skip(2).findAny(), block());
+        return new Statement.For(
+                variable, range.get(0), range.get(1), range.stream().skip(2).findAny(), block());
     }
 
     private List<Expr> range() {
@@ -154,10 +155,10 @@ final class StatementParser {
         if (tokens.skip(":")) {
             return List.of(first, expressions.expression());
         }
-        if (first instanceof Expr.Application(String function, List<Expr.Operand> bounds, _, _)
-                && function.equals("seq")
-                && (bounds.size() == 2 || bounds.size() == 3)) {
-            return bounds.stream().map(Expr.Operand::value).toList();
+        if (first instanceof Expr.Application call
+                && call.function().equals("seq")
+                && (call.operands().size() == 2 || call.operands().size() == 3)) {
+            return call.operands().stream().map(Expr.Operand::value).toList();
         }
         throw tokens.expected("a range such as 1:n or seq(1, n, 2)");
     }
