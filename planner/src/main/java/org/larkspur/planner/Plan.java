@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.GramDecision;
-import org.larkspur.planner.cost.GramPlace;
 import org.larkspur.planner.rewrite.Residence;
 
 /** The planner's decisions for one script, its arguments and one catalog. */
@@ -20,7 +19,7 @@ public record Plan(
                 origin,
                 forcing.gram()
                         .filter(_ -> !times.containsKey(origin))
-                        .map(place -> GramDecision.at(place, GramPlace.SCAN))
+                        .map(GramDecision::at)
                         .orElse(GramDecision.SCAN));
     }
 

@@ -44,7 +44,7 @@ final class PlanSearch {
     Plan cheapest() {
         List<GramFamily> families =
                 GramFamily.in(forecast).stream().limit(MOST_FAMILIES).toList();
-        families.forEach(family -> decide(family, GramPlace.CENTRE, GramPlace.SCAN));
+        families.forEach(family -> decide(family, GramPlace.CENTRE));
         List<Explanation.Choice> choices = new ArrayList<>();
         for (int sweep = 0; sweep < Math.min(SWEEPS, families.size()); sweep++) {
             choices.clear();
@@ -60,15 +60,13 @@ final class PlanSearch {
     private Explanation.Choice chooseGram(GramFamily family) {
         Map<GramPlace, Explanation.Estimate> prices = new EnumMap<>(GramPlace.class);
         for (GramPlace place : family.options()) {
-            decide(family, place, GramPlace.SCAN);
+            decide(family, place);
             prices.put(place, estimate());
         }
         GramPlace chosen = forcing.gram()
                 .map(place -> prices.containsKey(place) ? place : GramPlace.SCAN)
                 .orElseGet(() -> cheapestOf(prices));
-        Map<GramPlace, Explanation.Estimate> atSites = new EnumMap<>(prices);
-        atSites.remove(GramPlace.CENTRE);
-        decide(family, chosen, atSites.isEmpty() ? GramPlace.SCAN : cheapestOf(atSites));
+        decide(family, chosen);
         return new Explanation.Choice(Forcing.GRAM, family.line(), family.subject(), alternatives(prices, chosen));
     }
 
@@ -97,8 +95,8 @@ final class PlanSearch {
                 alternatives(prices, residence));
     }
 
-    private void decide(GramFamily family, GramPlace place, GramPlace ifWithheld) {
-        GramDecision decision = family.template().movedTo(place, ifWithheld);
+    private void decide(GramFamily family, GramPlace place) {
+        GramDecision decision = family.template().movedTo(place);
         family.members().forEach(member -> decisions.put(member, decision));
     }
 

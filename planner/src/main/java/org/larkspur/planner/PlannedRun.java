@@ -121,8 +121,9 @@ public final class PlannedRun {
         List<Question> questions = order.missing().stream()
                 .map(table -> lowering.question(lowering.fragmentOf(table), lowered.origin()))
                 .toList();
+        // If the gate withholds a cell, the sites have built their tables by then, and may as well use them.
         return Optional.of(new Route.Central(
-                lowered.demand(), bilinear, order, questions, rounding, () -> atSites(lowered, decision.ifWithheld())));
+                lowered.demand(), bilinear, order, questions, rounding, () -> atSites(lowered, GramPlace.SITES)));
     }
 
     private Optional<Route> atSites(Lowering.Lowered lowered, GramPlace place) {

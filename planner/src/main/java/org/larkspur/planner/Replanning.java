@@ -18,7 +18,7 @@ import org.larkspur.planner.linear.TableKey;
  * That is never worse than twice the best choice in hindsight.
  */
 final class Replanning {
-    private static final GramDecision BUILD = GramDecision.at(GramPlace.CENTRE, GramPlace.SITES);
+    private static final GramDecision BUILD = GramDecision.at(GramPlace.CENTRE);
     private static final int TABLES_WATCHED = 256;
 
     private final Plan plan;
@@ -37,7 +37,7 @@ final class Replanning {
         CallSite origin = lowered.origin();
         GramDecision planned = plan.decisionAt(origin);
         if (lowered.pieces().isEmpty()) {
-            return planned.movedTo(GramPlace.CENTRE, GramPlace.SCAN);
+            return planned.movedTo(GramPlace.CENTRE);
         }
         boolean foreseen = runs.merge(origin, 1L, Long::sum) <= plan.timesAt(origin);
         if (planned.place() == GramPlace.CENTRE

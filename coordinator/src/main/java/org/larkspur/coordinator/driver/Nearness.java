@@ -3,6 +3,8 @@ package org.larkspur.coordinator.driver;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
@@ -11,7 +13,9 @@ import org.larkspur.algebra.rows.RowOp;
 /** Whether two fragments are the same computation on almost the same broadcast values. */
 final class Nearness {
     /** A longer recipe carries a vector, which is kept at the sites and so has to be computed at all of them. */
-    private static final int MOST_STEPS = 128;
+    private static final int MOST_PRODUCTS = 2;
+
+    private static final int MOST_STEPS = 256;
 
     private Nearness() {}
 
@@ -21,6 +25,7 @@ final class Nearness {
         }
         Deque<RowExpr> mine = new ArrayDeque<>(one.operands());
         Deque<RowExpr> theirs = new ArrayDeque<>(other.operands());
+        Set<RowExpr> products = new HashSet<>();
         for (int steps = 0; !mine.isEmpty(); steps++) {
             RowExpr left = mine.pop();
             RowExpr right = theirs.pop();
@@ -30,6 +35,9 @@ final class Nearness {
             if (steps > MOST_STEPS
                     || left.inputs().size() != right.inputs().size()
                     || !alike(relative, left.op(), right.op())) {
+                return false;
+            }
+            if (left.op() instanceof RowOp.Product && products.add(left) && products.size() > MOST_PRODUCTS) {
                 return false;
             }
             left.inputs().forEach(mine::push);

@@ -103,7 +103,7 @@ public record GramFamily(List<CallSite> members, List<GramPlace> options, GramDe
         }
 
         GramFamily family() {
-            GramDecision template = new GramDecision(GramPlace.CENTRE, GramPlace.SCAN, columns, sumsFromSquare);
+            GramDecision template = new GramDecision(GramPlace.CENTRE, columns, sumsFromSquare);
             String subject = "%d linear aggregate%s over %d columns of %s"
                     .formatted(
                             asks,

@@ -1,5 +1,6 @@
 package org.larkspur.planner.rewrite;
 
+import java.util.Comparator;
 import java.util.List;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -8,39 +9,56 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
 /**
- * What the rules and the cost model ask about a row expression. Amounts are for one row, along the dearest path to it,
- * so that a shared input is not counted twice.
+ * What the rules and the cost model ask about a row expression. Amounts are for one row. So that a shared input is not
+ * counted twice, they cover the dearest input, and of the others only a product that it lacks.
  *
- * @param fitted whether it depends on a product with a broadcast matrix, as whatever changes with a model does
+ * @param product the last product with a broadcast matrix that it depends on, or null
  * @param logical whether it can only be 0 or 1
  * @param columnsRead counting the whole cache line that a lone column drags in
  */
-public record RowTraits(boolean fitted, boolean logical, double flops, int columnsRead, long broadcastCells) {
+public record RowTraits(RowExpr product, boolean logical, double flops, int columnsRead, long broadcastCells) {
     private static final int COLUMNS_IN_A_CACHE_LINE = 8;
     private static final int FLOPS_OF_AN_ELEMENTWISE_STEP = 8;
+    private static final RowTraits LEAF = new RowTraits(null, false, 0, 0, 0);
 
     public static RowMemo<RowTraits> memo() {
         return new RowMemo<>(RowTraits::of);
     }
 
+    /** Whether it changes with the model, as a product with a broadcast matrix does. */
+    public boolean fitted() {
+        return product != null;
+    }
+
     private static RowTraits of(RowExpr node, List<RowTraits> inputs) {
-        boolean fitted = node.op() instanceof RowOp.Product;
-        double flops = 0;
+        RowTraits dearest = inputs.stream()
+                .max(Comparator.comparingDouble(RowTraits::flops))
+                .orElse(LEAF);
+        RowExpr product = dearest.product;
+        double flops = dearest.flops;
+        long broadcastCells = dearest.broadcastCells;
         int columnsRead = node.op() instanceof RowOp.Source ? node.cols() : 0;
-        long broadcastCells = 0;
         for (RowTraits input : inputs) {
-            fitted |= input.fitted;
-            flops = Math.max(flops, input.flops);
             columnsRead = Math.max(columnsRead, input.columnsRead);
-            broadcastCells = Math.max(broadcastCells, input.broadcastCells);
+            if (input.fitted() && !input.product.equals(dearest.product)) {
+                product = input.product;
+                flops += ownFlops(product);
+                broadcastCells += factorCells(product);
+            }
         }
         if (node.op() instanceof RowOp.Select && flops == 0) {
             columnsRead = Math.min(columnsRead, node.cols() * COLUMNS_IN_A_CACHE_LINE);
         }
-        if (node.op() instanceof RowOp.Product(Matrix factor)) {
-            broadcastCells += factor.values().length;
-        }
-        return new RowTraits(fitted, isLogical(node, inputs), flops + ownFlops(node), columnsRead, broadcastCells);
+        return new RowTraits(
+                node.op() instanceof RowOp.Product ? node : product,
+                isLogical(node, inputs),
+                flops + ownFlops(node),
+                columnsRead,
+                broadcastCells + factorCells(node));
+    }
+
+    private static int factorCells(RowExpr node) {
+        return node.op() instanceof RowOp.Product(Matrix factor) ? factor.values().length : 0;
     }
 
     private static boolean isLogical(RowExpr node, List<RowTraits> inputs) {

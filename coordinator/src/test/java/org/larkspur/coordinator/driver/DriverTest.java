@@ -1,0 +1,231 @@
+package org.larkspur.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.larkspur.coordinator.driver.MemoryConsortium.ROWS;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.language.Script;
+
+class DriverTest {
+    private static final int COLS = 8;
+    private static final String READ = "X = read('X'); y = read('y'); d = read('d'); Z = read('Z'); n = nrow(X)\n";
+    private static final String CG = """
+            r = -(t(X) %*% y); p = -r; rr = sum(r * r); goal = rr * 1e-28; B = matrix(0, ncol(X), 1); i = 0
+            while (i < 60 & rr > goal) {
+              q = PRODUCT + 0.1 * p
+              a = rr / sum(p * q); B = B + a * p; r = r + a * q
+              old = rr; rr = sum(r * r); p = -r + rr / old * p; i = i + 1
+            }
+            """;
+    private static final String DESCENT = """
+            B = matrix(0, ncol(X), 1)
+            for (i in 1:40) { B = B - STEP * t(X) %*% (1 / (1 + exp(-X %*% B)) - d) / n }
+            """;
+    private static final String CARRIED = """
+            B = matrix(0, ncol(X), 1); v = y
+            for (i in 1:40) { B = B + t(X) %*% v / n; v = tanh(v - X %*% B / 10) }
+            """;
+
+    private final Random random = new Random(7);
+    private final MemoryConsortium consortium = new MemoryConsortium()
+            .atLenders("X", table(COLS, (_, col) -> random.nextGaussian() + col / 4.0))
+            .atLenders("y", table(1, (_, _) -> random.nextGaussian()))
+            .atLenders("d", table(1, (_, _) -> random.nextInt(3) == 0 ? 1 : 0))
+            .atPartner("Z", table(3, (_, _) -> random.nextGaussian() + 2));
+
+    static Stream<String> scripts() {
+        return Stream.of(
+                CG.replace("PRODUCT", "t(X) %*% (X %*% p)"),
+                "w = abs(y) + 1\n" + CG.replace("PRODUCT", "t(t(w * (X %*% p)) %*% X)"),
+                "m = X[,2] > 0; X = X[,3:8] * m; y = y * m\n" + CG.replace("PRODUCT", "t(X) %*% (X %*% p)"),
+                "X = cbind((X - colMeans(X)) / colSds(X), matrix(1, n, 1))\n"
+                        + CG.replace("PRODUCT", "t(X) %*% (X %*% p)"),
+                "m = X[,1] < 1; X = removeEmpty(target=X, margin='rows', select=m); C = X - colMeans(X); B = t(C) %*% C / nrow(X)",
+                "B = matrix(0, 8, 1); r = y; for (i in 1:30) { g = t(X) %*% r; q = X %*% g; a = sum(g^2) / sum(q^2); B = B + a * g; r = r - a * q }",
+                "w = exp(y / 4); mu = colSums(X * w) / sum(w); C = (X - mu) * sqrt(w); B = rbind(t(C) %*% C, colSums(C ^ 2), colSums(w * X * X))",
+                "B = matrix(0, 8, 1); for (i in 1:6) { p = 1 / (1 + exp(-X %*% B)); B = B + solve(t(X) %*% (X * (p * (1 - p))), t(X) %*% (d - p)) }",
+                "B = t(X[,1:2] + 3) %*% cbind(y, 2 - X[,5:7]); for (i in 1:3) { B = B + sum((X - i) ^ 2) / n + sum(y * (X %*% matrix(i, 8, 1))) }",
+                "J = cbind(X, Z, y); B = rbind(colMeans(J), colSds(J), colMaxs(J > 0), matrix(sum(J ^ 2), 1, 12))",
+                "B = matrix(sum(X %*% matrix(2, 8, 1) + Z %*% matrix(3, 3, 1)), 1, 1)",
+                DESCENT.replace("STEP", "0.3"),
+                "d = d * (X[,1] > 0); X = X * (X[,1] > 0)\n" + DESCENT.replace("STEP", "0.3"),
+                CARRIED);
+    }
+
+    @ParameterizedTest
+    @MethodSource("scripts")
+    void everyAlternativeGivesThePooledAnswer(String script) throws InterruptedException {
+        for (String forced :
+                List.of("", "gram=scan", "gram=sites", "gram=centre", "rows=recompute", "rows=keep", "planner=naive")) {
+            Map<String, String> force =
+                    forced.isEmpty() ? Map.of() : Map.of(forced.split("=")[0], forced.split("=")[1]);
+            assertThat(Nearness.drift(pooled(script), run(script, new RunOptions(1e-9, force))))
+                    .as(forced)
+                    .isLessThan(1e-11);
+        }
+    }
+
+    @Test
+    void aLinearLoopRunsAtTheCentre() throws InterruptedException {
+        run(CG.replace("PRODUCT", "t(X) %*% (X %*% p)"));
+        assertThat(consortium.roundTrips).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void descentTakesOneRoundTripAnIterationAndItsTwinStaysAtTheSmallestSite() throws InterruptedException {
+        run(DESCENT.replace("STEP", "0.3"));
+        assertThat(consortium.roundTrips).isEqualTo(41);
+        assertThat(consortium.received.get(MemoryConsortium.lender(0))).hasSizeGreaterThan(70);
+        assertThat(consortium.received.get(MemoryConsortium.lender(3))).hasSizeLessThan(55);
+    }
+
+    @Test
+    void chaosAtOneLenderIsNoticedThoughTheSmallestIsCalm() throws InterruptedException {
+        consortium.atLenders("W", table(3, (row, _) -> (row < 500 ? 1 : 30) * (random.nextGaussian() + 1)));
+        int chaotic = 0;
+        for (double step = 0.002; step < 0.5; step *= 1.6) {
+            String script = "X = read('W')\n" + DESCENT.replace("1:40", "1:150");
+            String asWritten = script.replace("STEP", Double.toString(step));
+            double sensitivity = Nearness.drift(
+                    pooled(asWritten), pooled(script.replace("STEP", Double.toString(Math.nextUp(step)))));
+            if (sensitivity > 1e-9) {
+                chaotic++;
+                assertFails(asWritten, ErrorCode.NUMERICALLY_UNSTABLE);
+            } else if (sensitivity < 1e-13) {
+                assertThat(Nearness.drift(pooled(asWritten), run(asWritten))).isLessThan(1e-9);
+            }
+        }
+        assertThat(chaotic).isBetween(1, 9);
+    }
+
+    @Test
+    void aCarriedVectorStaysAtTheSitesAndItsRecipeStaysShort() throws InterruptedException {
+        run(CARRIED);
+        assertThat(consortium.mostKept).isBetween(1, 4);
+        assertThat(consortium.largestRecipe).isLessThan(20);
+    }
+
+    @Test
+    void aSiteThatLosesItsKeptValuesCostsOneRoundTrip() throws InterruptedException {
+        consortium.beforeEachTrip = () -> {
+            if (consortium.roundTrips == 25) {
+                consortium.kept.remove(MemoryConsortium.lender(2));
+            }
+        };
+        assertThat(Nearness.drift(pooled(CARRIED), run(CARRIED))).isLessThan(1e-12);
+        assertThat(consortium.roundTrips).isEqualTo(42);
+    }
+
+    @Test
+    void aWithheldCellLeavesTheGramAtTheSites() throws InterruptedException {
+        consortium.atLenders(
+                "H",
+                table(3, (row, col) -> col == 0 ? random.nextGaussian() : row == 601 || row % 2 == col - 1 ? 1 : 0));
+        String script = "X = read('H')\n" + CG.replace("PRODUCT", "t(X) %*% (X %*% p)");
+        assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-11);
+        assertThat(consortium.received.get(MemoryConsortium.lender(3)))
+                .hasAtLeastOneElementOfType(Fragment.KeptGramProduct.class);
+    }
+
+    @Test
+    void aCloseFitsResidualIsTakenFromTheRows() throws InterruptedException {
+        String script =
+                "t = X %*% matrix(1, 8, 1) + y * 1e-5; b = solve(t(X) %*% X, t(X) %*% t); B = matrix(sum((t - X %*% b) ^ 2), 1, 1)";
+        assertThat(Nearness.drift(pooled(script), run(script, new RunOptions(1e-9, Map.of("gram", "centre")))))
+                .isLessThan(1e-9);
+    }
+
+    @Test
+    void aLoopLongerThanItsRehearsalIsReplanned() throws InterruptedException {
+        run(
+                "B = matrix(0, 8, 1); k = round(sum(d) / 4); X = X[,1:(8 + 0 * k)]; for (i in 1:k) { B = B + t(X) %*% (y - X %*% B) / (20 * n) }");
+        assertThat(consortium.roundTrips).isLessThan(10);
+    }
+
+    @Test
+    void cancellationIsRefusedUnlessTheAnalystAcceptsIt() throws InterruptedException {
+        String script = "v = X[,1] + 1e6; B = matrix(sum(v ^ 2) - n * mean(v) ^ 2, 1, 1)";
+        assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
+        assertThat(Nearness.drift(pooled(script), run(script, new RunOptions(0.5, Map.of()))))
+                .isLessThan(0.5);
+    }
+
+    @Test
+    void aResultThatIsNotFiniteIsRefused() {
+        assertFails("B = colSums(X) / 0", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    void twoSitesValuesInOneRowAreRefusedBeforeAnySiteIsAsked() {
+        for (String script :
+                List.of("B = t(X) %*% Z", "B = colSums(Z * (X[,1] > 0))", "J = cbind(X, Z); B = t(J) %*% J")) {
+            assertThatThrownBy(() -> new Driver(consortium).explain(submission(script), RunOptions.DEFAULT))
+                    .isInstanceOfSatisfying(
+                            LarkspurException.class,
+                            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CROSS_SITE_ROWS));
+        }
+        assertThat(consortium.received).isEmpty();
+    }
+
+    private void assertFails(String script, ErrorCode code) {
+        assertThatThrownBy(() -> run(script))
+                .isInstanceOfSatisfying(
+                        LarkspurException.class,
+                        failure -> assertThat(failure.code()).isEqualTo(code));
+    }
+
+    private Matrix run(String script) throws InterruptedException {
+        return run(script, RunOptions.DEFAULT);
+    }
+
+    private Matrix run(String script, RunOptions options) throws InterruptedException {
+        AttemptId attempt = new AttemptId(new JobId("job"), 1);
+        return new Driver(consortium)
+                .run(attempt, submission(script), options, _ -> {})
+                .outputs()
+                .getFirst()
+                .value();
+    }
+
+    private Matrix pooled(String script) {
+        return Script.compile(submission(script).script())
+                .runPooled(Map.of(), consortium::pooled)
+                .outputs()
+                .getFirst()
+                .value();
+    }
+
+    private static Submission submission(String script) {
+        return new Submission(new AnalystId("analyst"), READ + script + "\nwrite(B, 'B')", new TreeMap<>());
+    }
+
+    private interface Cell {
+        double at(int row, int col);
+    }
+
+    private static Matrix table(int cols, Cell cell) {
+        return new Matrix(
+                ROWS,
+                cols,
+                IntStream.range(0, ROWS * cols)
+                        .mapToDouble(i -> cell.at(i / cols, i % cols))
+                        .toArray());
+    }
+}

@@ -1,0 +1,188 @@
+package org.larkspur.coordinator.driver;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Partial;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.reference.PlainEvaluator;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.coordinator.federation.Consortium;
+import org.larkspur.coordinator.federation.Federation;
+
+/** Lenders and a partner in this process. They compute plainly, hold kept values, and withhold rare cells. */
+final class MemoryConsortium implements Consortium {
+    static final int ROWS = 1200;
+    private static final int[] ENDS = {40, 140, 500, ROWS};
+    private static final SiteId PARTNER = new SiteId("partner");
+
+    private final Map<DatasetName, Matrix> pooled = new HashMap<>();
+    private final Map<SiteId, Map<DatasetName, Matrix>> sites = new TreeMap<>();
+    private final List<Holding> holdings = new ArrayList<>();
+
+    final Map<SiteId, Map<Lineage, RowExpr>> kept = new HashMap<>();
+    final Map<SiteId, List<Fragment>> received = new HashMap<>();
+    int roundTrips;
+    int mostKept;
+    int largestRecipe;
+    Runnable beforeEachTrip = () -> {};
+
+    MemoryConsortium atLenders(String name, Matrix data) {
+        pooled.put(new DatasetName(name), data);
+        for (int i = 0; i < ENDS.length; i++) {
+            hold(lender(i), name, data, i == 0 ? 0 : ENDS[i - 1], ENDS[i]);
+        }
+        return this;
+    }
+
+    MemoryConsortium atPartner(String name, Matrix data) {
+        pooled.put(new DatasetName(name), data);
+        hold(PARTNER, name, data, 0, ROWS);
+        return this;
+    }
+
+    /** They are numbered from the smallest. */
+    static SiteId lender(int number) {
+        return new SiteId("lender-" + number);
+    }
+
+    Matrix pooled(DatasetName name) {
+        return pooled.get(name);
+    }
+
+    private void hold(SiteId site, String name, Matrix data, int from, int to) {
+        DatasetName dataset = new DatasetName(name);
+        double[] part = Arrays.copyOfRange(data.values(), from * data.cols(), to * data.cols());
+        sites.computeIfAbsent(site, _ -> new HashMap<>()).put(dataset, new Matrix(to - from, data.cols(), part));
+        List<String> columns =
+                IntStream.range(0, data.cols()).mapToObj(col -> "c" + col).toList();
+        holdings.add(new Holding(site, dataset, columns, to - from, from, new KeyDigest(0, to - from)));
+    }
+
+    @Override
+    public Catalog catalog() {
+        return new Catalog(holdings);
+    }
+
+    @Override
+    public SiteRates rates(SiteId site) {
+        return SiteRates.ASSUMED;
+    }
+
+    @Override
+    public boolean shares(Fragment.Moments moments) {
+        return false;
+    }
+
+    @Override
+    public Federation open(AttemptId attempt, Submission submission, Set<DatasetName> datasets) {
+        roundTrips = 1;
+        return new Federation() {
+            @Override
+            public Catalog catalog() {
+                return MemoryConsortium.this.catalog();
+            }
+
+            @Override
+            public Map<SiteId, DataVersion> versions() {
+                return Map.of();
+            }
+
+            @Override
+            public Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) {
+                beforeEachTrip.run();
+                roundTrips++;
+                Map<SiteId, List<Answer>> answers = new HashMap<>();
+                work.forEach((site, own) -> answers.put(site, serve(site, own)));
+                return answers;
+            }
+
+            @Override
+            public Traffic traffic() {
+                return new Traffic(roundTrips, 0, 0);
+            }
+
+            @Override
+            public void close() {
+                kept.clear();
+            }
+        };
+    }
+
+    private List<Answer> serve(SiteId site, Work work) {
+        Map<Lineage, RowExpr> held = kept.computeIfAbsent(site, _ -> new HashMap<>());
+        Map<Lineage, RowExpr> before = Map.copyOf(held);
+        received.computeIfAbsent(site, _ -> new ArrayList<>()).addAll(work.fragments());
+        List<Answer> answers = work.fragments().stream()
+                .map(fragment -> answer(site, fragment, before, held))
+                .toList();
+        held.keySet().retainAll(work.retained());
+        mostKept = Math.max(mostKept, held.size());
+        return answers;
+    }
+
+    private Answer answer(SiteId site, Fragment fragment, Map<Lineage, RowExpr> before, Map<Lineage, RowExpr> held) {
+        Map<RowExpr, RowExpr> whole = new IdentityHashMap<>();
+        List<RowExpr> recipe = RowExpr.inputsFirst(fragment.operands());
+        largestRecipe = Math.max(largestRecipe, recipe.size());
+        for (RowExpr node : recipe) {
+            if (node.op() instanceof RowOp.Recall && !before.containsKey(node.lineage())) {
+                return new Answer.Forgotten();
+            }
+            whole.put(
+                    node,
+                    switch (node.op()) {
+                        case RowOp.Recall _ -> before.get(node.lineage());
+                        case RowOp.Keep _ -> held.computeIfAbsent(node.lineage(), _ -> whole.get(node.input(0)));
+                        default ->
+                            node.with(node.inputs().stream().map(whole::get).toList());
+                    });
+        }
+        Fragment plain = fragment.with(
+                fragment.cohort(), fragment.operands().stream().map(whole::get).toList());
+        Partial partial = PlainEvaluator.evaluate(plain, sites.get(site));
+        return partial instanceof MomentTable table
+                ? withholdRareCells((Fragment.Moments) plain, table, site)
+                : partial;
+    }
+
+    private MomentTable withholdRareCells(Fragment.Moments moments, MomentTable table, SiteId site) {
+        Fragment counting =
+                new Fragment.Moments(moments.cohort(), nonZero(moments.left()), nonZero(moments.right()), RowExpr.ONE);
+        double[] counts = ((MomentTable) PlainEvaluator.evaluate(counting, sites.get(site)))
+                .cells()
+                .values();
+        double[] cells = table.cells().values().clone();
+        Arrays.setAll(cells, i -> counts[i] == 1 ? Double.NaN : cells[i]);
+        return new MomentTable(
+                table.leftPivot(),
+                table.rightPivot(),
+                new Matrix(table.cells().rows(), table.cells().cols(), cells));
+    }
+
+    private static RowExpr nonZero(RowExpr expr) {
+        return expr.zip(BinaryOp.NOT_EQUAL, RowExpr.constant(0));
+    }
+}
