@@ -1,5 +1,7 @@
 package org.larkspur.language.operator;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -123,25 +125,28 @@ public final class Groups {
         Central[] columns = Stream.of(first, second, weights)
                 .map(column -> Shapes.central(graph, column, NAME))
                 .toArray(Central[]::new);
+        Central longest = Collections.max(List.of(columns), Comparator.comparingLong(Central::size));
         for (Central column : columns) {
-            if (!column.isScalar() && (column.rows() != columns[0].rows() || column.cols() != columns[0].cols())) {
-                throw Errors.shapes(NAME, first, column);
+            if (column.size() != 1 && (column.rows() != longest.rows() || column.cols() != longest.cols())) {
+                throw Errors.shapes(NAME, longest, column);
             }
         }
-        long height = Span.whole(
-                graph.need(rows.orElseGet(() -> greatest(graph, columns[0]))).get(0, 0));
-        long width = Span.whole(
-                graph.need(cols.orElseGet(() -> greatest(graph, columns[1]))).get(0, 0));
+        // Codes that a rehearsal cannot know are most often a permutation, from order.
+        int guess = longest.rows();
+        long height = Span.whole(graph.need(rows.orElseGet(() -> greatest(graph, columns[0])), guess)
+                .get(0, 0));
+        long width = Span.whole(graph.need(cols.orElseGet(() -> greatest(graph, columns[1])), guess)
+                .get(0, 0));
         if (height < 1 || width < 1) {
             throw codeBelowOne();
         }
-        graph.meter().work(columns[0].size());
-        return graph.matrix(NAME, height, width, () -> count(columns, (int) height, (int) width), columns);
+        graph.meter().work(longest.size());
+        return graph.matrix(NAME, height, width, () -> count(columns, longest, (int) height, (int) width), columns);
     }
 
-    private static Matrix count(Central[] columns, int rows, int cols) {
+    private static Matrix count(Central[] columns, Central longest, int rows, int cols) {
         double[][] given = Stream.of(columns)
-                .map(column -> Cellwise.repeat(column.matrix(), columns[0].rows(), columns[0].cols())
+                .map(column -> Cellwise.repeat(column.matrix(), longest.rows(), longest.cols())
                         .values())
                 .toArray(double[][]::new);
         double[] cells = new double[rows * cols];

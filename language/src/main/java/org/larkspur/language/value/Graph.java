@@ -192,9 +192,14 @@ public final class Graph {
 
     /** As {@link #need(Lazy)}, but a rehearsal goes on with ones, which will do for any index, size or selection. */
     public Matrix need(Central value) {
+        return need(value, 1);
+    }
+
+    /** @param guess what a rehearsal takes each cell to be */
+    public Matrix need(Central value, double guess) {
         if (value.cells().state == Lazy.State.UNKNOWN) {
             rehearsal.orElseThrow().guess();
-            return Matrix.filled(value.rows(), value.cols(), 1);
+            return Matrix.filled(value.rows(), value.cols(), guess);
         }
         return need(value.cells());
     }

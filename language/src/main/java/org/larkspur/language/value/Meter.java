@@ -29,6 +29,10 @@ public final class Meter {
                     "the script ran more than " + limits.instructions() + " operations",
                     "Look for a loop that never ends, or replace a loop over cells with a matrix operation.");
         }
+        requireNotCancelled();
+    }
+
+    private static void requireNotCancelled() {
         if (Thread.currentThread().isInterrupted()) {
             throw new LarkspurException(ErrorCode.CANCELLED, "the job was cancelled", "Submit it again to rerun it.");
         }
@@ -36,6 +40,7 @@ public final class Meter {
 
     /** Called before the work is done. */
     public void work(double units) {
+        requireNotCancelled();
         work += units;
         if (work > limits.work()) {
             throw Errors.limit(

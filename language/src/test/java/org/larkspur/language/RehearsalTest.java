@@ -1,0 +1,79 @@
+package org.larkspur.language;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.larkspur.language.SmallConsortium.ARGS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.catalog.Catalog;
+
+class RehearsalTest {
+    private static final Catalog FULL_SIZE = SmallConsortium.catalog(1_050_000_000);
+    private static final String START = "X = read($X); w = matrix(0, 6, 1); i = 0; size = 1; done = FALSE\n";
+    private static final String STEP = "w = w - t(X) %*% exp(X %*% w); size = sum(w ^ 2); i += 1\n";
+
+    @Test
+    void loopsRunUntilTheyAreKnownToEndOrForAUsualNumberOfIterations() {
+        assertThat(trips("for (j in 1:300) {" + STEP + "}")).isEqualTo(300);
+        assertThat(trips("while (i < 7 & size > 0) {" + STEP + "}")).isEqualTo(7);
+        assertThat(trips("while (size > 0) {" + STEP + "}")).isEqualTo(51);
+        assertThat(trips("while (!done) {" + STEP + "if (size < 0) done = TRUE }"))
+                .isEqualTo(51);
+        assertThat(trips("for (j in 1:3) { size = 1; while (size > 0) {" + STEP + "}}"))
+                .isEqualTo(33);
+        assertThat(trips("for (j in 1:9) {" + STEP + "if (size > 9) stop(\"diverged\") }"))
+                .isEqualTo(9);
+    }
+
+    @Test
+    void itCountsTheTripsOfTheRealRun() {
+        for (ScriptCase each : ScriptCase.all()) {
+            if (each.count("trips").isPresent() && !each.title().contains("line search")) {
+                Rehearsal rehearsal = Script.compile(each.script()).rehearse(ARGS, SmallConsortium.CATALOG);
+                int trips = SmallConsortium.rehearse(rehearsal).trips().size();
+                assertThat(trips).as(each.title()).isEqualTo(each.count("trips").get());
+            }
+        }
+    }
+
+    @Test
+    void aFailureThatMayBeTheGuessesFaultOnlyEndsIt() {
+        Rehearsal rehearsal = rehearse("h = matrix(0, 20, 1)\nwhile (size > 0) {" + STEP + "h[i, 1] = size }");
+        SmallConsortium.rehearse(rehearsal);
+        assertThat(rehearsal.endedEarly()).isTrue();
+    }
+
+    @Test
+    void atFullSizeAVectorOfRowLengthIsStillRefusedForWhatItIs() {
+        for (String vector : List.of("rand(rows=nrow(X), cols=1)", "seq(1, nrow(X)) == 5", "table(5, 1, nrow(X), 1)")) {
+            assertThatThrownBy(() -> SmallConsortium.rehearse(rehearse("w = t(X) %*% (" + vector + ")")))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.ROW_DATA_RELEASE);
+        }
+    }
+
+    @Test
+    void itTellsWhereOperatorsCameFrom() {
+        Rehearsal rehearsal = rehearse("for (j in 1:4) {\n" + STEP + "}");
+        List<List<Demand>> trips = SmallConsortium.rehearse(rehearsal).trips();
+        assertThat(rehearsal.centralOperators()).contains(new Rehearsal.CentralOperator(3, "-", 6, 1, 4));
+        assertThat(trips)
+                .extracting(trip -> trip.getFirst().fragment().lineage())
+                .doesNotHaveDuplicates();
+        assertThat(trips.getLast().getFirst().fragment().operands())
+                .extracting(rehearsal::lineOf)
+                .containsExactly(1, 3);
+    }
+
+    private static int trips(String loop) {
+        Rehearsal rehearsal = rehearse(loop);
+        int trips = SmallConsortium.rehearse(rehearsal).trips().size();
+        assertThat(rehearsal.endedEarly()).isFalse();
+        return trips;
+    }
+
+    private static Rehearsal rehearse(String body) {
+        return Script.compile(START + body + "\nwrite(w, $B)").rehearse(ARGS, FULL_SIZE);
+    }
+}
