@@ -100,8 +100,9 @@ class DriverTest {
     void chaosAtOneLenderIsNoticedThoughTheSmallestIsCalm() throws InterruptedException {
         consortium.atLenders("W", table(3, (row, _) -> (row < 500 ? 1 : 30) * (random.nextGaussian() + 1)));
         int chaotic = 0;
-        for (double step = 0.002; step < 0.5; step *= 1.6) {
-            String script = "X = read('W')\n" + DESCENT.replace("1:40", "1:150");
+        for (double step = 0.0002; step < 0.5; step *= 2) {
+            String script = "X = read('W')\n"
+                    + "B = matrix(0, 3, 1); for (i in 1:100) { B = B / 2 - STEP * t(X) %*% sin(X %*% B + y) / n }";
             String asWritten = script.replace("STEP", Double.toString(step));
             double sensitivity = Nearness.drift(
                     pooled(asWritten), pooled(script.replace("STEP", Double.toString(Math.nextUp(step)))));
