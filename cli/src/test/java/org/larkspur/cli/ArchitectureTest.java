@@ -67,6 +67,19 @@ class ArchitectureTest {
     }
 
     @Test
+    void inASiteOnlyTheOutboxHoldsALink() {
+        noClasses()
+                .that()
+                .resideInAPackage("org.larkspur.site..")
+                .and()
+                .doNotHaveSimpleName("Outbox")
+                .should()
+                .dependOnClassesThat()
+                .haveFullyQualifiedName("org.larkspur.protocol.link.Link")
+                .check(LARKSPUR);
+    }
+
+    @Test
     void classesAreNamedInTheWordsOfTheDomain() {
         classes().should().haveNameNotMatching(".*(Manager|Helper|Utils?)").check(LARKSPUR);
     }

@@ -1,0 +1,93 @@
+package org.larkspur.cli.links;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.link.Acceptor;
+import org.larkspur.protocol.link.Lane;
+import org.larkspur.protocol.link.Link;
+
+/** A link without sockets. Nothing moves on it unless the test moves it. */
+final class Connection {
+    final SiteId site;
+    final String coordinator;
+    final Lane lane;
+    final Queue<ByteString> toSite = new ConcurrentLinkedQueue<>();
+    final Queue<ByteString> fromSite = new ConcurrentLinkedQueue<>();
+
+    private final Link.Listener atSite;
+    private Optional<Link.Listener> atCoordinator = Optional.empty();
+    private volatile boolean closed;
+    private boolean over;
+    private boolean dead;
+
+    Connection(SiteId site, String coordinator, Lane lane, Link.Listener atSite) {
+        this.site = site;
+        this.coordinator = coordinator;
+        this.lane = lane;
+        this.atSite = atSite;
+    }
+
+    Link sitesEnd() {
+        return end(fromSite);
+    }
+
+    /** Silent for good, and neither end is told. */
+    void cut() {
+        dead = true;
+    }
+
+    void reset() {
+        closed = true;
+    }
+
+    boolean isOver() {
+        return over || dead;
+    }
+
+    /**
+     * @param tamper what arrives in place of each message from the site
+     * @return whether anything happened
+     */
+    boolean move(Optional<Acceptor> acceptor, Function<ByteString, List<ByteString>> tamper) {
+        if (isOver()) {
+            return false;
+        }
+        if (atCoordinator.isEmpty() && !closed) {
+            atCoordinator = acceptor.flatMap(listening -> listening.accept(site, lane, end(toSite)));
+            closed = atCoordinator.isEmpty();
+        }
+        if (closed) {
+            over = true;
+            atCoordinator.ifPresent(Link.Listener::closed);
+            atSite.closed();
+            return true;
+        }
+        boolean moved = !toSite.isEmpty() || !fromSite.isEmpty();
+        for (ByteString message; (message = toSite.poll()) != null; ) {
+            atSite.received(message);
+        }
+        for (ByteString message; (message = fromSite.poll()) != null; ) {
+            tamper.apply(message).forEach(atCoordinator.orElseThrow()::received);
+        }
+        return moved;
+    }
+
+    private Link end(Queue<ByteString> outgoing) {
+        return new Link() {
+            @Override
+            public void send(ByteString message) {
+                outgoing.add(message);
+            }
+
+            @Override
+            public void close() {
+                closed = true;
+            }
+        };
+    }
+}

@@ -1,0 +1,226 @@
+package org.larkspur.cli.links;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.larkspur.cli.links.Questions.LOANS;
+import static org.larkspur.cli.links.Questions.MOMENTS;
+import static org.larkspur.cli.links.Questions.X;
+import static org.larkspur.cli.links.Questions.firstColumnOf;
+import static org.larkspur.cli.links.Questions.scalar;
+import static org.larkspur.cli.links.Questions.sums;
+import static org.larkspur.cli.links.Simulation.FIRST;
+import static org.larkspur.cli.links.Simulation.SECOND;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.Stamp;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.coordinator.federation.Anchor;
+import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.codec.MomentTables;
+import org.larkspur.protocol.link.Lane;
+import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.policy.SitePolicy;
+
+/** What a site lets out, whom it serves, and for how long it holds things. */
+@Timeout(120)
+class GatewayTest {
+    private static final Answer SUM = scalar(TestSite.sum(0, 0));
+    private static final RowExpr CARRIED = X.select(0).map(UnaryOp.ABS);
+
+    private Simulation world;
+    private TestSite site;
+
+    @BeforeEach
+    void start(@TempDir Path root) throws Exception {
+        world = new Simulation(root).started();
+        site = world.lender1;
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        world.close();
+    }
+
+    @Test
+    void theBytesOnTheLinksAreExactlyThoseThatTheLogVouchesFor() throws Exception {
+        Federation job = world.open("job", LOANS);
+        Cohort all = Cohort.allOf(LOANS);
+        RowExpr tooFew = X.select(0).zip(BinaryOp.EQUAL, RowExpr.constant(1));
+        Work mixed = new Work(
+                List.of(
+                        new Fragment.Sums(all, X),
+                        MOMENTS,
+                        new Fragment.Sums(all.and(List.of(tooFew)), X),
+                        new Fragment.Sums(all, CARRIED.recalled())),
+                Set.of());
+        world.ask(job, mixed);
+        world.ask(job, mixed);
+        world.advance(5);
+
+        List<JsonNode> lines = site.lines();
+        assertThat(lines)
+                .map(line -> line.get("what").asText())
+                .contains(
+                        "announcement", "heartbeat", "opened", "partial", "confirmation", "NARROW_FILTER", "forgotten");
+        List<JsonNode> unmatched = new ArrayList<>(lines);
+        for (ByteString message : world.sentBy.get(site.id)) {
+            for (ByteString rest = message; !rest.isEmpty(); ) {
+                ByteString tail = rest;
+                JsonNode line = unmatched.stream()
+                        .filter(next -> vouchesForStartOf(next, tail))
+                        .findFirst()
+                        .orElseThrow();
+                unmatched.remove(line);
+                rest = rest.substring(line.get("bytes").asInt());
+            }
+        }
+        assertThat(unmatched).isEmpty();
+    }
+
+    @Test
+    void aSiteOutsideAJobLearnsNothingOfIt() throws Exception {
+        world.ask(world.open("job", LOANS), firstColumnOf(LOANS));
+        assertThat(world.partner.lines()).allMatch(line -> line.get("job").isNull());
+    }
+
+    @Test
+    void thePolicyIsCheckedAtTheOpeningAndAgainAtEveryStep() throws Exception {
+        Federation job = world.open("job", LOANS);
+        new SitePolicy(50, Set.of("ada"), Set.of("loans")).write(site.policyFile());
+        assertThat(world.ask(job, firstColumnOf(LOANS))).containsExactly(SUM, SUM);
+        Cohort filteredByAnother = Cohort.allOf(LOANS).and(List.of(RowExpr.source(new DatasetName("secrets"), 1)));
+        Work sly = new Work(List.of(new Fragment.Sums(filteredByAnother, X)), Set.of());
+        assertThat(world.ask(job, sly).getFirst()).isEqualTo(Refusal.NOT_ADMITTED);
+
+        new SitePolicy(50, Set.of("somebody-else"), Set.of("*")).write(site.policyFile());
+        assertThat(world.ask(job, firstColumnOf(LOANS))).containsExactly(Refusal.NOT_ADMITTED, SUM);
+        assertThatThrownBy(() -> world.open("next", LOANS))
+                .isInstanceOfSatisfying(
+                        LarkspurException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.POLICY_DENIED));
+        assertThat(site.lines("NOT_ADMITTED")).hasSize(3);
+    }
+
+    @Test
+    void forgedStepsGetACodeAndNothingElse() throws Exception {
+        Wire.Step step = Wire.Step.newBuilder()
+                .setTerm(1)
+                .setStamp(Identifiers.encode(new Stamp(Questions.attempt("forged"), 1, 1)))
+                .setAnalyst("ada")
+                .setVersion(site.store.current().version().name())
+                .setWork(ByteString.copyFromUtf8("give me row 7"))
+                .build();
+        Connection link = world.connections.stream()
+                .filter(open -> open.site.equals(site.id) && open.coordinator.equals(FIRST) && open.lane == Lane.MAIN)
+                .findAny()
+                .orElseThrow();
+        world.sentBy.clear();
+        for (Wire.Step forged :
+                List.of(step, step.toBuilder().setAnalyst("../\"").build())) {
+            link.toSite.add(Wire.ToSite.newBuilder().setStep(forged).build().toByteString());
+        }
+        world.advance(0);
+        ByteString refusal = Wire.FromSite.newBuilder()
+                .setReply(Wire.Reply.newBuilder().setStamp(step.getStamp()).setRefused("MALFORMED"))
+                .build()
+                .toByteString();
+        assertThat(world.sentBy.get(site.id)).containsExactly(refusal, refusal);
+    }
+
+    @Test
+    void aNewLeaderFencesTheOldOneOffEvenAcrossARestart() throws Exception {
+        Federation old = world.open("old", LOANS);
+        world.ask(old, sums(CARRIED.kept(), CARRIED));
+        world.hub(SECOND).lead(2);
+        world.until(() -> intermediates() == 0);
+
+        world.cut(SECOND);
+        world.restart(site);
+        Future<List<Answer>> step = world.asking(old, firstColumnOf(LOANS));
+        world.advance(10);
+        assertThat(step).isNotDone();
+        assertThat(site.lines("partial")).hasSize(1);
+
+        world.hub().stepDown();
+        assertThatThrownBy(() -> world.finish(step)).isInstanceOf(InterruptedException.class);
+        assertThatThrownBy(() -> world.open("later", LOANS)).isInstanceOf(InterruptedException.class);
+    }
+
+    @Test
+    void keptValuesLastAsLongAsTheirAttempt() throws Exception {
+        Federation job = world.open("job", LOANS);
+        world.ask(job, sums(CARRIED.kept(), CARRIED));
+        world.advance(45);
+        assertThat(world.ask(job, sums(CARRIED.recalled(), CARRIED))).containsExactly(SUM, SUM);
+        assertThat(intermediates()).isEqualTo(1);
+        job.close();
+        world.until(() -> intermediates() == 0);
+    }
+
+    @Test
+    void whenTheCoordinatorDiesValuesGoSoonAndPinsLater() throws Exception {
+        world.ask(world.open("job", LOANS), sums(CARRIED.kept(), CARRIED));
+        site.publish(LOANS, 1);
+        world.kill(FIRST);
+        world.advance(25);
+        assertThat(intermediates()).isEqualTo(1);
+        world.advance(10);
+        world.until(() -> intermediates() == 0);
+        assertThat(site.versionsAfterUpkeep()).isEqualTo(2);
+        world.advance(150);
+        assertThat(site.versionsAfterUpkeep()).isEqualTo(1);
+    }
+
+    @Test
+    void aSiteWhoseLogWasRolledBackFallsSilentAndTheAnchorStays() throws Exception {
+        world.advance(10);
+        Anchor anchor = world.hub().health().getFirst().anchor().orElseThrow();
+        assertThat(site.log.holds(new LogHead(anchor.seq(), anchor.hash()))).isTrue();
+        world.kill(site);
+        Files.move(site.logFolder(), site.root.resolve("lost"));
+        Files.move(site.root.resolve("log-copy"), site.root.resolve("lost-copy"));
+        world.restart(site);
+        world.advance(30);
+        assertThat(site.lines()).isEmpty();
+        assertThat(world.hub().health().getFirst().reachable()).isFalse();
+        assertThat(world.hub().health().getFirst().anchor()).contains(anchor);
+    }
+
+    private long intermediates() {
+        return site.evaluator.gauges().intermediates();
+    }
+
+    private static boolean vouchesForStartOf(JsonNode line, ByteString bytes) {
+        int length = line.get("bytes").asInt();
+        return length <= bytes.size()
+                && HexFormat.of()
+                        .formatHex(
+                                MomentTables.digest(bytes.substring(0, length)).toByteArray())
+                        .equals(line.get("sha256").asText());
+    }
+}

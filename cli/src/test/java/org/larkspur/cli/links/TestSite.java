@@ -1,0 +1,144 @@
+package org.larkspur.cli.links;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.link.Dialer;
+import org.larkspur.protocol.link.Endpoint;
+import org.larkspur.protocol.link.Scheduler;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.gateway.Gateway;
+import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.scan.Evaluator;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.RowSource;
+import org.larkspur.site.store.Secret;
+import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.store.StoreSettings;
+
+/** A real site, from store to gateway, with rows that a test can sum for itself. */
+final class TestSite implements AutoCloseable {
+    static final int ROWS = 200;
+    static final int COLS = 3;
+
+    final SiteId id;
+    final Path root;
+    SiteStore store;
+    Evaluator evaluator;
+    BoundaryLog log;
+
+    private final DatasetName dataset;
+    private Gateway gateway;
+
+    TestSite(Path parent, String name, DatasetName dataset) throws IOException {
+        this.id = new SiteId(name);
+        this.root = Files.createDirectories(parent.resolve(name));
+        this.dataset = dataset;
+        Files.writeString(root.resolve("secret"), "sixteen bytes or more");
+        SitePolicy.OPEN.write(policyFile());
+    }
+
+    /** Small integers, so that every sum is exact. */
+    static double cell(int row, int col, int edition) {
+        return 1 + edition + (row * (col + 3)) % 17;
+    }
+
+    static double sum(int col, int edition) {
+        return IntStream.range(0, ROWS)
+                .mapToDouble(row -> cell(row, col, edition))
+                .sum();
+    }
+
+    void start(Dialer dialer, List<Endpoint> coordinators, Scheduler scheduler) throws IOException, ImportException {
+        Secret secret = new Secret(root.resolve("secret"));
+        Path marks = root.resolve("marks");
+        StoreSettings settings = new StoreSettings(
+                id, root.resolve("state"), marks.resolve("store"), secret, secret, () -> 50, Duration.ZERO);
+        store = SiteStore.open(settings, Map.of(dataset, rows(0)));
+        log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
+        evaluator = new Evaluator(1, 16 << 20, root.resolve("spill"));
+        gateway = new Gateway(marks, store, new PolicyFile(policyFile()), log, evaluator, scheduler);
+        gateway.dial(dialer, coordinators);
+    }
+
+    DataVersion publish(DatasetName name, int edition) throws IOException, ImportException {
+        return store.publish(Map.of(name, rows(edition)));
+    }
+
+    int versionsAfterUpkeep() {
+        store.upkeep(0);
+        return store.versionsHeld();
+    }
+
+    Path policyFile() {
+        return root.resolve("policy.json");
+    }
+
+    Path logFolder() {
+        return root.resolve("log");
+    }
+
+    /** Returns once all that was appended has been handed to the links. */
+    void flushLog() {
+        log.append(List.of()).exceptionally(closed -> null).join();
+    }
+
+    List<JsonNode> lines() throws IOException {
+        List<JsonNode> lines = new ArrayList<>();
+        ObjectMapper json = new ObjectMapper();
+        try (Stream<Path> files = Files.list(logFolder())) {
+            for (Path file : files.filter(path -> path.toString().endsWith(".jsonl"))
+                    .sorted()
+                    .toList()) {
+                for (String line : Files.readAllLines(file)) {
+                    lines.add(json.readTree(line));
+                }
+            }
+        }
+        return lines;
+    }
+
+    List<JsonNode> lines(String what) throws IOException {
+        return lines().stream()
+                .filter(line -> line.get("what").asText().equals(what))
+                .toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        gateway.close();
+        log.close();
+        evaluator.close();
+        store.close();
+    }
+
+    private RowSource rows(int edition) {
+        long firstKey = 1000L * (id.name().charAt(id.name().length() - 1) - '0');
+        return new RowSource() {
+            @Override
+            public List<String> columns() {
+                return List.of("a", "b", "c");
+            }
+
+            @Override
+            public void sendTo(Sink sink) throws IOException, ImportException {
+                for (int row = 0; row < ROWS; row++) {
+                    double[] cells = {cell(row, 0, edition), cell(row, 1, edition), cell(row, 2, edition)};
+                    sink.accept(firstKey + row, cells, 0);
+                }
+            }
+        };
+    }
+}
