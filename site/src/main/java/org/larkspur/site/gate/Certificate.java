@@ -16,6 +16,8 @@ public final class Certificate {
     /** More than the relative rounding error of a batch's plain sum. */
     private static final double ROUNDING = 0x1p-40;
 
+    private static final double COMFORT = 1.25;
+
     private final Rules rules;
     private final SideEvidence side;
     private final ColumnRanges ranges;
@@ -37,9 +39,9 @@ public final class Certificate {
         this.rows = stack.rows();
     }
 
-    /** Whether the cell would still be proved if its largest terms were twice as large. */
+    /** Whether the cell would still be proved if its largest terms were somewhat larger, as they may be next time. */
     public boolean comfortable(int column) {
-        return contributing(column, 2) != IN_DOUBT;
+        return contributing(column, COMFORT) != IN_DOUBT;
     }
 
     /** A lower bound on the rows behind the cell, which is zero only if there are none, or {@link #IN_DOUBT}. */

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.protocol.link.Lane;
 
 /** The summations of one step on one cohort, as one rider, so that what their operands share is computed once. */
 final class Party implements Rider {

@@ -13,8 +13,10 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.gate.ReleaseGate;
 import org.larkspur.site.gate.Verdict;
 
-/** Evaluates sums, cross products and extremes: one lap, and a second only for cells that the first left in doubt. */
+/** Evaluates sums, cross products and extremes: one lap, and more only for cells that the first left in doubt. */
 public final class PlainAggregates {
+    private static final long DOUBT_BYTES_PER_LAP = 32L << 20;
+
     private final SharedScan scan;
     private final Hindsight hindsight = new Hindsight();
 
@@ -29,7 +31,8 @@ public final class PlainAggregates {
     public CompletableFuture<List<Verdict>> evaluate(Request request, Cohort cohort, List<Fragment> fragments) {
         CompletableFuture<List<Verdict>> verdicts;
         try {
-            verdicts = firstLap(request, cohort, fragments).thenCompose(pending -> secondLap(request, cohort, pending));
+            verdicts =
+                    firstLap(request, cohort, fragments).thenCompose(pending -> furtherLaps(request, cohort, pending));
         } catch (RuntimeException e) {
             verdicts = CompletableFuture.failedFuture(e);
         }
@@ -58,16 +61,31 @@ public final class PlainAggregates {
         });
     }
 
-    private CompletableFuture<List<Verdict>> secondLap(Request request, Cohort cohort, List<Pending> pending) {
-        List<Summation> doubts =
-                pending.stream().flatMap(one -> one.doubts().stream()).toList();
-        CompletableFuture<?> lap = doubts.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : scan.ride(request, cohort, new Party(request, cohort, doubts, List.of()));
-        return lap.thenApply(_ -> {
-            pending.forEach(one -> present(one.doubts(), one.gate()));
-            return pending.stream().map(one -> one.gate().verdict()).toList();
-        });
+    /** Counts the doubtful cells, as many in a lap as memory allows, and then gives the verdicts. */
+    private CompletableFuture<List<Verdict>> furtherLaps(Request request, Cohort cohort, List<Pending> pending) {
+        List<Pending> now = new ArrayList<>();
+        List<Pending> later = new ArrayList<>();
+        long bytes = 0;
+        for (Pending one : pending) {
+            List<Summation> doubts = one.gate().refused() ? List.of() : one.doubts();
+            int taken = 0;
+            for (; taken < doubts.size() && bytes < DOUBT_BYTES_PER_LAP; taken++) {
+                bytes += doubts.get(taken).bytesPerLane();
+            }
+            now.add(new Pending(one.gate(), doubts.subList(0, taken)));
+            later.add(new Pending(one.gate(), doubts.subList(taken, doubts.size())));
+        }
+        List<Summation> sums =
+                now.stream().flatMap(one -> one.doubts().stream()).toList();
+        if (sums.isEmpty()) {
+            return CompletableFuture.completedFuture(
+                    pending.stream().map(one -> one.gate().verdict()).toList());
+        }
+        return scan.ride(request, cohort, new Party(request, cohort, sums, List.of()))
+                .thenCompose(_ -> {
+                    now.forEach(one -> present(one.doubts(), one.gate()));
+                    return furtherLaps(request, cohort, later);
+                });
     }
 
     /** Returns what is left to count, which is nothing once the gate has refused. */

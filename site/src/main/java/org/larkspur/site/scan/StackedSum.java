@@ -20,6 +20,9 @@ import org.larkspur.site.memory.CohortName;
 final class StackedSum implements Summation {
     private static final int ARRAYS_PER_EVIDENCE = 8;
 
+    /** Exact evidence takes a kilobyte a cell. */
+    private static final int MOST_EXACT_AT_ONCE = 1 << 13;
+
     private final Rules rules;
     private final Hindsight hindsight;
     private final WideSide wide;
@@ -59,9 +62,13 @@ final class StackedSum implements Summation {
     }
 
     private List<Summation> exactly(BitSet cells) {
-        return cells.isEmpty()
-                ? List.of()
-                : wide.exactly(rules, narrow, placement, cells.stream().toArray());
+        int[] all = cells.stream().toArray();
+        List<Summation> sums = new ArrayList<>();
+        for (int from = 0; from < all.length; from += MOST_EXACT_AT_ONCE) {
+            int[] some = Arrays.copyOfRange(all, from, Math.min(all.length, from + MOST_EXACT_AT_ONCE));
+            sums.addAll(wide.exactly(rules, narrow, placement, some));
+        }
+        return sums;
     }
 
     private int wideCols() {
@@ -113,7 +120,7 @@ final class StackedSum implements Summation {
                 doubtful.set(cell, !watched.get(cell) && !proved(gate, certificate, column, k));
             }
         }
-        hindsight.watch(habit, hard);
+        hindsight.watch(habit, hard.cardinality() <= MOST_EXACT_AT_ONCE ? hard : new BitSet());
         return exactly(doubtful);
     }
 

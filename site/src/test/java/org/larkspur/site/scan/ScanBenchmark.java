@@ -1,5 +1,7 @@
 package org.larkspur.site.scan;
 
+import static org.larkspur.site.scan.Lender.*;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -9,7 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.DoubleAdder;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -22,22 +24,21 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.gate.Cleared;
 import org.larkspur.site.store.Snapshot;
 
-import static org.larkspur.site.scan.Lender.*;
-
 /**
  * One lender in a burst: logistic jobs with their own columns, on cohorts of Zipf popularity, each sending its next
- * step as soon as the last is answered. Arguments: rows, threads, jobs, cohorts, seconds.
+ * step as soon as the last is answered. Arguments: rows, threads, jobs, cohorts, rounds.
  */
 public final class ScanBenchmark {
     private static final int COLS = 400;
     private static final int DENSE = 360;
     private static final int SEGMENTS = 20;
+    private static final int ROWS_PER_ROUND = 600_000;
 
     private final Random random = new Random(1);
     private final Snapshot snapshot;
     private final Evaluator evaluator;
     private final DoubleAdder flops = new DoubleAdder();
-    private final LongAdder steps = new LongAdder();
+    private final Semaphore steps = new Semaphore(0);
     private final int rows;
 
     private ScanBenchmark(int rows, int threads) throws IOException {
@@ -49,7 +50,7 @@ public final class ScanBenchmark {
 
     public static void main(String[] args) throws IOException, InterruptedException {
         int[] given = Arrays.stream(args).mapToInt(Integer::parseInt).toArray();
-        new ScanBenchmark(given[0], given[1]).run(given[1], given[2], given[3], given[4]);
+        new ScanBenchmark(given[0], given[1]).run(given[2], given[3], given[4]);
     }
 
     private double cell(int col) {
@@ -59,27 +60,35 @@ public final class ScanBenchmark {
         return col < DENSE + SEGMENTS ? random.nextDouble() : random.nextDouble() < 0.05 ? 1 : 0;
     }
 
-    private void run(int threads, int jobs, int cohorts, int seconds) throws InterruptedException {
+    private void run(int jobs, int cohorts, int rounds) throws InterruptedException {
         for (int job = 0; job < jobs; job++) {
             start(job, zipf(cohorts, (job + 0.5) / jobs), cohorts);
         }
-        for (int second = 0; second < seconds; second++) {
+        int perRound = jobs * Math.ceilDiv(ROWS_PER_ROUND, rows);
+        for (int round = 0; round < rounds; round++) {
             double passes = evaluator.gauges().passes();
-            long start = System.nanoTime();
-            Thread.sleep(2000);
-            double elapsed = (System.nanoTime() - start) / 1e9;
+            double start = processorSeconds();
+            steps.acquire(perRound);
+            double seconds = processorSeconds() - start;
             System.out.printf(
-                    "%.1f GFLOP/s a thread, %.0f steps/s, %.1f passes/s%n",
-                    flops.sumThenReset() / elapsed / threads / 1e9,
-                    steps.sumThenReset() / elapsed,
-                    (evaluator.gauges().passes() - passes) / elapsed);
-            second++;
+                    "%.1f GFLOP a processor second, %.3f ms a step, %.1f steps a pass%n",
+                    flops.sumThenReset() / seconds / 1e9,
+                    1e3 * seconds / perRound,
+                    perRound / (evaluator.gauges().passes() - passes));
         }
         evaluator.close();
     }
 
+    /** Unlike the clock, it stands still while other programs have the cores. */
+    private static double processorSeconds() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
+    }
+
     private static int zipf(int ranks, double quantile) {
-        double left = quantile * IntStream.rangeClosed(1, ranks).mapToDouble(rank -> 1.0 / rank).sum();
+        double left = quantile
+                * IntStream.rangeClosed(1, ranks)
+                        .mapToDouble(rank -> 1.0 / rank)
+                        .sum();
         int rank = 1;
         for (; left > 1.0 / rank; rank++) {
             left -= 1.0 / rank;
@@ -91,7 +100,8 @@ public final class ScanBenchmark {
         RowExpr loans = RowExpr.source(LOANS, COLS);
         double share = Math.pow(0.1, Math.log(rank) / Math.log(Math.max(2, cohorts)));
         Cohort cohort = rank == 1 ? EVERYONE : where(zip(loans.select(DENSE + rank % SEGMENTS), BinaryOp.LESS, share));
-        RowExpr features = loans.select(random.ints(0, COLS).distinct().limit(330).sorted().toArray());
+        RowExpr features =
+                loans.select(random.ints(0, COLS).distinct().limit(330).sorted().toArray());
         if (job % 2 == 0) {
             RowExpr centred = features.zip(BinaryOp.SUBTRACT, RowExpr.constant(Matrix.filled(1, 330, 0.01)));
             features = RowExpr.concat(List.of(zip(centred, BinaryOp.DIVIDE, 1.1), RowExpr.ONE));
@@ -102,23 +112,27 @@ public final class ScanBenchmark {
     /** The flops are counted as a pooled run would count them: 4 for each cell of the cohort's rows. */
     private void step(int job, Cohort cohort, RowExpr features, double share, Random own) {
         RowExpr labels = RowExpr.source(LABELS, 1);
-        RowExpr scores = zip(features.times(table(features.cols(), 1, (_, _) -> own.nextGaussian() / 30)), BinaryOp.SUBTRACT, 3);
-        RowExpr chances = RowExpr.ONE.zip(BinaryOp.DIVIDE, zip(scores.map(UnaryOp.NEGATE).map(UnaryOp.EXP), BinaryOp.ADD, 1));
+        RowExpr scores =
+                zip(features.times(table(features.cols(), 1, (_, _) -> own.nextGaussian() / 30)), BinaryOp.SUBTRACT, 3);
+        RowExpr chances =
+                RowExpr.ONE.zip(BinaryOp.DIVIDE, zip(scores.map(UnaryOp.NEGATE).map(UnaryOp.EXP), BinaryOp.ADD, 1));
         List<Fragment> fragments = new ArrayList<>();
         fragments.add(new Fragment.Cross(cohort, features, chances.zip(BinaryOp.SUBTRACT, labels)));
         if (job % 4 == 0) {
             RowExpr softplus = zip(scores.map(UnaryOp.EXP), BinaryOp.ADD, 1).map(UnaryOp.LOG);
-            fragments.add(new Fragment.Sums(cohort, softplus.zip(BinaryOp.SUBTRACT, labels.zip(BinaryOp.MULTIPLY, scores))));
+            fragments.add(
+                    new Fragment.Sums(cohort, softplus.zip(BinaryOp.SUBTRACT, labels.zip(BinaryOp.MULTIPLY, scores))));
         }
         evaluator
                 .evaluate(attempt(job), new AnalystId("a" + job), snapshot, THRESHOLD, new Work(fragments, Set.of()))
                 .thenAccept(verdicts -> {
                     if (!verdicts.stream().allMatch(Cleared.class::isInstance)) {
-                        System.out.println("job " + job + " ended: " + verdicts.getFirst().answer());
+                        System.out.println(
+                                "job " + job + " ended: " + verdicts.getFirst().answer());
                         return;
                     }
                     flops.add(4.0 * COLS * rows * share);
-                    steps.increment();
+                    steps.release();
                     step(job, cohort, features, share, own);
                 });
     }
