@@ -10,7 +10,7 @@ import org.larkspur.algebra.UnaryOp;
 
 /**
  * {@link UnaryOp} and {@link BinaryOp} over {@link Lanes#padded} arrays. The common functions are vectorized, and agree
- * with their definitions to two units in the last place. Each case stores its own result, so that no vector is boxed.
+ * with their definitions to a few units in the last place. Each case stores its own result, so that no vector is boxed.
  */
 public final class Elementwise {
     private Elementwise() {}

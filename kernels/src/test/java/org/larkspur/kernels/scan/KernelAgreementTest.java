@@ -1,0 +1,217 @@
+package org.larkspur.kernels.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
+
+class KernelAgreementTest {
+    private static final int ROWS = 64;
+    private static final double[] AWKWARD = {
+        0,
+        -0.0,
+        1,
+        -1,
+        2,
+        0.5,
+        1e-310,
+        -1e-200,
+        709.9,
+        -746,
+        1e308,
+        Double.NaN,
+        Double.POSITIVE_INFINITY,
+        Double.NEGATIVE_INFINITY
+    };
+
+    private final Random random = new Random(4);
+    private final RowPanel panel = new RowPanel(ROWS);
+    private double[][] cells;
+    private int[] rows;
+    private int count;
+
+    /** Reuses the panel for a tile of another shape. Small whole numbers make sums exact in any order. */
+    private void fill(int cols) {
+        cells = new double[ROWS][];
+        Arrays.setAll(cells, _ -> wholeNumbers(cols));
+        panel.reshape(cols);
+        panel.copy(Stream.of(cells).flatMapToDouble(Arrays::stream).toArray(), ROWS);
+        count = 1 + random.nextInt(ROWS);
+        rows = Arrays.copyOf(
+                random.ints(0, ROWS).distinct().limit(count).sorted().toArray(), ROWS);
+    }
+
+    private double[] wholeNumbers(int length) {
+        return random.ints(length, -3, 4).asDoubleStream().toArray();
+    }
+
+    @Test
+    void stackedProductsOfEveryHeightAndWidth() {
+        for (int trial = 0; trial < 200; trial++) {
+            int cols = 1 + random.nextInt(130);
+            int height = 1 + trial % 9;
+            fill(cols);
+            double[][] weights = new double[height][];
+            Arrays.setAll(weights, _ -> wholeNumbers(RowPanel.strideFor(cols)));
+            double[][] scores = new double[height][ROWS];
+            double[][] sums = new double[height][RowPanel.strideFor(cols)];
+
+            RowProducts.multiply(panel, rows, count, weights, scores, height);
+            ColumnProducts.accumulate(panel, rows, count, scores, sums, height);
+            ColumnProducts.accumulate(panel, rows, count, scores, sums, height);
+
+            for (int j = 0; j < height; j++) {
+                double[] once = ScalarTwins.columnProducts(cells, rows, count, scores[j]);
+                assertThat(Arrays.copyOf(scores[j], count))
+                        .containsExactly(ScalarTwins.rowProducts(cells, rows, count, weights[j]), within(0.0));
+                assertThat(Arrays.copyOf(sums[j], cols))
+                        .containsExactly(ScalarTwins.zip(BinaryOp.ADD, once, once), within(0.0));
+            }
+        }
+    }
+
+    /** So many rounds that the later ones run the compiled code, which calls another library than the interpreter does. */
+    @Test
+    void elementwiseFunctions() {
+        int length = Lanes.padded(AWKWARD.length * AWKWARD.length + 200);
+        double[] left = random.doubles(length, -40, 40).toArray();
+        double[] right = random.doubles(length, -4, 4).toArray();
+        for (int i = 0; i < AWKWARD.length * AWKWARD.length; i++) {
+            left[i] = AWKWARD[i / AWKWARD.length];
+            right[i] = AWKWARD[i % AWKWARD.length];
+        }
+        double[] out = new double[length];
+        for (int round = 0; round <= 4000; round++) {
+            for (UnaryOp function : UnaryOp.values()) {
+                Elementwise.map(function, left, out, length);
+                if (round % 1000 == 0) {
+                    assertAgree(function, out, ScalarTwins.map(function, left), 4);
+                }
+            }
+            for (BinaryOp function : BinaryOp.values()) {
+                Elementwise.zip(function, left, right, out, length);
+                if (round % 1000 == 0) {
+                    assertAgree(function, out, ScalarTwins.zip(function, left, right), 0);
+                }
+            }
+        }
+        double[] zeros = new double[length];
+        Elementwise.choose(left, right, zeros, out, length);
+        assertAgree(
+                "choose",
+                out,
+                IntStream.range(0, length)
+                        .mapToDouble(i -> left[i] != 0 ? right[i] : 0)
+                        .toArray(),
+                0);
+    }
+
+    private static void assertAgree(Object function, double[] actual, double[] expected, int ulps) {
+        for (int i = 0; i < expected.length; i++) {
+            if (Double.compare(actual[i], expected[i]) != 0) {
+                assertThat(Math.abs(actual[i] - expected[i]) <= ulps * Math.ulp(expected[i])
+                                && Double.isFinite(expected[i]))
+                        .as("%s gives %s, not %s", function, actual[i], expected[i])
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void rangesAndPairs() {
+        for (int trial = 0; trial < 50; trial++) {
+            int cols = 1 + random.nextInt(50);
+            fill(cols);
+            cells[rows[0]][0] = AWKWARD[trial % AWKWARD.length];
+            panel.set(rows[0], 0, cells[rows[0]][0]);
+            double[] shifts = wholeNumbers(RowPanel.strideFor(cols));
+            double[] weights = wholeNumbers(count);
+            double[] pairs = new double[shifts.length];
+            ColumnRanges ranges = new ColumnRanges(cols);
+
+            ranges.add(panel, rows, count);
+            UnequalPairs.count(panel, rows, count, shifts, weights, pairs);
+
+            for (int col = 0; col < cols; col++) {
+                double[] column = ScalarTwins.column(cells, rows, count, col);
+                assertThat(new double[] {ranges.least(col), ranges.greatest(col)})
+                        .containsExactly(
+                                Arrays.stream(column).min().orElseThrow(),
+                                Arrays.stream(column).max().orElseThrow());
+                assertThat(ranges.zeros(col))
+                        .isEqualTo(Arrays.stream(column).filter(x -> x == 0).count());
+                assertThat(ranges.faint(col))
+                        .isEqualTo(Arrays.stream(column)
+                                .filter(x -> Math.abs(x) < Lanes.FAINT)
+                                .count());
+                assertThat((long) pairs[col]).isEqualTo(ScalarTwins.unequalPairs(column, shifts[col], weights));
+            }
+        }
+    }
+
+    @Test
+    void magnitudesIgnoreWhatLiesBeyondTheCount() {
+        Magnitudes magnitudes = new Magnitudes();
+        for (int length = 0; length < 40; length++) {
+            double[] all = wholeNumbers(40);
+            double[] terms = Arrays.copyOf(all, length);
+
+            magnitudes.measure(all, length, 2);
+
+            assertThat(magnitudes.sum()).isEqualTo(Arrays.stream(terms).sum());
+            assertThat(magnitudes.mass())
+                    .isEqualTo(Arrays.stream(terms).map(Math::abs).sum());
+            assertThat((long) magnitudes.notable())
+                    .isEqualTo(Arrays.stream(terms).filter(x -> Math.abs(x) > 2).count());
+            assertThat((long) magnitudes.zeros())
+                    .isEqualTo(Arrays.stream(terms).filter(x -> x == 0).count());
+            assertThat(magnitudes.faint()).isEqualTo(magnitudes.zeros());
+        }
+    }
+
+    @Test
+    void runningSumsTakeTheShiftsOffEachBatch() {
+        int stride = RowPanel.strideFor(1);
+        double[] shifts = new double[stride];
+        shifts[0] = 2;
+        RunningSums sums = new RunningSums(stride);
+        for (double batch : new double[] {10, 0, -3}) {
+            sums.batch()[0] = batch;
+            sums.closeBatch(1, shifts, new double[stride]);
+        }
+        assertThat(sums.sum(0)).isEqualTo(8 - 2 - 5);
+        assertThat(sums.mass(0)).isEqualTo(8 + 2 + 5);
+        assertThat(sums.rawMass(0)).isEqualTo(10 + 3);
+        assertThat(sums.hits(0)).isEqualTo(2);
+    }
+
+    @Test
+    void theErrorOfAMillionBatchesIsThatOfOne() {
+        int batches = 1_000_000;
+        int stride = RowPanel.strideFor(1);
+        double[] none = new double[stride];
+        RunningSums sums = new RunningSums(stride);
+        CarefulSum scalar = new CarefulSum();
+        double plain = 0;
+        for (int batch = 0; batch < batches; batch++) {
+            sums.batch()[0] = 0.1;
+            sums.closeBatch(1, none, none);
+            scalar.add(0.1);
+            plain += 0.1;
+        }
+        RunningSums merged = new RunningSums(stride);
+        merged.merge(sums);
+
+        double exact = new BigDecimal(0.1).multiply(BigDecimal.valueOf(batches)).doubleValue();
+        assertThat(Math.abs(plain - exact)).isGreaterThan(1000 * Math.ulp(exact));
+        assertThat(merged.sum(0)).isEqualTo(exact);
+        assertThat(scalar.value()).isEqualTo(exact);
+    }
+}

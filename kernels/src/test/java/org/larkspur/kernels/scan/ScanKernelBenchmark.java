@@ -1,0 +1,101 @@
+package org.larkspur.kernels.scan;
+
+import java.util.Arrays;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.UnaryOp;
+import org.openjdk.jmh.annotations.*;
+
+/** The scan's kernels and their scalar twins, on one tile of 400 columns. */
+@State(Scope.Thread)
+@BenchmarkMode(Mode.AverageTime)
+@OutputTimeUnit(TimeUnit.MICROSECONDS)
+@Warmup(iterations = 3, time = 1)
+@Measurement(iterations = 3, time = 1)
+@Fork(value = 1, jvmArgsAppend = "--add-modules=jdk.incubator.vector")
+public class ScanKernelBenchmark {
+    private static final int ROWS = 128;
+    private static final int COLS = 400;
+
+    private final Random random = new Random(1);
+    private final double[][] cells = matrix(ROWS, COLS);
+    private final double[][] weights = matrix(16, COLS);
+    private final double[][] scores = matrix(16, ROWS);
+    private final double[][] sums = matrix(16, COLS);
+    private final double[] out = new double[ROWS];
+    private final int[] rows = IntStream.range(0, ROWS).toArray();
+    private final RowPanel panel = new RowPanel(ROWS);
+    private final RunningSums running = new RunningSums(COLS);
+    private final ColumnRanges ranges = new ColumnRanges(COLS);
+    private final Magnitudes magnitudes = new Magnitudes();
+
+    @State(Scope.Thread)
+    public static class Stack {
+        @Param({"1", "4", "16"})
+        public int height;
+    }
+
+    private double[][] matrix(int height, int width) {
+        return Stream.generate(() -> random.doubles(width).toArray())
+                .limit(height)
+                .toArray(double[][]::new);
+    }
+
+    @Setup
+    public void fill() {
+        panel.reshape(COLS);
+        panel.copy(Stream.of(cells).flatMapToDouble(Arrays::stream).toArray(), ROWS);
+    }
+
+    @Benchmark
+    public void rowProducts(Stack stack) {
+        RowProducts.multiply(panel, rows, ROWS, weights, scores, stack.height);
+    }
+
+    @Benchmark
+    public double[] scalarRowProduct() {
+        return ScalarTwins.rowProducts(cells, rows, ROWS, weights[0]);
+    }
+
+    @Benchmark
+    public void columnProducts(Stack stack) {
+        ColumnProducts.accumulate(panel, rows, ROWS, scores, sums, stack.height);
+    }
+
+    @Benchmark
+    public double[] scalarColumnProduct() {
+        return ScalarTwins.columnProducts(cells, rows, ROWS, scores[0]);
+    }
+
+    @Benchmark
+    public void sigmoid() {
+        Elementwise.map(UnaryOp.SIGMOID, scores[0], out, ROWS);
+    }
+
+    @Benchmark
+    public double[] scalarSigmoid() {
+        return ScalarTwins.map(UnaryOp.SIGMOID, scores[0]);
+    }
+
+    @Benchmark
+    public void magnitudes() {
+        magnitudes.measure(scores[0], ROWS, 1);
+    }
+
+    @Benchmark
+    public void closeBatch() {
+        running.closeBatch(1, weights[0], weights[1]);
+    }
+
+    @Benchmark
+    public void columnRanges() {
+        ranges.add(panel, rows, ROWS);
+    }
+
+    @Benchmark
+    public void unequalPairs() {
+        UnequalPairs.count(panel, rows, ROWS, weights[0], scores[0], sums[0]);
+    }
+}

@@ -1,0 +1,215 @@
+package org.larkspur.site.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+import static org.larkspur.site.scan.Lender.*;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.gate.Rules;
+import org.larkspur.site.memory.KeptValues;
+import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+@Timeout(60)
+class SharedScanTest {
+    private static final int BLOCKS = 20;
+    private static final int ROWS = BLOCKS * Table.BLOCK_ROWS - 5;
+    private static final long HALF_THE_HEAVY_ALLOWANCE = 1L << 22;
+
+    private final Snapshot snapshot = MemoryTable.snapshot("v", Map.of(LOANS, table(ROWS, 1, (row, _) -> row)));
+    private RowMemory memory;
+    private SharedScan scan;
+
+    /** Counts its visits to each row. */
+    private static class Counter implements Rider {
+        final AtomicIntegerArray visits = new AtomicIntegerArray(ROWS);
+        final AtomicInteger lanes = new AtomicInteger();
+        long flops = 1;
+        long bytes = 1;
+
+        @Override
+        public long flopsPerRow() {
+            return flops;
+        }
+
+        @Override
+        public long bytesPerLane() {
+            return bytes;
+        }
+
+        @Override
+        public Lane newLane() {
+            lanes.incrementAndGet();
+            return tile -> {
+                before(tile);
+                for (int i = 0; i < tile.count(); i++) {
+                    visits.incrementAndGet(tile.block() * Table.BLOCK_ROWS + tile.rows()[i]);
+                }
+            };
+        }
+
+        void before(Tile tile) {}
+
+        int[] counts() {
+            return IntStream.range(0, ROWS).map(visits::get).toArray();
+        }
+    }
+
+    /** Holds the scan's only thread at one block until the test lets it go on. */
+    private static final class Brake extends Counter {
+        final CompletableFuture<Void> reached = new CompletableFuture<>();
+        final CompletableFuture<Void> released = new CompletableFuture<>();
+
+        @Override
+        void before(Tile tile) {
+            if (tile.block() == 7) {
+                reached.complete(null);
+                released.join();
+            }
+        }
+    }
+
+    @BeforeEach
+    void open(@TempDir Path spill) {
+        memory = new RowMemory(1 << 20, 0, spill);
+        scan = new SharedScan(1, memory.budget());
+    }
+
+    @AfterEach
+    void close() {
+        scan.close();
+    }
+
+    private Request request(String analyst) {
+        KeptValues kept = new KeptValues(memory);
+        return new Request(
+                ATTEMPT, new AnalystId(analyst), snapshot, new Rules(THRESHOLD), kept, kept.newDrafts(), true);
+    }
+
+    private CompletableFuture<Lap> ride(Rider rider) {
+        return scan.ride(request("anyone"), EVERYONE, rider);
+    }
+
+    @Test
+    void aRiderBoardsMidwayAndSeesEachRowOnce() {
+        Brake first = new Brake();
+        Counter second = new Counter();
+        CompletableFuture<Lap> earlier = ride(first);
+        first.reached.join();
+        CompletableFuture<Lap> lap = ride(second);
+        first.released.complete(null);
+
+        assertThat(lap.join()).isEqualTo(earlier.join());
+        assertThat(first.counts()).containsOnly(1);
+        assertThat(second.counts()).containsOnly(1);
+        assertThat(scan.meter().passes()).isCloseTo(1 + 8.0 / BLOCKS, within(1e-9));
+    }
+
+    @Test
+    void aFailingRiderHarmsNoOther() {
+        Brake honest = new Brake();
+        Counter faulty = new Counter() {
+            @Override
+            void before(Tile tile) {
+                throw Declined.because(Refusal.MALFORMED);
+            }
+        };
+        CompletableFuture<Lap> lap = ride(honest);
+        honest.reached.join();
+        CompletableFuture<Lap> failed = ride(faulty);
+        honest.released.complete(null);
+
+        assertThatThrownBy(failed::join).hasCauseInstanceOf(Declined.class);
+        lap.join();
+        assertThat(honest.counts()).containsOnly(1);
+    }
+
+    @Test
+    void aCancelledRideEndsOnlyOnceItsBlockIsLetGo() {
+        Brake rider = new Brake();
+        Request request = request("anyone");
+        CompletableFuture<Lap> lap = scan.ride(request, EVERYONE, rider);
+        rider.reached.join();
+        request.kept().close();
+
+        assertThat(lap).isNotDone();
+        rider.released.complete(null);
+        assertThatThrownBy(lap::join).isInstanceOf(CancellationException.class);
+        assertThat(Arrays.stream(rider.counts()).sum()).isEqualTo(8 * Table.BLOCK_ROWS);
+    }
+
+    @Test
+    void aSurveyThatWasCutShortIsNotRemembered() {
+        Cohort cohort = where(zip(RowExpr.source(LOANS, 1), BinaryOp.GREATER_OR_EQUAL, 100));
+        Counter hasty = new Counter() {
+            @Override
+            public boolean satisfied() {
+                return lanes.get() > 0;
+            }
+        };
+        scan.ride(request("anyone"), cohort, hasty).join();
+
+        assertThat(Arrays.stream(hasty.counts()).sum()).isLessThan(Table.BLOCK_ROWS);
+        assertThat(scan.ride(request("anyone"), cohort, new Counter()).join().rows())
+                .isEqualTo(ROWS - 100);
+    }
+
+    @Test
+    void neitherALightRiderNorAnotherAnalystWaitsBehindAGreedyOne() {
+        Brake brake = new Brake();
+        List<CompletableFuture<?>> rides = new ArrayList<>(List.of(ride(brake)));
+        brake.reached.join();
+        List<String> finished = Collections.synchronizedList(new ArrayList<>());
+        for (String analyst : List.of("greedy", "greedy", "greedy", "greedy", "greedy", "greedy", "modest", "light")) {
+            Counter rider = new Counter();
+            rider.flops = analyst.equals("light") ? 1600 : HALF_THE_HEAVY_ALLOWANCE;
+            rides.add(scan.ride(request(analyst), EVERYONE, rider).thenRun(() -> finished.add(analyst)));
+        }
+        brake.released.complete(null);
+        rides.forEach(CompletableFuture::join);
+
+        assertThat(finished.subList(0, 3)).containsExactlyInAnyOrder("light", "modest", "greedy");
+    }
+
+    @Test
+    void aBulkyRiderGetsFewLanesAndAnOversizedOneNone() {
+        scan.close();
+        scan = new SharedScan(8, memory.budget());
+        Counter bulky = new Counter();
+        bulky.bytes = 50L << 20;
+        Counter oversized = new Counter();
+        oversized.bytes = 1L << 30;
+
+        ride(bulky).join();
+
+        assertThat(bulky.counts()).containsOnly(1);
+        assertThat(bulky.lanes.get()).isLessThanOrEqualTo(2);
+        assertThat(ride(oversized)
+                        .handle((_, failure) -> Declined.verdictOf(failure))
+                        .join()
+                        .answer())
+                .isEqualTo(Refusal.TOO_LARGE);
+    }
+}
