@@ -2,6 +2,7 @@ package org.larkspur.planner;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Demand;
@@ -20,6 +22,7 @@ import org.larkspur.planner.cost.Forecast;
 import org.larkspur.planner.cost.Load;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.planner.rewrite.KeepCarried;
 import org.larkspur.planner.rewrite.Residence;
 import org.larkspur.planner.rewrite.SeparateSites;
@@ -32,29 +35,32 @@ final class DryRun {
 
     private final Rehearsal rehearsal;
     private final Lowering lowering;
-    private final KeepCarried keeping;
+    private final Map<Residence, Trial> trials = new EnumMap<>(Residence.class);
     private final Map<CallSite, Lowering.Lowered> specimens = new LinkedHashMap<>();
     private final Map<CallSite, Integer> sightings = new HashMap<>();
-    private final Set<Integer> linesKept = new HashSet<>();
 
     DryRun(Rehearsal rehearsal, SiteGroups groups, Forcing forcing) {
         this.rehearsal = rehearsal;
         this.lowering = new Lowering(groups, forcing.naive());
-        this.keeping = new KeepCarried(forcing.naive() ? Residence.KEEP_ALL : Residence.KEEP);
+        for (Residence residence : forcing.naive()
+                ? List.of(Residence.KEEP_ALL, Residence.RECOMPUTE)
+                : List.of(Residence.FUSE, Residence.KEEP, Residence.RECOMPUTE)) {
+            trials.put(residence, new Trial(residence));
+        }
     }
 
     /** @throws LarkspurException for whatever can be refused before a row is read */
     Forecast forecast() {
         List<List<Ask>> rounds = new ArrayList<>();
         int asks = 0;
-        int columnsKept = 0;
         while (rounds.size() < MOST_ROUNDS
                 && asks < MOST_ASKS
                 && rehearsal.advance() instanceof Progress.Waiting(List<Demand> demands)) {
             rounds.add(round(demands));
             asks += demands.size();
-            columnsKept = Math.max(columnsKept, keeping.columnsHeld());
         }
+        Map<Residence, Integer> columnsKept = new EnumMap<>(Residence.class);
+        trials.forEach((residence, trial) -> columnsKept.put(residence, trial.mostColumns));
         return new Forecast(rounds, columnsKept);
     }
 
@@ -63,8 +69,8 @@ final class DryRun {
         return specimens.values();
     }
 
-    boolean keepsValueOf(int line) {
-        return linesKept.contains(line);
+    boolean keepsValueOf(int line, Residence residence) {
+        return trials.get(residence).linesKept.contains(line);
     }
 
     Rehearsal rehearsal() {
@@ -85,26 +91,45 @@ final class DryRun {
                 .flatMap(lowered -> lowered.pieces().stream())
                 .map(SeparateSites.Piece::fragment)
                 .toList();
-        Iterator<Fragment> cut = keeping.apply(fragments, rehearsal::liveRows).iterator();
-        keeping.keptLast().forEach(value -> linesKept.add(rehearsal.lineOf(value)));
-        List<Ask> round = legal.stream().map(lowered -> ask(lowered, cut)).toList();
+        Map<Residence, Iterator<Load>> loads = new EnumMap<>(Residence.class);
+        trials.forEach((residence, trial) ->
+                loads.put(residence, trial.loadsOf(fragments).iterator()));
+        List<Ask> round = legal.stream().map(lowered -> ask(lowered, loads)).toList();
         demands.forEach(demand -> demand.supply(
                 Matrix.filled(demand.fragment().resultRows(), demand.fragment().resultCols(), 0)));
         return round;
     }
 
-    private Ask ask(Lowering.Lowered lowered, Iterator<Fragment> cut) {
+    private Ask ask(Lowering.Lowered lowered, Map<Residence, Iterator<Load>> loads) {
         if (sightings.merge(lowered.origin(), 1, Integer::sum) <= 2) {
             specimens.put(lowered.origin(), lowered);
         }
-        List<Load> recomputed = lowering.scanLoads(lowered);
-        List<Load> kept = new ArrayList<>();
-        for (int p = 0; p < recomputed.size(); p++) {
-            Fragment sent = cut.next();
-            kept.add(keeping.columnsHeld() == 0 ? recomputed.get(p) : lowering.loadOfCut(sent));
-        }
+        Map<Residence, List<Load>> scans = new EnumMap<>(Residence.class);
+        loads.forEach((residence, next) -> scans.put(
+                residence, lowered.pieces().stream().map(_ -> next.next()).toList()));
         List<Coverage> needs = lowered.bilinear().map(Bilinear::needs).orElse(List.of());
-        return new Ask(
-                lowered.origin(), kept, recomputed, needs, lowered.keptGram().isPresent());
+        return new Ask(lowered.origin(), scans, needs, lowered.keptGram().isPresent());
+    }
+
+    /** Follows the rehearsal under one residence. */
+    private final class Trial {
+        private final UnaryOperator<Fragment> fusing;
+        private final KeepCarried keeping;
+        private final Set<Integer> linesKept = new HashSet<>();
+        private int mostColumns;
+
+        Trial(Residence residence) {
+            fusing = residence == Residence.FUSE ? new FuseProducts()::apply : UnaryOperator.identity();
+            keeping = new KeepCarried(residence);
+        }
+
+        List<Load> loadsOf(List<Fragment> fragments) {
+            List<Fragment> sent = keeping.apply(fragments.stream().map(fusing).toList(), rehearsal::liveRows);
+            keeping.keptLast().forEach(value -> linesKept.add(rehearsal.lineOf(value)));
+            mostColumns = Math.max(mostColumns, keeping.columnsHeld());
+            return sent.stream()
+                    .map(mostColumns == 0 ? lowering::loadOf : lowering::loadOfCut)
+                    .toList();
+        }
     }
 }

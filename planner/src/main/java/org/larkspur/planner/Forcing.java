@@ -12,9 +12,12 @@ import org.larkspur.planner.rewrite.Residence;
 public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolean naive) {
     public static final Forcing NONE = new Forcing(Optional.empty(), Optional.empty(), false);
 
+    /** Keeps to the script's own order of operations. */
+    public static final Forcing AS_WRITTEN =
+            new Forcing(Optional.of(GramPlace.SCAN), Optional.of(Residence.KEEP), false);
+
     static final String GRAM = "gram";
     static final String ROWS = "rows";
-    static final String PLANNER = "planner";
 
     /** Pushes each aggregate down as it was written, in a round trip of its own, and keeps every named vector. */
     private static final Forcing NAIVE =
@@ -30,21 +33,17 @@ public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolea
                 case "gram=sites" -> gram = Optional.of(GramPlace.SITES);
                 case "gram=centre" -> gram = Optional.of(GramPlace.CENTRE);
                 case "rows=recompute" -> rows = Optional.of(Residence.RECOMPUTE);
+                case "rows=fuse" -> rows = Optional.of(Residence.FUSE);
                 case "rows=keep" -> rows = Optional.of(Residence.KEEP);
                 case "planner=naive" -> naive = true;
                 default ->
                     throw new LarkspurException(
                             ErrorCode.SCRIPT_ERROR,
                             "that is not an alternative that can be forced",
-                            "The alternatives are gram=scan|sites|centre, rows=recompute|keep and planner=naive.");
+                            "The alternatives are gram=scan|sites|centre, rows=fuse|keep|recompute and planner=naive.");
             }
         }
         return naive ? NAIVE : new Forcing(gram, rows, false);
-    }
-
-    /** The same, but with every aggregate taken from the rows. */
-    public Forcing withoutGram() {
-        return new Forcing(Optional.of(GramPlace.SCAN), rows, naive);
     }
 
     Speculation speculation() {

@@ -79,9 +79,11 @@ final class Lowering {
     }
 
     List<Load> scanLoads(Lowered lowered) {
-        return lowered.pieces.stream()
-                .map(piece -> loadOf(piece.fragment(), traits))
-                .toList();
+        return lowered.pieces.stream().map(piece -> loadOf(piece.fragment())).toList();
+    }
+
+    Load loadOf(Fragment fragment) {
+        return loadOf(fragment, traits);
     }
 
     /** A recalled value is equal to its recipe, so what is remembered of recipes must not be used for it. */

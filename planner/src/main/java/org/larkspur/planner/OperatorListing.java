@@ -22,7 +22,6 @@ import org.larkspur.language.Rehearsal;
 import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.GramPlace;
 import org.larkspur.planner.linear.Coverage;
-import org.larkspur.planner.rewrite.Residence;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /** Lists a plan's operators with their places, once each however often a loop runs them. */
@@ -117,9 +116,7 @@ final class OperatorListing {
         Map<RowExpr, Integer> ids = new HashMap<>();
         for (RowExpr node : RowExpr.inputsFirst(roots, node -> node.op() instanceof RowOp.Constant)) {
             int line = lineOf(node, usedAt);
-            boolean kept = plan.residence() != Residence.RECOMPUTE
-                    && dryRun.keepsValueOf(line)
-                    && isLastOnItsLine(node, line, roots);
+            boolean kept = dryRun.keepsValueOf(line, plan.residence()) && isLastOnItsLine(node, line, roots);
             Key key = new Key(line, nameOf(node.op()), "n x " + node.cols(), kept ? KEEP_REMOTE : PUSH_DOWN);
             ids.put(node, add(key, idsOf(node.inputs(), ids), node.datasets(), times));
         }

@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
-import org.larkspur.algebra.LarkspurException;
+import java.util.stream.IntStream;
 import org.larkspur.planner.cost.Ask;
 import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.CostModel;
@@ -23,7 +25,7 @@ import org.larkspur.planner.rewrite.Residence;
  */
 final class PlanSearch {
     private static final int SWEEPS = 2;
-    /** A rewrite has to earn its keep: on a near tie the plainer alternative, which comes first, wins. */
+    /** On a near tie the alternative that is declared first wins: it is the one that is safer if a guess was wrong. */
     private static final double MARGIN = 1.02;
 
     private static final int MOST_FAMILIES = 64;
@@ -38,7 +40,7 @@ final class PlanSearch {
         this.forecast = forecast;
         this.costs = costs;
         this.forcing = forcing;
-        this.residence = forcing.rows().orElse(Residence.KEEP);
+        this.residence = forcing.rows().orElse(Residence.FUSE);
     }
 
     Plan cheapest() {
@@ -50,8 +52,8 @@ final class PlanSearch {
             choices.clear();
             families.forEach(family -> choices.add(chooseGram(family)));
         }
-        if (forecast.columnsKept() > 0 && !forcing.naive()) {
-            choices.add(chooseResidence());
+        if (!forcing.naive()) {
+            chooseResidence().ifPresent(choices::add);
         }
         Map<CallSite, Long> times = forecast.asks().collect(Collectors.groupingBy(Ask::origin, Collectors.counting()));
         return new Plan(forcing, Map.copyOf(decisions), times, residence, estimate(), List.copyOf(choices));
@@ -70,29 +72,26 @@ final class PlanSearch {
         return new Explanation.Choice(Forcing.GRAM, family.line(), family.subject(), alternatives(prices, chosen));
     }
 
-    private Explanation.Choice chooseResidence() {
+    private Optional<Explanation.Choice> chooseResidence() {
+        OptionalInt fusable = forecast.firstDifference(Residence.FUSE, Residence.KEEP);
+        OptionalInt keepable = forecast.firstDifference(Residence.KEEP, Residence.RECOMPUTE);
         Map<Residence, Explanation.Estimate> prices = new EnumMap<>(Residence.class);
-        for (Residence option : List.of(Residence.RECOMPUTE, Residence.KEEP)) {
+        for (Residence option : List.of(Residence.FUSE, Residence.KEEP, Residence.RECOMPUTE)) {
             residence = option;
-            prices.put(option, estimate());
+            if (option == Residence.FUSE ? fusable.isPresent() : fusable.isPresent() || keepable.isPresent()) {
+                prices.put(option, estimate());
+            }
         }
-        // Here a near tie goes to keeping: a loop may be longer than was guessed, and recipes grow with it.
-        residence = forcing.rows()
-                .orElse(
-                        prices.get(Residence.RECOMPUTE).seconds() * MARGIN
-                                        < prices.get(Residence.KEEP).seconds()
-                                ? Residence.RECOMPUTE
-                                : Residence.KEEP);
-        int line = forecast.asks()
-                .filter(ask -> !ask.kept().equals(ask.recomputed()))
-                .mapToInt(ask -> ask.origin().line())
+        // Where the rehearsal saw nothing to choose, a longer run may yet carry a vector.
+        residence = forcing.rows().orElseGet(() -> prices.isEmpty() ? Residence.KEEP : cheapestOf(prices));
+        return IntStream.concat(fusable.stream(), keepable.stream())
+                .boxed()
                 .findFirst()
-                .orElse(LarkspurException.NO_LINE);
-        return new Explanation.Choice(
-                Forcing.ROWS,
-                line,
-                "row-length values that later round trips need again",
-                alternatives(prices, residence));
+                .map(line -> new Explanation.Choice(
+                        Forcing.ROWS,
+                        line,
+                        "row-length values that later round trips need again",
+                        alternatives(prices, residence)));
     }
 
     private void decide(GramFamily family, GramPlace place) {

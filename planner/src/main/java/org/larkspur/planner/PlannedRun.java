@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
@@ -19,7 +20,9 @@ import org.larkspur.planner.cost.CostModel;
 import org.larkspur.planner.cost.GramDecision;
 import org.larkspur.planner.cost.GramPlace;
 import org.larkspur.planner.linear.Bilinear;
+import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.planner.rewrite.KeepGramAtSites;
+import org.larkspur.planner.rewrite.Residence;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /** One execution of a script under a plan, seen from outside as a series of round trips. */
@@ -33,11 +36,12 @@ public final class PlannedRun {
     private final Lowering lowering;
     private final Replanning replanning;
     private final TableShelf shelf = new TableShelf();
+    private final FuseProducts fusing = new FuseProducts();
     private final Deque<Route> open = new ArrayDeque<>();
     private final List<Route> asking = new ArrayList<>();
     private Progress.Finished finished;
     private long rounds;
-    private boolean usedGram;
+    private boolean reordered;
 
     PlannedRun(Plan plan, Execution execution, Rounding rounding, SiteGroups groups, Conditions conditions) {
         this.plan = plan;
@@ -88,9 +92,9 @@ public final class PlannedRun {
         return finished == null ? execution.liveRows() : List.of();
     }
 
-    /** Whether any aggregate came from an X'X, and so was rounded otherwise than the script would have it. */
-    public boolean usedGram() {
-        return usedGram;
+    /** Whether a rewrite changed the order of operations, and with it the rounding. */
+    public boolean reordered() {
+        return reordered;
     }
 
     private void advance() {
@@ -116,7 +120,7 @@ public final class PlannedRun {
         if (decision.place() != GramPlace.CENTRE) {
             return atSites(lowered, decision.place());
         }
-        usedGram = true;
+        reordered = true;
         TableShelf.Order order = shelf.order(bilinear.needs(), decision::tableFor);
         List<Question> questions = order.missing().stream()
                 .map(table -> lowering.question(lowering.fragmentOf(table), lowered.origin()))
@@ -133,13 +137,20 @@ public final class PlannedRun {
         }
         Optional<KeepGramAtSites.Match> match = place == GramPlace.SITES ? lowered.keptGram() : Optional.empty();
         if (match.isPresent()) {
-            usedGram = true;
+            reordered = true;
             Question question = lowering.question(match.get().fragment(), lowered.origin());
             return Optional.of(new Route.KeptGram(lowered.demand(), match.get().transposed(), List.of(question)));
         }
         List<Question> questions = lowered.pieces().stream()
-                .map(piece -> lowering.question(piece.fragment(), lowered.origin()))
+                .map(piece -> lowering.question(fused(piece.fragment()), lowered.origin()))
                 .toList();
         return Optional.of(new Route.Scan(lowered.demand(), lowered.pieces(), questions));
+    }
+
+    private Fragment fused(Fragment fragment) {
+        Fragment fused = plan.residence() == Residence.FUSE ? fusing.apply(fragment) : fragment;
+        PlanCheck.sameShape("fusing products", fragment, fused);
+        reordered |= fused != fragment;
+        return fused;
     }
 }

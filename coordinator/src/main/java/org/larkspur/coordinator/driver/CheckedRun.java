@@ -61,8 +61,8 @@ final class CheckedRun {
                 primary.result(), twins.stream().map(Twin::result).toList(), tolerance);
     }
 
-    boolean usedGram() {
-        return primary.usedGram();
+    boolean reordered() {
+        return primary.reordered();
     }
 
     /** Makes the next round trip, unless every run has ended. */

@@ -57,13 +57,13 @@ public final class Driver implements Engine {
             try {
                 return run.result(options.tolerance());
             } catch (LarkspurException failure) {
-                // X'X squares the condition number. A script that is stable as written must not fail for that.
+                // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
                 if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE
-                        || !run.usedGram()
-                        || forcing.gram().isPresent()) {
+                        || !run.reordered()
+                        || !forcing.equals(Forcing.NONE)) {
                     throw failure;
                 }
-                return new CheckedRun(planner, forcing.withoutGram(), federation, combine).result(options.tolerance());
+                return new CheckedRun(planner, Forcing.AS_WRITTEN, federation, combine).result(options.tolerance());
             }
         }
     }

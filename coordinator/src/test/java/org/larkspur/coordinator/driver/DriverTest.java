@@ -64,6 +64,8 @@ class DriverTest {
                 "B = t(X[,1:2] + 3) %*% cbind(y, 2 - X[,5:7]); for (i in 1:3) { B = B + sum((X - i) ^ 2) / n + sum(y * (X %*% matrix(i, 8, 1))) }",
                 "J = cbind(X, Z, y); B = rbind(colMeans(J), colSds(J), colMaxs(J > 0), matrix(sum(J ^ 2), 1, 12))",
                 "B = matrix(sum(X %*% matrix(2, 8, 1) + Z %*% matrix(3, 3, 1)), 1, 1)",
+                "z = y + 1; B = matrix(0, 8, 1); for (i in 1:20) { g = t(X) %*% tanh(z) / n; B = B + g; z = 0.9 * z - X %*% g / 3 }",
+                "z = X %*% matrix(0, 8, 1); v = y; for (i in 1:20) { B = t(X) %*% (sin(v) - d) / n; z = -(X %*% B - z) + sum(B) / 9; v = tanh(v + z) }",
                 DESCENT.replace("STEP", "0.3"),
                 "d = d * (X[,1] > 0); X = X * (X[,1] > 0)\n" + DESCENT.replace("STEP", "0.3"),
                 CARRIED);
@@ -72,8 +74,15 @@ class DriverTest {
     @ParameterizedTest
     @MethodSource("scripts")
     void everyAlternativeGivesThePooledAnswer(String script) throws InterruptedException {
-        for (String forced :
-                List.of("", "gram=scan", "gram=sites", "gram=centre", "rows=recompute", "rows=keep", "planner=naive")) {
+        for (String forced : List.of(
+                "",
+                "gram=scan",
+                "gram=sites",
+                "gram=centre",
+                "rows=recompute",
+                "rows=keep",
+                "rows=fuse",
+                "planner=naive")) {
             Map<String, String> force =
                     forced.isEmpty() ? Map.of() : Map.of(forced.split("=")[0], forced.split("=")[1]);
             assertThat(Nearness.drift(pooled(script), run(script, new RunOptions(1e-9, force))))

@@ -1,19 +1,20 @@
 package org.larkspur.planner.cost;
 
 import java.util.List;
+import java.util.Map;
 import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.rewrite.Residence;
 
 /**
  * One aggregate of a rehearsal, with all that is needed to price each way of answering it.
  *
- * @param kept the scan with carried vectors kept at the sites; empty if no site could run it
- * @param recomputed the scan with carried vectors computed from the data
+ * @param scans what a pass would take under each residence; no loads if no site could run it
  * @param needs empty unless it follows from tables of moments
  */
-public record Ask(CallSite origin, List<Load> kept, List<Load> recomputed, List<Coverage> needs, boolean fitsKeptGram) {
+public record Ask(CallSite origin, Map<Residence, List<Load>> scans, List<Coverage> needs, boolean fitsKeptGram) {
     public boolean allows(GramPlace place) {
         return switch (place) {
-            case SCAN -> !kept.isEmpty();
+            case SCAN -> !scans.get(Residence.RECOMPUTE).isEmpty();
             case SITES -> fitsKeptGram;
             case CENTRE -> !needs.isEmpty();
         };

@@ -34,13 +34,10 @@ public final class CostModel {
     /** @param batched whether the aggregates of a round share a round trip */
     public Explanation.Estimate estimate(
             Forecast forecast, Function<CallSite, GramDecision> decisions, Residence residence, boolean batched) {
-        Bill bill = new Bill(residence == Residence.RECOMPUTE ? 0 : forecast.columnsKept());
+        Bill bill = new Bill(forecast.columnsKept().get(residence));
         for (List<Ask> round : forecast.rounds()) {
             for (Ask ask : round) {
-                bill.charge(
-                        ask,
-                        decisions.apply(ask.origin()),
-                        residence == Residence.RECOMPUTE ? ask.recomputed() : ask.kept());
+                bill.charge(ask, decisions.apply(ask.origin()), ask.scans().get(residence));
                 if (!batched) {
                     bill.endRound();
                 }

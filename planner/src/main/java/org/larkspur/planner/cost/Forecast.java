@@ -1,16 +1,26 @@
 package org.larkspur.planner.cost;
 
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
+import org.larkspur.planner.rewrite.Residence;
 
 /**
  * What a rehearsal says the script will ask for, with its loops unrolled.
  *
  * @param rounds the aggregates that become ready together
- * @param columnsKept the most row-length columns that were held at once
+ * @param columnsKept under each residence that was rehearsed, the most row-length columns held at once
  */
-public record Forecast(List<List<Ask>> rounds, int columnsKept) {
+public record Forecast(List<List<Ask>> rounds, Map<Residence, Integer> columnsKept) {
     public Stream<Ask> asks() {
         return rounds.stream().flatMap(List::stream);
+    }
+
+    /** The line of the first aggregate whose pass differs between the two. */
+    public OptionalInt firstDifference(Residence one, Residence other) {
+        return asks().filter(ask -> !ask.scans().get(one).equals(ask.scans().get(other)))
+                .mapToInt(ask -> ask.origin().line())
+                .findFirst();
     }
 }

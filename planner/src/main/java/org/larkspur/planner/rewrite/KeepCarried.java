@@ -27,6 +27,7 @@ public final class KeepCarried {
 
     private final Residence residence;
     private final PushFilter filters = new PushFilter(RowTraits.memo());
+    private final FuseProducts fusing = new FuseProducts();
     private final Map<Cohort, Set<RowExpr>> held = new HashMap<>();
     private final Map<Lineage, Integer> sightings = new HashMap<>();
     private final List<RowExpr> keptLast = new ArrayList<>();
@@ -98,12 +99,18 @@ public final class KeepCarried {
         return List.copyOf(keptLast);
     }
 
+    /** A value that the script names, as it appears in the fragments of a cohort. */
+    private RowExpr asSent(Cohort cohort, RowExpr value) {
+        RowExpr filtered = filters.within(cohort, value);
+        return residence == Residence.FUSE ? fusing.apply(filtered) : filtered;
+    }
+
     /** A held value is of use while some live value's recipe reaches it before any other held value. */
     private void dropUnreachable(Collection<RowExpr> live) {
         held.forEach((cohort, kept) -> {
             Set<RowExpr> reached = new HashSet<>();
             RowExpr.inputsFirst(
-                    live.stream().map(value -> filters.within(cohort, value)).toList(), node -> {
+                    live.stream().map(value -> asSent(cohort, value)).toList(), node -> {
                         boolean isHeld = kept.contains(node);
                         if (isHeld) {
                             reached.add(node);
@@ -203,7 +210,7 @@ public final class KeepCarried {
         private Map<RowExpr, RowExpr> asWritten() {
             if (asWritten == null) {
                 asWritten = new HashMap<>();
-                live.get().forEach(value -> asWritten.put(filters.within(cohort, value), value));
+                live.get().forEach(value -> asWritten.put(asSent(cohort, value), value));
             }
             return asWritten;
         }
