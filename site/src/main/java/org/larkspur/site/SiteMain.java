@@ -7,6 +7,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import org.larkspur.site.disk.Durable;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.warmup.WarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,10 @@ public final class SiteMain {
             if (lock.tryLock() == null) {
                 throw new IOException(config.name() + " is running already: another process holds " + lockFile);
             }
+            Thread.ofPlatform()
+                    .daemon()
+                    .name("warm-up")
+                    .start(() -> WarmUp.run(config.stateDir().resolve("warm-up")));
             try (SiteHttp http = new SiteHttp(config)) {
                 Runtime.getRuntime()
                         .addShutdownHook(new Thread(() -> http.node().ifPresent(SiteNode::silence)));
