@@ -6,6 +6,7 @@ Each core is a process with a single-threaded BLAS. Threads would queue for the 
 import mmap
 import multiprocessing
 import os
+import time
 
 import numpy as np
 
@@ -59,6 +60,9 @@ class Slice:
                 logs[:monitored] += np.log(scores[:monitored]).sum(axis=1)
             total += np.matmul(np.reciprocal(scores, out=scores), block, out=part)
         self._sums[: jobs * (width + 1)] = np.column_stack([total, logs]).ravel()
+
+    def cpu_seconds(self) -> float:
+        return time.process_time()
 
 
 class Cores:

@@ -10,7 +10,7 @@ from ..harness.error import TOLERANCE, worst_error
 from .burst import LARGEST_LENDER, Burst
 from .jobs import KINDS
 from .mixes import Arrival
-from .pooled import VALID_SHARE, PooledBatch
+from .pooled import MOST_DISTURBANCE, VALID_SHARE, PooledBatch
 
 
 def percentile(waits: list[float], share: float) -> float:
@@ -92,9 +92,10 @@ def summary(result: dict) -> list[str]:
         f"boundary violations: {len(result['boundary_violations'])}",
         f"yardstick: {'valid' if pooled['valid'] else 'NOT VALID'}; {widest} stacked jobs take "
         f"{pooled['pass_seconds'][widest]:.3f} s a pass, {pooled['pass_rate'] / pooled['product_rate']:.0%} of a large "
-        f"product's {pooled['product_rate'] / 1e9:.0f} Gflop/s on {pooled['cores']} cores (needs {VALID_SHARE:.0%})",
+        f"product's {pooled['product_rate'] / 1e9:.0f} Gflop/s on {pooled['cores']} cores (needs {VALID_SHARE:.0%}); "
+        f"other processes took {pooled['disturbance']:.0%} of the cores (at most {MOST_DISTURBANCE:.0%})",
         f"pooled batch: {pooled['seconds']:.1f} s",
         f"longest wait: {waits['all']['longest']:.1f} s",
         f"p99 wait: {waits['all']['p99']:.1f} s",
-        f"ratio: {result['ratio']:.2f}",
+        f"ratio: {result['ratio']:.2f}" + ("" if pooled["valid"] else " (the yardstick is not valid)"),
     ]

@@ -20,10 +20,14 @@ from ..harness.data import LoanData
 from .cohorts import Cohort
 from .cores import Cores, Slice
 from .jobs import DENSE_COLUMNS, Design, Job, Logistic, Pca, Ridge
+from .usage import machine_seconds
 
 BLOCK_ROWS = (64, 96, 192, 384, 768)
 STACK_WIDTHS = (1, 2, 4, 8, 16, 32, 80)
 VALID_SHARE = 0.6
+
+# Every pass waits for the slowest core, so other work on the machine slows the batch out of all proportion.
+MOST_DISTURBANCE = 0.05
 
 _LARGE_PRODUCT = """
 import timeit, numpy
@@ -40,10 +44,11 @@ class PooledBatch:
     product_rate: float  # operations a second in a large matrix product
     pass_seconds: dict[int, float]  # of a stacked pass over all rows, by the number of jobs in it
     pass_rate: float  # operations a second in the widest of those
+    disturbance: float  # the share of the cores that other processes took meanwhile
 
     @property
     def valid(self) -> bool:
-        return self.pass_rate >= VALID_SHARE * self.product_rate
+        return self.pass_rate >= VALID_SHARE * self.product_rate and self.disturbance <= MOST_DISTURBANCE
 
 
 def pooled_batch(data: LoanData, jobs: list[Job], reuse: bool) -> PooledBatch:
@@ -145,11 +150,15 @@ def _tune(cores: Cores) -> dict[int, tuple[float, int]]:
     return {width: min(timed(width, rows) for rows in BLOCK_ROWS * 3) for width in STACK_WIDTHS}
 
 
+def _foreign_seconds(cores: Cores) -> float:
+    return machine_seconds() - sum(cores.each(Slice.cpu_seconds)) - time.process_time()
+
+
 def _run(data: LoanData, jobs: list[Job]) -> dict:
     cores = Cores(data, max(len(jobs), *STACK_WIDTHS))
     tuned = _tune(cores)
 
-    started = time.perf_counter()
+    foreign, started = _foreign_seconds(cores), time.perf_counter()
     by_cohort, answers = defaultdict(list), {}
     for job in jobs:
         by_cohort[job.design.cohort].append(job)
@@ -168,6 +177,7 @@ def _run(data: LoanData, jobs: list[Job]) -> dict:
         "answers": [answers[job] for job in jobs],
         "seconds": seconds,
         "cores": cores.count,
+        "disturbance": max(0, _foreign_seconds(cores) - foreign) / (seconds * cores.count),
         "pass_seconds": passes,
         "pass_rate": 4 * len(data["loans"]) * (DENSE_COLUMNS + 1) * widest / passes[widest],
     }

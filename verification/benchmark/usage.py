@@ -48,10 +48,15 @@ class Usage:
         return {**groups, "other": max(0, machine - groups.total())}
 
 
+def machine_seconds() -> float:
+    """Of all cores, since the machine started. Time that a hypervisor took away counts as used."""
+    user, nice, system, _, _, interrupts, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    return (user + nice + system + interrupts + soft + stolen) / TICKS
+
+
 def _cpu(cluster: Cluster) -> Counter:
-    user, nice, system, _, _, interrupts, soft = map(int, Path("/proc/stat").read_text().split()[1:8])
     seconds = {name: _process_seconds(node["pid"]) for name, node in cluster.nodes.items()}
-    return Counter(seconds, client=time.process_time(), machine=(user + nice + system + interrupts + soft) / TICKS)
+    return Counter(seconds, client=time.process_time(), machine=machine_seconds())
 
 
 def _process_seconds(pid: int) -> float:
