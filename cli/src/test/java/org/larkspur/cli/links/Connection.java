@@ -18,6 +18,7 @@ final class Connection {
     final Lane lane;
     final Queue<ByteString> toSite = new ConcurrentLinkedQueue<>();
     final Queue<ByteString> fromSite = new ConcurrentLinkedQueue<>();
+    volatile long backlog;
 
     private final Link.Listener atSite;
     private Optional<Link.Listener> atCoordinator = Optional.empty();
@@ -82,6 +83,11 @@ final class Connection {
             @Override
             public void send(ByteString message) {
                 outgoing.add(message);
+            }
+
+            @Override
+            public long backlog() {
+                return backlog;
             }
 
             @Override

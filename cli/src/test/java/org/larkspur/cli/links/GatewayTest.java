@@ -32,6 +32,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
@@ -101,6 +102,19 @@ class GatewayTest {
             }
         }
         assertThat(unmatched).isEmpty();
+    }
+
+    @Test
+    void aBacklogOfTablesHoldsUpMoreTablesButNoIteration() throws Exception {
+        world.connections.forEach(link -> link.backlog = link.site.equals(site.id) ? 200L << 20 : 0);
+        Future<List<Answer>> table = world.asking(world.open("table", LOANS), new Work(List.of(MOMENTS), Set.of()));
+        world.until(() -> world.hub().waitingFor(Questions.attempt("table")).isPresent());
+        assertThat(site.lines("partial")).isEmpty();
+        assertThat(world.ask(world.open("loop", LOANS), firstColumnOf(LOANS))).containsExactly(SUM, SUM);
+
+        world.connections.forEach(link -> link.backlog = 0);
+        world.advance(2);
+        assertThat(world.finish(table)).hasOnlyElementsOfType(MomentTable.class);
     }
 
     @Test

@@ -22,6 +22,8 @@ final class RoundTrips {
     /** Far beyond any outage that a job survives. It ends a step that itself makes a site drop its link. */
     private static final int MAX_BROKEN_TRIES = 1000;
 
+    private static final int MAX_BACKOFF_TICKS = 16;
+
     interface Request {
         /** @param inFull the site's last confirmation was of no use */
         ByteString to(SiteId site, Wire.Stamp stamp, boolean inFull, PhrasebookMirror mirror);
@@ -84,7 +86,7 @@ final class RoundTrips {
                     busy = sitesThatSaid(Reply.Busy.class, complete);
                     List<SiteId> lost = sitesThatSaid(Reply.CopyLost.class, complete);
                     if (!busy.isEmpty()) {
-                        hub.awaitTick();
+                        backOff(tryNumber);
                     } else if (lost.isEmpty()) {
                         return complete;
                     } else if (inFull.containsAll(lost)) {
@@ -152,6 +154,12 @@ final class RoundTrips {
             bytesTo.add(hub.member(site).send(mirror -> request.to(site, wireStamp, inFull.contains(site), mirror)));
         }
         return tally;
+    }
+
+    private void backOff(int tryNumber) throws InterruptedException {
+        for (int tick = Math.min(tryNumber, MAX_BACKOFF_TICKS); tick > 0; tick--) {
+            hub.awaitTick();
+        }
     }
 
     private static List<SiteId> sitesThatSaid(Class<? extends Reply.Outcome> kind, Tally.Complete complete) {

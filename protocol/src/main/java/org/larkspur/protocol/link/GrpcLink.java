@@ -60,6 +60,11 @@ abstract class GrpcLink implements Link {
     }
 
     @Override
+    public final long backlog() {
+        return queuedBytes.get();
+    }
+
+    @Override
     public final void close() {
         if (closed.compareAndSet(false, true)) {
             queue.clear();

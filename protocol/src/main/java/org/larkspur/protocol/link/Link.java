@@ -7,6 +7,9 @@ public interface Link {
     /** Never blocks, and never calls a listener. A link whose peer falls too far behind closes itself. */
     void send(ByteString message);
 
+    /** The bytes that wait to be sent. */
+    long backlog();
+
     /** Drops what is not yet sent. */
     void close();
 

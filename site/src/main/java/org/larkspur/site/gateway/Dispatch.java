@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
@@ -101,7 +102,6 @@ final class Dispatch {
             SentTables sent,
             boolean inFull) {
         List<Release> releases = new ArrayList<>(verdicts.size());
-        boolean tables = false;
         long bytes = 0;
         for (int i = 0; i < verdicts.size(); i++) {
             Part part = new Part(to, purpose, fragments.get(i), i == 0);
@@ -114,14 +114,22 @@ final class Dispatch {
             };
             releases.add(release);
             bytes += release.payload().length;
-            tables |= verdicts.get(i).answer() instanceof MomentTable;
         }
         if (releases.isEmpty()) {
             Wire.Reply.Builder reply =
                     stamped(purpose.stamp()).setVersion(purpose.version().name());
             return control(to, "done", purpose, reply.setAnswers(Wire.Answers.getDefaultInstance()));
         }
-        return new Dispatch(tables || bytes > BULK_BYTES ? Lane.BULK : Lane.MAIN, releases);
+        boolean bulky = bytes > BULK_BYTES || verdicts.stream().anyMatch(Dispatch::isBulky);
+        return new Dispatch(bulky ? Lane.BULK : Lane.MAIN, releases);
+    }
+
+    static boolean isBulky(Verdict verdict) {
+        return switch (verdict.answer()) {
+            case MomentTable _ -> true;
+            case Cells(Matrix values) -> values.values().length > BULK_BYTES / Double.BYTES;
+            case Refusal _, Answer.Forgotten _ -> false;
+        };
     }
 
     Lane lane() {

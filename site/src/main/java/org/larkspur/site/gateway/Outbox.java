@@ -13,6 +13,9 @@ import org.larkspur.site.boundary.Logged;
 
 /** Holds a session's links, so that nothing else in the site can write to them. */
 final class Outbox {
+    /** Well short of the backlog at which a link closes itself, and every job on it has to try again. */
+    private static final long CONGESTED_BYTES = 96L << 20;
+
     private final BoundaryLog log;
     private final Map<Lane, Link> links = new ConcurrentHashMap<>();
     private volatile boolean closed;
@@ -45,6 +48,11 @@ final class Outbox {
                 }
             });
         }
+    }
+
+    /** A small site can build tables faster than its share of the coordinator's link carries them. */
+    boolean isCongested() {
+        return links.get(Lane.BULK).backlog() > CONGESTED_BYTES;
     }
 
     boolean isClosed() {

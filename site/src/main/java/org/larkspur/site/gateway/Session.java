@@ -182,6 +182,8 @@ final class Session {
     private synchronized void answer(Purpose purpose, List<Lineage> fragments, List<Verdict> verdicts, boolean inFull) {
         if (!site.mayServe()) {
             close();
+        } else if (outbox.isCongested() && verdicts.stream().anyMatch(Dispatch::isBulky)) {
+            outbox.post(Dispatch.busy(coordinator, purpose));
         } else if (!outbox.isClosed()) {
             outbox.post(Dispatch.answers(coordinator, purpose, fragments, verdicts, sentTables, inFull));
         }
