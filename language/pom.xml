@@ -20,6 +20,11 @@
       <groupId>org.larkspur</groupId>
       <artifactId>larkspur-kernels</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-math3</artifactId>
+      <version>3.6.1</version>
+    </dependency>
     <!-- Only for the DML scripts inside it, which the tests run unchanged. -->
     <dependency>
       <groupId>org.apache.systemds</groupId>

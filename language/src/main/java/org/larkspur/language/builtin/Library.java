@@ -26,6 +26,7 @@ public final class Library {
         Rearranging.defineIn(this);
         Ordering.defineIn(this);
         LinearAlgebra.defineIn(this);
+        Distributions.defineIn(this);
         Conversions.defineIn(this);
         InputOutput.defineIn(this);
         LoopRanges.defineIn(this);

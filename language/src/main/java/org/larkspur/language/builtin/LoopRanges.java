@@ -8,9 +8,6 @@ public final class LoopRanges {
     public static final String STEP = "for step";
     public static final String LENGTH = "for length";
 
-    /** So that 0 to 0.3 in steps of 0.1 reaches 0.3. */
-    private static final double SLACK = 1e-12;
-
     private LoopRanges() {}
 
     static void defineIn(Library library) {
@@ -22,11 +19,12 @@ public final class LoopRanges {
                 call -> Central.integer(length(call.number("from"), call.number("to"), call.number("step"))));
     }
 
+    /** A fractional step is rounded as in SystemDS, where seq(0, 0.3, 0.1) stops at 0.2. */
     static long length(double from, double to, double step) {
-        double steps = (to - from) / step;
+        double steps = step == Math.rint(step) ? (to - from) / step : to / step - from / step;
         if (!Double.isFinite(steps)) {
             throw Errors.script("the range never ends", "Give finite bounds, and a step that is not zero.");
         }
-        return steps < 0 ? 0 : (long) (Math.floor(steps * (1 + SLACK)) + 1);
+        return steps < 0 ? 0 : (long) (Math.floor(steps) + 1);
     }
 }

@@ -23,8 +23,8 @@ final class Ordering {
         library.define("cumprod", "X", call -> running(call, BinaryOp.MULTIPLY));
         library.define("cummin", "X", call -> running(call, BinaryOp.MIN));
         library.define("cummax", "X", call -> running(call, BinaryOp.MAX));
-        library.define("median", "X", call -> quantiles(call, Central.number(0.5)));
-        library.define("quantile", "X, p", call -> quantiles(call, call.central("p")));
+        library.define("median", "X", call -> quantiles(call, Central.number(0.5), true));
+        library.define("quantile", "X, p", call -> quantiles(call, call.central("p"), false));
     }
 
     private static Value order(Call call) {
@@ -79,8 +79,8 @@ final class Ordering {
         return call.graph().matrix(call.name(), input.rows(), input.cols(), recipe, input);
     }
 
-    /** The value at rank ceil(p n). Of an even number of values, it is the mean of that and the next. */
-    private static Value quantiles(Call call, Central shares) {
+    /** The value at rank ceil(p n). The median of an even number of values is the mean of that and the next. */
+    private static Value quantiles(Call call, Central shares, boolean median) {
         Central input = call.central("X");
         if (input.cols() != 1 || input.rows() == 0) {
             throw Errors.script(call.name() + " needs a column, not " + input.description(), "Pick one with X[, j].");
@@ -91,7 +91,7 @@ final class Ordering {
             int last = sorted.length - 1;
             return Cellwise.tabulate(shares.rows(), shares.cols(), (row, col) -> {
                 int rank = Math.clamp((long) Math.ceil(shares.matrix().get(row, col) * sorted.length) - 1, 0, last);
-                return sorted.length % 2 == 1 ? sorted[rank] : (sorted[rank] + sorted[Math.min(rank + 1, last)]) / 2;
+                return median && sorted.length % 2 == 0 ? (sorted[rank] + sorted[rank + 1]) / 2 : sorted[rank];
             });
         };
         Central.Type type = shares.isScalar() ? Central.Type.DOUBLE : Central.Type.MATRIX;

@@ -17,6 +17,7 @@ import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Positions;
 import org.larkspur.language.value.RowSet;
 import org.larkspur.language.value.Rows;
+import org.larkspur.language.value.Selection;
 import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
 
@@ -62,7 +63,7 @@ record Alignment(Graph graph, String operation, Rows leader) {
                 yield constant(filled.row());
             }
             case Positions _ -> throw Errors.addressesRows("a sequence that runs along the rows");
-            case Central _, Filled _, Diagonal _, Text _, Items _ ->
+            case Central _, Filled _, Diagonal _, Selection _, Text _, Items _ ->
                 constant(onlyRow(Shapes.central(graph, operand, operation)));
         };
     }

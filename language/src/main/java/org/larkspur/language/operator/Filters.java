@@ -9,9 +9,11 @@ import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Columns;
+import org.larkspur.language.value.Diagonal;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Rows;
+import org.larkspur.language.value.Selection;
 import org.larkspur.language.value.Tall;
 import org.larkspur.language.value.Value;
 
@@ -23,6 +25,9 @@ public final class Filters {
 
     /** @param neverEmpty whether a central result has one row of zeros instead of none */
     public static Value keepRows(Graph graph, Value target, Optional<Value> select, boolean neverEmpty) {
+        if (target instanceof Diagonal(Rows weights) && select.isEmpty()) {
+            return new Selection(weights);
+        }
         Value chosen = select.orElseGet(() -> Folds.fold(
                 graph, RowFold.MAX, Axis.ROW, Elementwise.binary(graph, BinaryOp.NOT_EQUAL, target, Central.ZERO)));
         if (target instanceof Rows rows && rows.transposed()) {

@@ -1,6 +1,7 @@
 package org.larkspur.language.operator;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.larkspur.algebra.BinaryOp;
@@ -17,6 +18,7 @@ import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Rows;
+import org.larkspur.language.value.Selection;
 import org.larkspur.language.value.Tall;
 import org.larkspur.language.value.Value;
 
@@ -30,6 +32,9 @@ public final class MatrixProduct {
     public static Value times(Graph graph, Value left, Value right) {
         if (left instanceof Diagonal(Rows weights) && right instanceof Tall tall && !tall.transposed()) {
             return Elementwise.binary(graph, BinaryOp.MULTIPLY, weights, tall);
+        }
+        if (left instanceof Selection(Rows weights) && right instanceof Tall tall && !tall.transposed()) {
+            return Filters.keepRows(graph, times(graph, new Diagonal(weights), tall), Optional.of(weights), true);
         }
         if (right instanceof Diagonal(Rows weights) && left instanceof Tall tall && tall.transposed()) {
             return Elementwise.binary(graph, BinaryOp.MULTIPLY, tall, weights.turned());

@@ -1,5 +1,6 @@
 package org.larkspur.language.operator;
 
+import java.util.function.Supplier;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.value.Central;
@@ -10,12 +11,16 @@ import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Positions;
 import org.larkspur.language.value.Rows;
+import org.larkspur.language.value.Selection;
 import org.larkspur.language.value.Tall;
 import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
 
 /** Sizes, transposes, and the way from a symbolic matrix to a central one. */
 public final class Shapes {
+    /** A pooled script transposes its whole dataset in every iteration. */
+    private static final int WORTH_KEEPING = 1 << 20;
+
     private Shapes() {}
 
     /** The value as cells at the centre. This is where every attempt to fetch rows from the sites ends. */
@@ -32,7 +37,7 @@ public final class Shapes {
                 long rows = (long) graph.need(height).get(0, 0);
                 yield graph.matrix("seq", rows, 1, () -> Cellwise.tabulate((int) rows, 1, (row, _) -> row + 1));
             }
-            case Rows _, Diagonal _ -> throw Errors.releasesRows(operation);
+            case Rows _, Diagonal _, Selection _ -> throw Errors.releasesRows(operation);
             case Text _, Items _ ->
                 throw Errors.script(
                         operation + " needs numbers, not " + value.description(), "Check what the variable holds.");
@@ -55,6 +60,8 @@ public final class Shapes {
             case Filled filled -> filled.height();
             case Positions positions -> positions.height();
             case Diagonal diagonal -> height(graph, diagonal.weights());
+            case Selection(Rows weights) ->
+                weights.set().and(weights.columns().expr(graph)).count(graph);
             case Items items -> Central.integer(items.values().size());
             case Central _, Text _ ->
                 Central.integer(central(graph, value, "nrow").rows());
@@ -65,6 +72,7 @@ public final class Shapes {
         return switch (value) {
             case Tall tall -> height(graph, tall.turned());
             case Diagonal _ -> height(graph, value);
+            case Selection selection -> height(graph, selection.weights());
             case Positions _, Items _ -> Central.ONE;
             case Central _, Text _ ->
                 Central.integer(central(graph, value, "ncol").cols());
@@ -79,7 +87,7 @@ public final class Shapes {
         return switch (value) {
             case Tall tall -> tall.turned();
             case Diagonal _ -> value;
-            case Central _, Positions _, Text _, Items _ -> transpose(graph, central(graph, value, "t"));
+            case Central _, Positions _, Selection _, Text _, Items _ -> transpose(graph, central(graph, value, "t"));
         };
     }
 
@@ -87,8 +95,9 @@ public final class Shapes {
         if (value.size() == 1) {
             return value;
         }
-        return graph.matrix(
+        Supplier<Central> turned = () -> graph.matrix(
                 "t", value.cols(), value.rows(), () -> value.matrix().transpose(), value);
+        return value.size() > WORTH_KEEPING && value.isKnown() ? graph.transposeOf(value, turned) : turned.get();
     }
 
     /** Whether a matrix of this height had better stay symbolic, in case it meets rows at the sites. */

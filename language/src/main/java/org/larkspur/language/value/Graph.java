@@ -28,6 +28,7 @@ public final class Graph {
     private final Backlog backlog = new Backlog();
     private final Memo memo = new Memo();
     private final Map<Lazy<Matrix>, RowSet> counted = new WeakHashMap<>();
+    private final Map<Lazy<Matrix>, Central> transposes = new WeakHashMap<>();
     private long placeholders;
     private int sweeps;
     private int line;
@@ -224,6 +225,11 @@ public final class Graph {
         }
         throw Errors.limit(
                 "a " + rows + " x " + cols + " matrix is too large for the coordinator", "Use a smaller matrix.");
+    }
+
+    /** The transpose of a known matrix, made once and kept as long as the matrix is. */
+    public Central transposeOf(Central matrix, Supplier<Central> transpose) {
+        return transposes.computeIfAbsent(matrix.cells(), _ -> transpose.get());
     }
 
     void rememberCount(Central count, RowSet set) {
