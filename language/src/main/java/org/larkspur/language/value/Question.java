@@ -15,8 +15,4 @@ final class Question {
     Question(long cells) {
         this.cells = cells;
     }
-
-    boolean isOpen() {
-        return answer == null && refusal == null;
-    }
 }

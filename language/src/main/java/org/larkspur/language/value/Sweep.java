@@ -15,11 +15,17 @@ import org.larkspur.language.Progress;
  * aggregates that can be asked now. What no root reaches is never computed and never asked.
  */
 public final class Sweep {
+    /** What does not fit in one round trip waits for the next. */
+    private static final int MAX_DEMANDS = 1000;
+
+    private static final long MAX_CELLS = 1 << 24;
+
     private final Graph graph;
     private final int number;
     private final List<Demand> demands = new ArrayList<>();
     private final Deque<Lazy<?>> open = new ArrayDeque<>();
     private int pending;
+    private long cells;
 
     Sweep(Graph graph, int number) {
         this.graph = graph;
@@ -67,10 +73,15 @@ public final class Sweep {
             node.fail(failure);
         }
         pending += node.isPending() ? 1 : 0;
-        if (node.question != null && node.question.sweep != number) {
+        if (node.question != null && node.question.sweep != number && hasRoomFor(node.question)) {
             node.question.sweep = number;
+            cells += node.question.cells;
             demands.add(new Asked((Fragment) node.inputs[0].get(), node.line, speculative, node.question));
         }
+    }
+
+    private boolean hasRoomFor(Question question) {
+        return demands.isEmpty() || (demands.size() < MAX_DEMANDS && cells + question.cells <= MAX_CELLS);
     }
 
     /** Ends the walk, and tells whether it found anything to ask. */
