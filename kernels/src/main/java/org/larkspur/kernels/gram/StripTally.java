@@ -20,10 +20,11 @@ public final class StripTally {
 
     private final double[] state = new double[6 * LANES];
 
-    /** Adds the terms {@code factors[k] * panel[rows[k], firstCol + lane]}, for k under {@code count}. */
-    public void add(Panel panel, int firstCol, int[] rows, double[] factors, int count) {
+    /** Adds {@code factors[k] * (panel[rows[k], col] - pivots[col])}, for k under {@code count} and each lane's column. */
+    public void add(Panel panel, int firstCol, double[] pivots, int[] rows, double[] factors, int count) {
         double[] cells = panel.cells;
         int start = Panel.start(firstCol);
+        DoubleVector pivot = DoubleVector.fromArray(SPECIES, pivots, firstCol);
         DoubleVector one = DoubleVector.broadcast(SPECIES, 1);
         DoubleVector contributing = DoubleVector.fromArray(SPECIES, state, CONTRIBUTING);
         DoubleVector mass = DoubleVector.fromArray(SPECIES, state, MASS);
@@ -33,6 +34,7 @@ public final class StripTally {
         DoubleVector lead = DoubleVector.fromArray(SPECIES, state, LEAD);
         for (int k = 0; k < count; k++) {
             DoubleVector term = DoubleVector.fromArray(SPECIES, cells, start + rows[k] * LANES)
+                    .sub(pivot)
                     .mul(factors[k]);
             DoubleVector magnitude = term.abs();
             DoubleVector counts = DoubleVector.zero(SPECIES).blend(one, term.compare(NE, 0.0));

@@ -80,7 +80,7 @@ public class GramBenchmark {
     public void tallyEveryCell() {
         for (int i = 0; i < cols; i++) {
             for (int j = i / Panel.LANES * Panel.LANES; j < cols; j += Panel.LANES) {
-                tally.add(panel, j, everyRow, rows[0], Panel.ROWS);
+                tally.add(panel, j, pivots, everyRow, rows[0], Panel.ROWS);
             }
         }
     }

@@ -68,14 +68,16 @@ class GramKernelTest {
         }
         int[] rows = IntStream.range(0, Panel.ROWS).filter(i -> i % 5 != 0).toArray();
         double[] factors = random.ints(rows.length, -1, 3).asDoubleStream().toArray();
+        double[] pivots = random.ints(row.length, 0, 2).asDoubleStream().toArray();
         for (int first = 0; first < 40; first += Panel.LANES) {
             StripTally strip = new StripTally();
-            strip.add(panel, first, rows, factors, rows.length);
-            strip.add(panel, first, rows, factors, 10);
+            strip.add(panel, first, pivots, rows, factors, rows.length);
+            strip.add(panel, first, pivots, rows, factors, 10);
             for (int lane = 0; lane < Panel.LANES; lane++) {
                 TermTally twin = new TermTally();
                 for (int k = 0; k < rows.length + 10; k++) {
-                    twin.add(factors[k % rows.length] * panel.get(rows[k % rows.length], first + lane));
+                    double cell = panel.get(rows[k % rows.length], first + lane);
+                    twin.add(factors[k % rows.length] * (cell - pivots[first + lane]));
                 }
                 assertThat(strip.tally(lane)).isEqualTo(twin.tally());
             }

@@ -8,21 +8,26 @@ import org.larkspur.kernels.gram.StripTally;
 import org.larkspur.kernels.gram.Tally;
 
 /**
- * The doubtful cells of one left column. Their terms are tallied a strip at a time, on the rows where that column is not
- * zero, and a strip is dropped as soon as no unseen row could make one of its cells fail.
+ * The doubtful cells of one left column. Their terms are tallied a strip at a time, on the rows where that column is off its
+ * pivot, and a strip is dropped as soon as no unseen row could make one of its cells fail.
  */
 final class CellAudit {
     private final TallyRules rules;
     private final MomentSums sums;
     private final int col;
+    private final double pivot;
+    private final double[] rightPivots;
     private final int[] doubtfulLanes;
     private final StripTally[] strips;
     private int doubtful;
 
-    CellAudit(TallyRules rules, MomentSums sums, int col) {
+    /** @param rightPivots padded as a panel is */
+    CellAudit(TallyRules rules, MomentSums sums, int col, double pivot, double[] rightPivots) {
         this.rules = rules;
         this.sums = sums;
         this.col = col;
+        this.pivot = pivot;
+        this.rightPivots = rightPivots;
         this.doubtfulLanes = new int[Math.ceilDiv(sums.cells().cols(), LANES)];
         this.strips = new StripTally[doubtfulLanes.length];
     }
@@ -44,7 +49,7 @@ final class CellAudit {
         int count = 0;
         for (int row = 0; row < left.rows(); row++) {
             rows[count] = row;
-            factors[count] = weights[row] * left.get(row, col);
+            factors[count] = weights[row] * (left.get(row, col) - pivot);
             count += factors[count] != 0 ? 1 : 0;
         }
         for (int strip = 0; strip < strips.length; strip++) {
@@ -52,7 +57,7 @@ final class CellAudit {
                 if (strips[strip] == null) {
                     strips[strip] = new StripTally();
                 }
-                strips[strip].add(right, strip * LANES, rows, factors, count);
+                strips[strip].add(right, strip * LANES, rightPivots, rows, factors, count);
                 settle(strip, rowsSeen);
             }
         }
@@ -63,8 +68,9 @@ final class CellAudit {
             int lane = Integer.numberOfTrailingZeros(lanes);
             int other = strip * LANES + lane;
             Tally seen = strips[strip].tally(lane);
-            if (rules.surelyVaries(seen, rowsSeen)
-                    && TallyRules.surelySpread(seen, 2 * sums.peak(col, other), sums.leastMass(col, other))) {
+            double peak = sums.peak(col, pivot, other, rightPivots[other]);
+            double leastMass = Math.abs(sums.about(col, pivot, other, rightPivots[other]));
+            if (rules.surelyVaries(seen, rowsSeen) && TallyRules.surelySpread(seen, 2 * peak, leastMass)) {
                 doubtfulLanes[strip] &= ~(1 << lane);
                 doubtful--;
             }
@@ -74,10 +80,11 @@ final class CellAudit {
         }
     }
 
-    /** The right columns whose cells fail, once every row has been added. */
-    IntStream failures(long rows) {
-        return IntStream.range(0, sums.cells().cols())
+    /** Reports the cells that fail, once every row has been added. */
+    void close(long rows, Suppression suppression) {
+        IntStream.range(0, sums.cells().cols())
                 .filter(other -> (doubtfulLanes[other / LANES] >> (other % LANES) & 1) != 0)
-                .filter(other -> !rules.passes(strips[other / LANES].tally(other % LANES), rows));
+                .filter(other -> !rules.passes(strips[other / LANES].tally(other % LANES), rows))
+                .forEach(other -> suppression.cellFails(col, other));
     }
 }

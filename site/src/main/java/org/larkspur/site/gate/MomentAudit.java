@@ -1,44 +1,51 @@
 package org.larkspur.site.gate;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.kernels.gram.Tally;
 
 /**
- * Judges every cell of a table of moments by its raw terms, in a second look at the rows. The first look gave bounds on
- * every term, so most cells are settled by a hundred rows, and the audit is over when all are. Only a cell that fails, or
- * nearly does, is followed to the last row. Any thread may add rows, in any order.
+ * Judges every cell of a table of moments in a second look at the rows: by its raw terms, and by those about the pivots
+ * that leave with it, since two columns that are nearly always one have a rare pair in their zeros. The first look gave
+ * bounds on every term, so most cells are settled by a hundred rows, and the audit is over when all are. Only a cell that
+ * fails, or nearly does, is followed to the last row. Any thread may add rows, in any order.
  */
 public final class MomentAudit {
     private final TallyRules rules;
     private final MomentSums sums;
+    private final MomentTable table;
     private final List<ColumnAudit> leftColumns;
     private final List<ColumnAudit> rightColumns;
     private final List<ColumnAudit> openColumnsLeft;
     private final List<ColumnAudit> openColumnsRight;
-    private final Map<Integer, CellAudit> openCells = new LinkedHashMap<>();
+    private final List<CellAudit> openCells = new ArrayList<>();
     private final Suppression suppression;
     private final int[] scratchRows = new int[Panel.ROWS];
     private final double[] scratchFactors = new double[Panel.ROWS];
     private long rowsSeen;
     private volatile boolean settled;
 
-    public MomentAudit(Rules rules, MomentSums sums) {
+    /** @param table the sums about pivots that follow from the table's own cells */
+    public MomentAudit(Rules rules, MomentSums sums, MomentTable table) {
         this.rules = new TallyRules(rules);
         this.sums = sums;
+        this.table = table;
         this.suppression = new Suppression(sums);
         this.leftColumns = auditsOf(sums.left());
         this.rightColumns = sums.symmetric() ? leftColumns : auditsOf(sums.right());
         this.openColumnsLeft = new ArrayList<>(leftColumns);
         this.openColumnsRight = new ArrayList<>(sums.symmetric() ? List.of() : rightColumns);
+        double[] leftPivots = Arrays.copyOf(table.leftPivot().values(), leftColumns.size());
+        double[] noPivots = new double[Panel.widthFor(rightColumns.size())];
+        double[] rightPivots = Arrays.copyOf(table.rightPivot().values(), noPivots.length);
         for (int i = 0; i < leftColumns.size(); i++) {
             if (!leftColumns.get(i).failed()) {
-                openCells.put(i, doubtsOf(i));
+                doubtCellsOf(i, leftPivots[i], rightPivots, noPivots);
             }
         }
         dropSettled();
@@ -50,12 +57,13 @@ public final class MomentAudit {
                 .toList();
     }
 
-    private CellAudit doubtsOf(int i) {
+    private void doubtCellsOf(int i, double leftPivot, double[] rightPivots, double[] noPivots) {
         long weighted = sums.left().rows();
         boolean levelPasses = rules.passes(
                 new Tally(weighted, weighted, Math.min(weighted, 2), 0),
                 sums.weights().rows());
-        CellAudit audit = new CellAudit(rules, sums, i);
+        CellAudit raw = new CellAudit(rules, sums, i, 0, noPivots);
+        CellAudit pivoted = new CellAudit(rules, sums, i, leftPivot, rightPivots);
         for (int j = 0; j < rightColumns.size(); j++) {
             if (!answersFor(i, j) || rightColumns.get(j).failed()) {
                 continue;
@@ -63,10 +71,14 @@ public final class MomentAudit {
             if (!Double.isFinite(sums.about(i, 0, j, 0)) || (sums.level(i, j) && !levelPasses)) {
                 suppression.cellFails(i, j);
             } else if (!sums.level(i, j) && !sums.surelyEmpty(i, j)) {
-                audit.doubt(j);
+                raw.doubt(j);
+            }
+            if ((leftPivot != 0 || rightPivots[j] != 0) && sums.peak(i, leftPivot, j, rightPivots[j]) > 0) {
+                pivoted.doubt(j);
             }
         }
-        return audit;
+        openCells.add(raw);
+        openCells.add(pivoted);
     }
 
     /** Of a symmetric pair of cells one is audited, by a sparse column if there is one, since it skips its zeros. */
@@ -88,7 +100,7 @@ public final class MomentAudit {
         rowsSeen += left.rows();
         openColumnsLeft.forEach(column -> column.add(left, weights));
         openColumnsRight.forEach(column -> column.add(right, weights));
-        for (CellAudit cells : openCells.values()) {
+        for (CellAudit cells : openCells) {
             cells.add(left, right, weights, rowsSeen, scratchRows, scratchFactors);
         }
         dropSettled();
@@ -97,7 +109,7 @@ public final class MomentAudit {
     private void dropSettled() {
         openColumnsLeft.removeIf(column -> !column.open());
         openColumnsRight.removeIf(column -> !column.open());
-        openCells.values().removeIf(cells -> !cells.open());
+        openCells.removeIf(cells -> !cells.open());
         settled = openColumnsLeft.isEmpty() && openColumnsRight.isEmpty() && openCells.isEmpty();
     }
 
@@ -114,6 +126,10 @@ public final class MomentAudit {
         return sums;
     }
 
+    MomentTable table() {
+        return table;
+    }
+
     Rules rules() {
         return rules.rules();
     }
@@ -125,7 +141,7 @@ public final class MomentAudit {
         }
         openColumnsLeft.forEach(ColumnAudit::close);
         openColumnsRight.forEach(ColumnAudit::close);
-        openCells.forEach((i, cells) -> cells.failures(rowsSeen).forEach(j -> suppression.cellFails(i, j)));
+        openCells.forEach(cells -> cells.close(rowsSeen, suppression));
         suppression.cover(
                 i -> leftColumns.get(i).failed(), j -> rightColumns.get(j).failed());
         return suppression;

@@ -11,12 +11,12 @@ public final class MomentGate {
     private MomentGate() {}
 
     /**
-     * @param table the audited sums, about pivots that follow from the table's own cells
      * @param unshifted for operands that shift a dataset's columns, the release of the same table without the shifts.
      *     Undoing a shift takes no skill, so what is withheld there is withheld here.
      */
-    public static Cleared release(MomentAudit audit, MomentTable table, Optional<MomentTable> unshifted) {
+    public static Cleared release(MomentAudit audit, Optional<MomentTable> unshifted) {
         Suppression suppression = audit.conclude();
+        MomentTable table = audit.table();
         int rows = table.cells().rows();
         int cols = table.cells().cols();
         double[] cells = table.cells().values().clone();

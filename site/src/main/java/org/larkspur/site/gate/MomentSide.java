@@ -42,9 +42,4 @@ public record MomentSide(ColumnProfile profile, double[] pivots, double[] sums) 
     public boolean sparse(int col) {
         return 4 * profile.nonZero(col) <= 3 * rows();
     }
-
-    /** The largest magnitude. */
-    public double peak(int col) {
-        return profile.reach(col, 0);
-    }
 }

@@ -36,14 +36,11 @@ public record MomentSums(MomentSide left, MomentSide right, WeightProfile weight
         return weights.level() && left.profile().constant(i) && right.profile().constant(j);
     }
 
-    /** An upper bound on the magnitude of a cell's raw terms. */
-    double peak(int i, int j) {
-        return weights.peak() * left.peak(i) * right.peak(j);
-    }
-
-    /** A lower bound on the sum of the magnitudes of a cell's raw terms. */
-    double leastMass(int i, int j) {
-        return Math.abs(about(i, 0, j, 0));
+    /** An upper bound on the magnitude of a cell's terms about these pivots. */
+    double peak(int i, double leftPivot, int j, double rightPivot) {
+        return weights.peak()
+                * left.profile().reach(i, leftPivot)
+                * right.profile().reach(j, rightPivot);
     }
 
     private boolean oneSigned(int i, int j) {

@@ -24,6 +24,7 @@ public final class WitnessAudit {
     private final TallyRules rules;
     private final double[] unseenTwoLargest;
     private final double[] leastMass;
+    private final double[] noPivots;
     private final StripTally[] strips;
     private final BitSet doubtful = new BitSet();
     private long rowsSeen;
@@ -36,6 +37,7 @@ public final class WitnessAudit {
         this.rules = new TallyRules(rules);
         this.unseenTwoLargest = unseenTwoLargest;
         this.leastMass = leastMass;
+        this.noPivots = new double[Panel.widthFor(leastMass.length)];
         this.strips = new StripTally[Math.ceilDiv(leastMass.length, LANES)];
         Arrays.setAll(strips, _ -> new StripTally());
         doubtful.set(0, leastMass.length);
@@ -45,7 +47,7 @@ public final class WitnessAudit {
     public void add(Panel panel, double[] factors) {
         rowsSeen += panel.rows();
         for (int cell = doubtful.nextSetBit(0); cell >= 0; cell = doubtful.nextSetBit((cell / LANES + 1) * LANES)) {
-            strips[cell / LANES].add(panel, cell / LANES * LANES, EVERY_ROW, factors, panel.rows());
+            strips[cell / LANES].add(panel, cell / LANES * LANES, noPivots, EVERY_ROW, factors, panel.rows());
         }
     }
 

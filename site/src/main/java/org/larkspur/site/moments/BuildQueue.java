@@ -4,37 +4,45 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.larkspur.algebra.id.AnalystId;
 
 /**
- * Keeps the memory of the builds under way within a budget. The others wait in the order of their arrival, except that
- * each job that waits for a build moves it a few places forward.
+ * Keeps the memory of the builds under way within a budget. The others wait in rounds, one build of each analyst
+ * to a round, and each job that waits for a build moves it a round forward.
  */
 final class BuildQueue {
-    private static final int PLACES_PER_JOB = 8;
 
-    private record Ticket(long arrival, long bytes, IntSupplier jobs, CompletableFuture<Void> turn) {
+    private record Ticket(AnalystId analyst, long round, long bytes, IntSupplier jobs, CompletableFuture<Void> turn) {
         long place() {
-            return arrival - (long) PLACES_PER_JOB * jobs.getAsInt();
+            return round - jobs.getAsInt();
         }
     }
 
     private final long budget;
     private final List<Ticket> waiting = new ArrayList<>();
-    private long arrivals;
+    private long round;
     private long used;
 
     BuildQueue(long budget) {
         this.budget = budget;
     }
 
-    /** Blocks until there is room, then runs the build. One that is larger than the budget runs alone. */
-    <V> V run(long bytes, IntSupplier jobs, Supplier<V> build) {
-        Ticket ticket = enter(bytes, jobs);
+    /**
+     * Blocks until there is room, then runs the build. One that is larger than the budget runs alone.
+     *
+     * @throws CancellationException if no job waits for it by then
+     */
+    <V> V run(AnalystId analyst, long bytes, IntSupplier jobs, Supplier<V> build) {
+        Ticket ticket = enter(analyst, bytes, jobs);
         ticket.turn().join();
         try {
+            if (jobs.getAsInt() == 0) {
+                throw new CancellationException();
+            }
             return build.get();
         } finally {
             leave(ticket);
@@ -45,8 +53,11 @@ final class BuildQueue {
         return waiting.size();
     }
 
-    private synchronized Ticket enter(long bytes, IntSupplier jobs) {
-        Ticket ticket = new Ticket(arrivals++, bytes, jobs, new CompletableFuture<>());
+    private synchronized Ticket enter(AnalystId analyst, long bytes, IntSupplier jobs) {
+        long ahead = waiting.stream()
+                .filter(other -> other.analyst().equals(analyst))
+                .count();
+        Ticket ticket = new Ticket(analyst, round + ahead + 1, bytes, jobs, new CompletableFuture<>());
         waiting.add(ticket);
         admit();
         return ticket;
@@ -64,6 +75,7 @@ final class BuildQueue {
                 return;
             }
             waiting.remove(next);
+            round = Math.max(round, next.round());
             used += next.bytes();
             next.turn().complete(null);
         }

@@ -111,7 +111,7 @@ public final class MomentService {
 
     private KeptTable table(Request request, Fragment.Moments moments) {
         Key key = keyOf(request, moments);
-        return tables.get(key, jobs -> {
+        return tables.get(key, request::cancelled, jobs -> {
             Fragment.Moments bare = moments.with(
                     moments.cohort(),
                     List.of(unshifted(request, moments.left()), unshifted(request, moments.right()), moments.weight()));
@@ -122,13 +122,17 @@ public final class MomentService {
                 return KeptTable.refused(refusal);
             }
             TableBuilder builder = new TableBuilder(scan, riderOf(request, key), moments);
-            return queue.run(builder.bytes(), jobs, () -> builder.build(unshifted.map(MomentTable.class::cast)));
+            return queue.run(
+                    request.analyst(),
+                    builder.bytes(),
+                    jobs,
+                    () -> builder.build(unshifted.map(MomentTable.class::cast)));
         });
     }
 
     private Witnesses witnesses(Request request, Fragment.Moments moments, KeptTable.Whole whole) {
         Key key = keyOf(request, moments);
-        return witnesses.get(key, _ -> {
+        return witnesses.get(key, request::cancelled, _ -> {
             Request rider = riderOf(request, key);
             WitnessRider lap = new WitnessRider(new MomentRows(rider, moments), whole.side());
             scan.ride(rider, moments.cohort(), lap).join();

@@ -2,18 +2,28 @@ package org.larkspur.site.moments;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 
 /** A cache in which the first to ask for a missing value builds it, and all who ask meanwhile wait for that build. */
 final class SharedBuilds<K, V> {
-    private record Build<V>(CompletableFuture<V> value, AtomicInteger askers) {}
+    private record Build<V>(CompletableFuture<V> value, Queue<BooleanSupplier> askers) {
+        int wanted() {
+            return (int) askers.stream()
+                    .filter(cancelled -> !cancelled.getAsBoolean())
+                    .count();
+        }
+    }
 
     private final Cache<K, V> built;
     private final Map<K, Build<V>> underWay = new ConcurrentHashMap<>();
@@ -35,30 +45,43 @@ final class SharedBuilds<K, V> {
     }
 
     /**
-     * Blocks until the value is there. A failure reaches all who waited, and is not kept.
+     * Blocks until the value is there. A failure reaches all who waited, and is not kept. If a build is cancelled, one
+     * who still wants the value begins it again.
      *
-     * @param builder is told, whenever it likes, how many are waiting
+     * @param builder can ask at any time how many of those who wait have not been cancelled
      */
-    V get(K key, Function<IntSupplier, V> builder) {
-        Build<V> mine = new Build<>(new CompletableFuture<>(), new AtomicInteger(1));
-        Build<V> other = underWay.putIfAbsent(key, mine);
-        if (other != null) {
-            other.askers().incrementAndGet();
-            return other.value().join();
+    V get(K key, BooleanSupplier cancelled, Function<IntSupplier, V> builder) {
+        while (true) {
+            Build<V> mine = new Build<>(new CompletableFuture<>(), new ConcurrentLinkedQueue<>(List.of(cancelled)));
+            Build<V> other = underWay.putIfAbsent(key, mine);
+            if (other == null) {
+                return build(key, mine, builder);
+            }
+            other.askers().add(cancelled);
+            try {
+                return other.value().join();
+            } catch (CancellationException e) {
+                if (cancelled.getAsBoolean()) {
+                    throw e;
+                }
+            }
         }
+    }
+
+    private V build(K key, Build<V> build, Function<IntSupplier, V> builder) {
         try {
             V value = built.getIfPresent(key);
             if (value == null) {
-                value = builder.apply(mine.askers()::get);
+                value = builder.apply(build::wanted);
                 built.put(key, value);
             }
-            mine.value().complete(value);
+            underWay.remove(key, build);
+            build.value().complete(value);
             return value;
         } catch (RuntimeException | Error e) {
-            mine.value().completeExceptionally(e);
+            underWay.remove(key, build);
+            build.value().completeExceptionally(e);
             throw e;
-        } finally {
-            underWay.remove(key);
         }
     }
 }

@@ -38,12 +38,12 @@ record TableBuilder(SharedScan scan, Request request, Fragment.Moments moments) 
         for (int repeat = 0; repeat < MOST_REPEATS && misplaced(sums); repeat++) {
             sums = sumAgain(sums);
         }
-        MomentAudit audit = new MomentAudit(request.rules(), sums);
+        MomentTable table = Pivots.refit(sums);
+        MomentAudit audit = new MomentAudit(request.rules(), sums, table);
         if (!audit.settled()) {
             ride(new AuditRider(new MomentRows(request, moments), audit));
         }
-        MomentTable table = Pivots.refit(sums);
-        Cleared release = MomentGate.release(audit, table, unshifted);
+        Cleared release = MomentGate.release(audit, unshifted);
         return new KeptTable(
                 release, Optional.of(new KeptTable.Whole(table, sums.left(), sums.weights(), audit.faultyColumns())));
     }

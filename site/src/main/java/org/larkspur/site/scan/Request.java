@@ -37,7 +37,7 @@ public record Request(
         return table;
     }
 
-    boolean cancelled() {
+    public boolean cancelled() {
         return cancellable && kept.closed();
     }
 

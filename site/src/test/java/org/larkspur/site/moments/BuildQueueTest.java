@@ -1,34 +1,50 @@
 package org.larkspur.site.moments;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.larkspur.algebra.id.AnalystId;
 
 class BuildQueueTest {
-    @Test
-    void buildsBeyondTheBudgetWaitAndTheMostWantedGoesFirst() throws InterruptedException {
-        BuildQueue queue = new BuildQueue(10);
-        List<String> order = new CopyOnWriteArrayList<>();
-        List<Thread> builders = new ArrayList<>();
+    private final BuildQueue queue = new BuildQueue(10);
+    private final List<String> order = new CopyOnWriteArrayList<>();
+    private final List<Thread> builders = new ArrayList<>();
 
-        queue.run(20, () -> 1, () -> {
-            for (var build : List.of(Map.entry("lone", 1), Map.entry("popular", 5), Map.entry("late", 1))) {
-                builders.add(Thread.startVirtualThread(
-                        () -> queue.run(6, build::getValue, () -> order.add(build.getKey()))));
-                while (queue.waiting() < builders.size()) {
-                    Thread.onSpinWait();
-                }
-            }
+    @Test
+    void theMostWantedGoesFirstAndNoAnalystTakesEveryTurn() throws InterruptedException {
+        queue.run(new AnalystId("ann"), 20, () -> 1, () -> {
+            enqueue("bob", "bob's first", 1);
+            enqueue("bob", "bob's second", 1);
+            enqueue("cat", "popular", 5);
+            enqueue("dan", "dan's", 1);
             return order.add("oversized");
         });
         for (Thread builder : builders) {
             builder.join();
         }
 
-        assertThat(order).containsExactly("oversized", "popular", "lone", "late");
+        assertThat(order).containsExactly("oversized", "popular", "bob's first", "dan's", "bob's second");
+    }
+
+    @Test
+    void aBuildThatNobodyWaitsForIsDropped() {
+        assertThatThrownBy(() -> queue.run(new AnalystId("ann"), 10, () -> 0, () -> order.add("unwanted")))
+                .isInstanceOf(CancellationException.class);
+        queue.run(new AnalystId("ann"), 10, () -> 1, () -> order.add("wanted"));
+
+        assertThat(order).containsExactly("wanted");
+    }
+
+    private void enqueue(String analyst, String name, int jobs) {
+        builders.add(Thread.startVirtualThread(
+                () -> queue.run(new AnalystId(analyst), 6, () -> jobs, () -> order.add(name))));
+        while (queue.waiting() < builders.size()) {
+            Thread.onSpinWait();
+        }
     }
 }

@@ -59,6 +59,9 @@ class MomentPropertyTest {
                                 .as("cell %d, %d", i, j)
                                 .isEmpty();
                         double[] pivoted = terms.of(i, pivot(table.leftPivot(), i), j, pivot(table.rightPivot(), j));
+                        assertThat(judge(pivoted))
+                                .as("pivoted cell %d, %d", i, j)
+                                .isEmpty();
                         double mass = Arrays.stream(pivoted).map(Math::abs).sum();
                         assertThat(cell).isCloseTo(Arrays.stream(pivoted).sum(), within(1e-12 * mass));
                     }

@@ -134,6 +134,23 @@ class MomentSharingTest {
     }
 
     @Test
+    void aFactorCannotMagnifyOneRow(@TempDir Path folder) {
+        // The two columns agree but for one row, and a little noise that gives every row a term.
+        double[] base = random.doubles(ROWS, 1, 2).toArray();
+        try (var twins = new MomentSite(
+                folder,
+                columns(
+                        ROWS,
+                        row -> base[row],
+                        row -> base[row] + (row == 31_337 ? 50 : 1e-6 * random.nextGaussian())))) {
+            var product = new Fragment.KeptGramProduct(
+                    ALL, twins.x().select(0), twins.x(), RowExpr.ONE, Matrix.column(1, -1));
+
+            assertThat(twins.answer(product)).isEqualTo(Refusal.DOMINATED_CELL);
+        }
+    }
+
+    @Test
     void aProductOfComputedColumnsIsAnsweredInAPass() {
         RowExpr computed = site.x().select(0, 2).map(UnaryOp.TANH);
         var product = new Fragment.KeptGramProduct(ALL, computed, computed, RowExpr.ONE, Matrix.column(1, 2));

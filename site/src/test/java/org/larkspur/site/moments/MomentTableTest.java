@@ -132,6 +132,25 @@ class MomentTableTest {
     }
 
     @Test
+    void aPivotCannotTurnACommonPairIntoARareOne() {
+        MomentTable table = gramOf(columns(ROWS, row -> row < 100 ? 0 : 1, row -> row % 50 == 0 ? 0 : 1));
+
+        assertThat(table.leftPivot().values()).containsExactly(1, 1);
+        assertThat(table.cells().get(0, 1)).isNaN();
+    }
+
+    @Test
+    void aRowThatIsLargeInTwoColumnsCostsOnlyTheirCell() {
+        IntToDoubleFunction evenRows = row -> row == 4001 ? 30 : row % 2 == 0 ? random.nextGaussian() : 1e-4;
+        IntToDoubleFunction oddRows = row -> row == 4001 ? 30 : row % 2 == 1 ? random.nextGaussian() : 1e-4;
+        MomentTable table = gramOf(columns(ROWS, evenRows, oddRows));
+
+        assertThat(table.cells().get(0, 1)).isNaN();
+        assertThat(Arrays.stream(table.cells().values()).filter(Double::isNaN).count())
+                .isEqualTo(2);
+    }
+
+    @Test
     void aNarrowCohortOrWeightIsRefused() {
         try (var site = new MomentSite(folder, columns(ROWS, row -> row, normal))) {
             RowExpr x = site.x();

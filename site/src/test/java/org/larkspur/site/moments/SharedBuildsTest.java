@@ -1,0 +1,38 @@
+package org.larkspur.site.moments;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SharedBuildsTest {
+    private final SharedBuilds<String, String> builds = new SharedBuilds<>(100, String::length);
+
+    @Test
+    void oneWhoWaitedForACancelledBuildBeginsItAgain() {
+        CompletableFuture<String> second = new CompletableFuture<>();
+
+        assertThatThrownBy(() -> builds.get("key", () -> true, wanted -> {
+                    second.completeAsync(() -> builds.get("key", () -> false, _ -> "rebuilt"));
+                    while (wanted.getAsInt() == 0) {
+                        Thread.onSpinWait();
+                    }
+                    throw new CancellationException();
+                }))
+                .isInstanceOf(CancellationException.class);
+
+        assertThat(second.join()).isEqualTo("rebuilt");
+        assertThat(builds.ready("key")).contains("rebuilt");
+    }
+
+    @Test
+    void theCacheStaysWithinItsBudget() {
+        List<String> keys = List.of("a", "b", "c", "d");
+        keys.forEach(key -> builds.get(key, () -> false, _ -> key.repeat(40)));
+
+        assertThat(keys.stream().flatMap(key -> builds.ready(key).stream())).hasSizeBetween(1, 2);
+    }
+}
