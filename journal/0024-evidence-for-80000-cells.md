@@ -33,6 +33,10 @@ sparser column with it. A withheld column takes its block: the run of adjacent c
 row. Otherwise the blank would be the margin less its neighbours. A failed pair of dense columns goes alone. For a shifted
 view, whatever the table of the unshifted columns withholds is withheld too.
 
+**A miss in the first version.** It judged only the raw terms. Two columns that are one in 98% of the rows get pivots of
+one, so the cell that left counted the few rows in which both are zero. Cells with a pivot are now audited both ways. The
+figures above were taken before that change, on data that has no pivots.
+
 **Limits.**
 - Rule 5 is counted by Boyer and Moore's pairing, which finds between half and all of the exceptions. A cell with 50 to 99
   of them may be withheld though lawful. The job then asks for it in a plain fragment, which counts exactly.

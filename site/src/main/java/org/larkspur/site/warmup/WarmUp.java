@@ -87,11 +87,23 @@ public final class WarmUp {
         List<Fragment> fragments = new ArrayList<>(List.of(
                 new Fragment.Moments(cohort, x, x, RowExpr.ONE), new Fragment.Moments(cohort, x, y, RowExpr.ONE)));
         for (int job = 0; job < gradients; job++) {
-            RowExpr score =
-                    x.times(Matrix.column(random.doubles(x.cols(), -0.2, 0.2).toArray()));
-            fragments.add(
-                    new Fragment.Cross(cohort, x, score.map(UnaryOp.SIGMOID).zip(BinaryOp.SUBTRACT, y)));
+            RowExpr design = job % 2 == 0 ? x : standardized(x);
+            RowExpr score = design.times(
+                    Matrix.column(random.doubles(design.cols(), -0.2, 0.2).toArray()));
+            RowExpr odds =
+                    RowExpr.ONE.zip(BinaryOp.ADD, score.map(UnaryOp.NEGATE).map(UnaryOp.EXP));
+            RowExpr chance = job % 3 == 0 ? score.map(UnaryOp.SIGMOID) : RowExpr.ONE.zip(BinaryOp.DIVIDE, odds);
+            fragments.add(new Fragment.Cross(cohort, design, chance.zip(BinaryOp.SUBTRACT, y)));
+            if (job == 0) {
+                RowExpr hinge = score.map(UnaryOp.ABS).zip(BinaryOp.MAX, y).zip(BinaryOp.MULTIPLY, score);
+                fragments.add(new Fragment.Sums(cohort, odds.map(UnaryOp.LOG).zip(BinaryOp.ADD, hinge)));
+            }
         }
         return fragments;
+    }
+
+    private static RowExpr standardized(RowExpr x) {
+        RowExpr scaled = x.zip(BinaryOp.SUBTRACT, RowExpr.constant(0.1)).zip(BinaryOp.DIVIDE, RowExpr.constant(0.6));
+        return RowExpr.concat(List.of(scaled, RowExpr.ONE));
     }
 }
