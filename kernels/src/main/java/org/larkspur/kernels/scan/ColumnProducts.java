@@ -15,26 +15,41 @@ public final class ColumnProducts {
     /** The columns in a strip. A panel's stride is a multiple of it. */
     static final int STRIP = 5 * LANES;
 
+    /** A tall stack goes over a strip several times, so it takes only as many rows as stay in the first cache. */
+    private static final int ROWS_IN_FIRST_CACHE = 64;
+
     private ColumnProducts() {}
 
     /** Adds row {@code rows[i]} times {@code weights[j][i]} to {@code sums[j]}, which has the panel's stride. */
     public static void accumulate(
             RowPanel panel, int[] rows, int count, double[][] weights, double[][] sums, int height) {
-        for (int col = 0; col < panel.cols(); col += STRIP) {
-            for (int j = 0; j < height; j += 4) {
-                // A block that is one vector short loads its last sums twice, and so stores the same values twice.
-                int last = Math.min(j + 3, height - 1);
-                if (last - j >= 2) {
-                    stripByFour(panel, rows, count, col, weights, sums, j, last);
-                } else {
-                    stripByTwo(panel, rows, count, col, weights, sums, j, last);
+        int batch = height > 4 ? ROWS_IN_FIRST_CACHE : count;
+        for (int from = 0; from < count; from += batch) {
+            int to = Math.min(count, from + batch);
+            for (int col = 0; col < panel.cols(); col += STRIP) {
+                for (int j = 0; j < height; j += 4) {
+                    // A block that is one vector short loads its last sums twice, and so stores the same values twice.
+                    int last = Math.min(j + 3, height - 1);
+                    if (last - j >= 2) {
+                        stripByFour(panel, rows, from, to, col, weights, sums, j, last);
+                    } else {
+                        stripByTwo(panel, rows, from, to, col, weights, sums, j, last);
+                    }
                 }
             }
         }
     }
 
     private static void stripByFour(
-            RowPanel panel, int[] rows, int count, int col, double[][] weights, double[][] sums, int j, int last) {
+            RowPanel panel,
+            int[] rows,
+            int from,
+            int to,
+            int col,
+            double[][] weights,
+            double[][] sums,
+            int j,
+            int last) {
         MemorySegment cells = panel.cells();
         double[] a = weights[j], b = weights[j + 1], c = weights[j + 2], d = weights[last];
         double[] aSums = sums[j], bSums = sums[j + 1], cSums = sums[j + 2], dSums = sums[last];
@@ -59,7 +74,7 @@ public final class ColumnProducts {
         DoubleVector d2 = DoubleVector.fromArray(SPECIES, dSums, col2);
         DoubleVector d3 = DoubleVector.fromArray(SPECIES, dSums, col3);
         DoubleVector d4 = DoubleVector.fromArray(SPECIES, dSums, col4);
-        for (int i = 0; i < count; i++) {
+        for (int i = from; i < to; i++) {
             long row = panel.offsetOf(rows[i]);
             DoubleVector x0 = load(cells, row, col);
             DoubleVector x1 = load(cells, row, col1);
@@ -114,7 +129,15 @@ public final class ColumnProducts {
     }
 
     private static void stripByTwo(
-            RowPanel panel, int[] rows, int count, int col, double[][] weights, double[][] sums, int j, int last) {
+            RowPanel panel,
+            int[] rows,
+            int from,
+            int to,
+            int col,
+            double[][] weights,
+            double[][] sums,
+            int j,
+            int last) {
         MemorySegment cells = panel.cells();
         double[] a = weights[j], b = weights[last];
         double[] aSums = sums[j], bSums = sums[last];
@@ -129,7 +152,7 @@ public final class ColumnProducts {
         DoubleVector b2 = DoubleVector.fromArray(SPECIES, bSums, col2);
         DoubleVector b3 = DoubleVector.fromArray(SPECIES, bSums, col3);
         DoubleVector b4 = DoubleVector.fromArray(SPECIES, bSums, col4);
-        for (int i = 0; i < count; i++) {
+        for (int i = from; i < to; i++) {
             long row = panel.offsetOf(rows[i]);
             DoubleVector x0 = load(cells, row, col);
             DoubleVector x1 = load(cells, row, col1);

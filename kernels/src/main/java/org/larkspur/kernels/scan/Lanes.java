@@ -20,6 +20,12 @@ public final class Lanes {
         return Math.ceilDiv(length, LANES) * LANES;
     }
 
+    /** Loads from a {@link RowPanel#window}. The mask changes nothing, but lets the compiler drop the bounds check. */
+    static DoubleVector load(MemorySegment window, int col) {
+        long offset = (long) (col & (RowPanel.MOST_COLUMNS - 1)) * Double.BYTES;
+        return DoubleVector.fromMemorySegment(SPECIES, window, offset, ByteOrder.LITTLE_ENDIAN);
+    }
+
     static DoubleVector load(MemorySegment cells, long rowOffset, int col) {
         return DoubleVector.fromMemorySegment(
                 SPECIES, cells, rowOffset + (long) col * Double.BYTES, ByteOrder.LITTLE_ENDIAN);

@@ -9,13 +9,18 @@ import java.nio.ByteOrder;
  * A thread's copy of a tile: rows that start on cache lines and are padded with zeros to whole strips. It lies off the
  * heap because a Java array cannot be aligned, and a load that straddles two lines costs double.
  */
-public final class RowPanel {
+public final class RowPanel implements AutoCloseable {
+    /** A power of two. */
+    public static final int MOST_COLUMNS = 1 << 14;
+
     private static final ValueLayout.OfDouble CELL =
             ValueLayout.JAVA_DOUBLE_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int CACHE_LINE = 64;
+    private static final long WINDOW_BYTES = (long) (MOST_COLUMNS + Lanes.LANES) * Double.BYTES;
 
     private final int rows;
     private MemorySegment cells = MemorySegment.NULL;
+    private Arena arena;
     private int cols;
     private long strideBytes;
 
@@ -32,13 +37,17 @@ public final class RowPanel {
     public void reshape(int newCols) {
         if (newCols == cols) {
             return;
+        } else if (newCols > MOST_COLUMNS) {
+            throw new IllegalArgumentException("too many columns for a panel");
+        }
+        int stride = strideFor(newCols);
+        strideBytes = (long) stride * Double.BYTES;
+        if (cells.byteSize() < rows * strideBytes + WINDOW_BYTES) {
+            close();
+            arena = Arena.ofConfined();
+            cells = arena.allocate(rows * strideBytes + WINDOW_BYTES, CACHE_LINE);
         }
         cols = newCols;
-        int stride = strideFor(cols);
-        strideBytes = (long) stride * Double.BYTES;
-        if (cells.byteSize() < rows * strideBytes) {
-            cells = Arena.ofAuto().allocate(rows * strideBytes, CACHE_LINE);
-        }
         for (int row = 0; row < rows; row++) {
             for (int col = cols; col < stride; col++) {
                 set(row, col, 0);
@@ -75,6 +84,26 @@ public final class RowPanel {
 
     public int cols() {
         return cols;
+    }
+
+    public long bytes() {
+        return cells.byteSize();
+    }
+
+    /** Frees the panel's memory, until it is next reshaped. */
+    @Override
+    public void close() {
+        if (arena != null) {
+            arena.close();
+        }
+        arena = null;
+        cells = MemorySegment.NULL;
+        cols = 0;
+    }
+
+    /** A row and what follows it, in a segment whose size the compiler knows. */
+    MemorySegment window(int row) {
+        return cells.asSlice(offsetOf(row), WINDOW_BYTES);
     }
 
     MemorySegment cells() {

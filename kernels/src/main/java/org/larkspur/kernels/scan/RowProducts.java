@@ -14,46 +14,37 @@ import jdk.incubator.vector.DoubleVector;
  */
 public final class RowProducts {
     /** Rows are taken so many at a time: {@code rows} and each {@code out} need room for a multiple of it. */
-    public static final int ROW_STEP = 4;
+    private static final int ROW_STEP = 4;
 
     private RowProducts() {}
 
     /** Sets {@code out[j][i]} to the product of row {@code rows[i]} and {@code weights[j]}, which has the panel's stride. */
     public static void multiply(RowPanel panel, int[] rows, int count, double[][] weights, double[][] out, int height) {
         for (int j = 0; j < height; j += 4) {
-            // A block that is one vector short does its last one twice: the rows' loads set the pace anyway.
-            int last = Math.min(j + 3, height - 1);
             for (int i = 0; i < count; i += ROW_STEP) {
-                if (last - j >= 2) {
-                    fourByFour(panel, rows, i, weights, out, j, last);
-                } else {
-                    fourByTwo(panel, rows, i, weights, out, j, last);
+                switch (height - j) {
+                    case 1 -> fourByOne(panel, rows, i, weights, out, j);
+                    case 2 -> fourByTwo(panel, rows, i, weights, out, j);
+                    case 3 -> fourByThree(panel, rows, i, weights, out, j);
+                    default -> fourByFour(panel, rows, i, weights, out, j);
                 }
             }
         }
     }
 
-    private static void fourByFour(
-            RowPanel panel, int[] rows, int i, double[][] weights, double[][] out, int j, int last) {
-        MemorySegment cells = panel.cells();
-        long row0 = panel.offsetOf(rows[i]);
-        long row1 = panel.offsetOf(rows[i + 1]);
-        long row2 = panel.offsetOf(rows[i + 2]);
-        long row3 = panel.offsetOf(rows[i + 3]);
-        double[] a = weights[j];
-        double[] b = weights[j + 1];
-        double[] c = weights[j + 2];
-        double[] d = weights[last];
+    private static void fourByFour(RowPanel panel, int[] rows, int i, double[][] weights, double[][] out, int j) {
+        MemorySegment row0 = panel.window(rows[i]);
+        MemorySegment row1 = panel.window(rows[i + 1]);
+        MemorySegment row2 = panel.window(rows[i + 2]);
+        MemorySegment row3 = panel.window(rows[i + 3]);
+        double[] a = weights[j], b = weights[j + 1], c = weights[j + 2], d = weights[j + 3];
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector a0 = zero, a1 = zero, a2 = zero, a3 = zero;
         DoubleVector b0 = zero, b1 = zero, b2 = zero, b3 = zero;
         DoubleVector c0 = zero, c1 = zero, c2 = zero, c3 = zero;
         DoubleVector d0 = zero, d1 = zero, d2 = zero, d3 = zero;
         for (int col = 0, cols = panel.cols(); col < cols; col += LANES) {
-            DoubleVector x0 = load(cells, row0, col);
-            DoubleVector x1 = load(cells, row1, col);
-            DoubleVector x2 = load(cells, row2, col);
-            DoubleVector x3 = load(cells, row3, col);
+            DoubleVector x0 = load(row0, col), x1 = load(row1, col), x2 = load(row2, col), x3 = load(row3, col);
             DoubleVector w = DoubleVector.fromArray(SPECIES, a, col);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);
@@ -78,26 +69,53 @@ public final class RowProducts {
         store(out[j], i, a0.reduceLanes(ADD), a1.reduceLanes(ADD), a2.reduceLanes(ADD), a3.reduceLanes(ADD));
         store(out[j + 1], i, b0.reduceLanes(ADD), b1.reduceLanes(ADD), b2.reduceLanes(ADD), b3.reduceLanes(ADD));
         store(out[j + 2], i, c0.reduceLanes(ADD), c1.reduceLanes(ADD), c2.reduceLanes(ADD), c3.reduceLanes(ADD));
-        store(out[last], i, d0.reduceLanes(ADD), d1.reduceLanes(ADD), d2.reduceLanes(ADD), d3.reduceLanes(ADD));
+        store(out[j + 3], i, d0.reduceLanes(ADD), d1.reduceLanes(ADD), d2.reduceLanes(ADD), d3.reduceLanes(ADD));
     }
 
-    private static void fourByTwo(
-            RowPanel panel, int[] rows, int i, double[][] weights, double[][] out, int j, int last) {
-        MemorySegment cells = panel.cells();
-        long row0 = panel.offsetOf(rows[i]);
-        long row1 = panel.offsetOf(rows[i + 1]);
-        long row2 = panel.offsetOf(rows[i + 2]);
-        long row3 = panel.offsetOf(rows[i + 3]);
-        double[] a = weights[j];
-        double[] b = weights[last];
+    private static void fourByThree(RowPanel panel, int[] rows, int i, double[][] weights, double[][] out, int j) {
+        MemorySegment row0 = panel.window(rows[i]);
+        MemorySegment row1 = panel.window(rows[i + 1]);
+        MemorySegment row2 = panel.window(rows[i + 2]);
+        MemorySegment row3 = panel.window(rows[i + 3]);
+        double[] a = weights[j], b = weights[j + 1], c = weights[j + 2];
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector a0 = zero, a1 = zero, a2 = zero, a3 = zero;
+        DoubleVector b0 = zero, b1 = zero, b2 = zero, b3 = zero;
+        DoubleVector c0 = zero, c1 = zero, c2 = zero, c3 = zero;
+        for (int col = 0, cols = panel.cols(); col < cols; col += LANES) {
+            DoubleVector x0 = load(row0, col), x1 = load(row1, col), x2 = load(row2, col), x3 = load(row3, col);
+            DoubleVector w = DoubleVector.fromArray(SPECIES, a, col);
+            a0 = x0.fma(w, a0);
+            a1 = x1.fma(w, a1);
+            a2 = x2.fma(w, a2);
+            a3 = x3.fma(w, a3);
+            w = DoubleVector.fromArray(SPECIES, b, col);
+            b0 = x0.fma(w, b0);
+            b1 = x1.fma(w, b1);
+            b2 = x2.fma(w, b2);
+            b3 = x3.fma(w, b3);
+            w = DoubleVector.fromArray(SPECIES, c, col);
+            c0 = x0.fma(w, c0);
+            c1 = x1.fma(w, c1);
+            c2 = x2.fma(w, c2);
+            c3 = x3.fma(w, c3);
+        }
+        store(out[j], i, a0.reduceLanes(ADD), a1.reduceLanes(ADD), a2.reduceLanes(ADD), a3.reduceLanes(ADD));
+        store(out[j + 1], i, b0.reduceLanes(ADD), b1.reduceLanes(ADD), b2.reduceLanes(ADD), b3.reduceLanes(ADD));
+        store(out[j + 2], i, c0.reduceLanes(ADD), c1.reduceLanes(ADD), c2.reduceLanes(ADD), c3.reduceLanes(ADD));
+    }
+
+    private static void fourByTwo(RowPanel panel, int[] rows, int i, double[][] weights, double[][] out, int j) {
+        MemorySegment row0 = panel.window(rows[i]);
+        MemorySegment row1 = panel.window(rows[i + 1]);
+        MemorySegment row2 = panel.window(rows[i + 2]);
+        MemorySegment row3 = panel.window(rows[i + 3]);
+        double[] a = weights[j], b = weights[j + 1];
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector a0 = zero, a1 = zero, a2 = zero, a3 = zero;
         DoubleVector b0 = zero, b1 = zero, b2 = zero, b3 = zero;
         for (int col = 0, cols = panel.cols(); col < cols; col += LANES) {
-            DoubleVector x0 = load(cells, row0, col);
-            DoubleVector x1 = load(cells, row1, col);
-            DoubleVector x2 = load(cells, row2, col);
-            DoubleVector x3 = load(cells, row3, col);
+            DoubleVector x0 = load(row0, col), x1 = load(row1, col), x2 = load(row2, col), x3 = load(row3, col);
             DoubleVector w = DoubleVector.fromArray(SPECIES, a, col);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);
@@ -110,7 +128,26 @@ public final class RowProducts {
             b3 = x3.fma(w, b3);
         }
         store(out[j], i, a0.reduceLanes(ADD), a1.reduceLanes(ADD), a2.reduceLanes(ADD), a3.reduceLanes(ADD));
-        store(out[last], i, b0.reduceLanes(ADD), b1.reduceLanes(ADD), b2.reduceLanes(ADD), b3.reduceLanes(ADD));
+        store(out[j + 1], i, b0.reduceLanes(ADD), b1.reduceLanes(ADD), b2.reduceLanes(ADD), b3.reduceLanes(ADD));
+    }
+
+    private static void fourByOne(RowPanel panel, int[] rows, int i, double[][] weights, double[][] out, int j) {
+        MemorySegment row0 = panel.window(rows[i]);
+        MemorySegment row1 = panel.window(rows[i + 1]);
+        MemorySegment row2 = panel.window(rows[i + 2]);
+        MemorySegment row3 = panel.window(rows[i + 3]);
+        double[] a = weights[j];
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector a0 = zero, a1 = zero, a2 = zero, a3 = zero;
+        for (int col = 0, cols = panel.cols(); col < cols; col += LANES) {
+            DoubleVector x0 = load(row0, col), x1 = load(row1, col), x2 = load(row2, col), x3 = load(row3, col);
+            DoubleVector w = DoubleVector.fromArray(SPECIES, a, col);
+            a0 = x0.fma(w, a0);
+            a1 = x1.fma(w, a1);
+            a2 = x2.fma(w, a2);
+            a3 = x3.fma(w, a3);
+        }
+        store(out[j], i, a0.reduceLanes(ADD), a1.reduceLanes(ADD), a2.reduceLanes(ADD), a3.reduceLanes(ADD));
     }
 
     private static void store(double[] out, int i, double first, double second, double third, double fourth) {

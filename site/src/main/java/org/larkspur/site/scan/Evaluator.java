@@ -31,6 +31,7 @@ public final class Evaluator implements AutoCloseable {
     private final PlainAggregates plain;
     private final MomentService moments;
     private final Map<AttemptId, KeptValues> attempts = new ConcurrentHashMap<>();
+    private volatile boolean closed;
 
     /** @param spillFolder is emptied, since nothing in it outlives the process */
     public Evaluator(int threads, long memoryBudgetBytes, Path spillFolder) {
@@ -68,7 +69,7 @@ public final class Evaluator implements AutoCloseable {
                 }
             }
             request.drafts().settle(cleared, work.retained());
-            if (request.cancelled()) {
+            if (request.cancelled() || closed) {
                 throw new CancellationException();
             }
             return List.of(verdicts);
@@ -134,6 +135,7 @@ public final class Evaluator implements AutoCloseable {
 
     @Override
     public void close() {
+        closed = true;
         attempts.keySet().forEach(this::discard);
         scan.close();
     }

@@ -7,6 +7,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptName;
@@ -19,7 +20,6 @@ import org.larkspur.site.store.Table;
  * @param keeps the values that become visible if the fragment is cleared
  */
 record Inspection(Optional<Verdict> objection, List<KeptName> keeps) {
-    private static final int MOST_COLUMNS = 1 << 14;
     private static final long MOST_COLUMNS_IN_ALL = 1 << 21;
     private static final long MOST_CELLS = 1 << 22;
 
@@ -42,7 +42,7 @@ record Inspection(Optional<Verdict> objection, List<KeptName> keeps) {
         long columns = 0;
         for (RowExpr node : RowExpr.inputsFirst(roots)) {
             columns += node.cols();
-            if (node.cols() > MOST_COLUMNS || columns > MOST_COLUMNS_IN_ALL) {
+            if (node.cols() > RowPanel.MOST_COLUMNS || columns > MOST_COLUMNS_IN_ALL) {
                 throw Declined.because(Refusal.TOO_LARGE);
             } else if (node.op() instanceof RowOp.Source source) {
                 checkSource(request.table(source.dataset()), source, rows);

@@ -36,6 +36,7 @@ final class RowCompiler {
     private final Map<InnerFilter, List<FilterEvidence>> filters = new HashMap<>();
     private long flops;
     private long bufferBytes;
+    private long scratchBytes;
 
     RowCompiler(Request request, CohortName cohort, RowGraph graph) {
         this.graph = graph;
@@ -52,7 +53,7 @@ final class RowCompiler {
         int[] outputs = new int[roots.size()];
         Arrays.setAll(outputs, i -> registerOf.get(graph.of(roots.get(i))));
         RowProgram.Code code = new RowProgram.Code(steps, registers, constants, roots, outputs);
-        return new RowProgram(request.rules(), graph, code, filters, flops, registers.bytes() + bufferBytes);
+        return new RowProgram(request.rules(), graph, code, filters, flops, bytes());
     }
 
     private void compile(Value value) {
@@ -183,6 +184,7 @@ final class RowCompiler {
                 }
             };
             chargeProduct(cols, factor);
+            scratchBytes = Math.max(scratchBytes, (long) Tile.ROWS * cols * Double.BYTES);
             steps.add(ProductStep.ofRegister(
                     in, factor, piece.at(), out, split.folded().isPresent()));
         }
@@ -214,10 +216,14 @@ final class RowCompiler {
         return (long) Table.BLOCK_ROWS * node.cols() * Double.BYTES;
     }
 
+    private long bytes() {
+        return registers.bytes() + bufferBytes + scratchBytes;
+    }
+
     /** Counts a cost before anything is allocated for it. */
     private void charge(long moreFlops, long moreBytes) {
         flops += moreFlops;
         bufferBytes += moreBytes;
-        Boarding.checkLimits(flops, registers.bytes() + bufferBytes);
+        Boarding.checkLimits(flops, bytes());
     }
 }

@@ -123,10 +123,11 @@ public final class SharedScan implements AutoCloseable {
     }
 
     private void work(int thread) {
-        Sweeper sweeper = new Sweeper(meter);
-        for (Leg leg = take(thread); leg != null; leg = take(thread)) {
-            sweeper.sweep(leg.block(), leg.seats());
-            giveBack(leg).forEach(Ride::finish);
+        try (Sweeper sweeper = new Sweeper(meter)) {
+            for (Leg leg = take(thread); leg != null; leg = take(thread)) {
+                sweeper.sweep(leg.block(), leg.seats());
+                giveBack(leg).forEach(Ride::finish);
+            }
         }
     }
 

@@ -10,7 +10,7 @@ import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.store.Table;
 
 /** One thread's work on one block: tile by tile, and within a tile cohort by cohort, while the rows are in its cache. */
-final class Sweeper {
+final class Sweeper implements AutoCloseable {
     /** With more cohorts than this, nearly every row is wanted by one of them. */
     private static final int FEW_COHORTS = 2;
 
@@ -50,6 +50,11 @@ final class Sweeper {
         }
         meter.swept(any.blocks(), flops, System.nanoTime() - start - cache.copyNanos());
         cache.endBlock(meter);
+    }
+
+    @Override
+    public void close() {
+        cache.close();
     }
 
     private static Collection<Group> group(List<Ride.Seat> seats) {

@@ -8,7 +8,10 @@ import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.Table;
 
 /** One thread's panels for the stretch of rows that it is on. A row is copied in when a cohort first needs it. */
-final class TileCache {
+final class TileCache implements AutoCloseable {
+    /** A larger scratch panel is paid for by the rider that needs it, and so must not outlast the block. */
+    private static final long SCRATCH_BYTES_KEPT = 2L << 20;
+
     private final List<Slot> slots = new ArrayList<>();
     private final RowPanel scratch = new RowPanel(Tile.ROWS);
     private int inUse;
@@ -51,6 +54,9 @@ final class TileCache {
             slot.layout = null;
         }
         meter.read(bytes, copiedBytes, copyNanos);
+        if (scratch.bytes() > SCRATCH_BYTES_KEPT) {
+            scratch.close();
+        }
         inUse = 0;
         copiedBytes = 0;
         copyNanos = 0;
@@ -89,6 +95,12 @@ final class TileCache {
             }
         }
         return slot.panel;
+    }
+
+    @Override
+    public void close() {
+        slots.forEach(slot -> slot.panel.close());
+        scratch.close();
     }
 
     private void load(Slot slot, int word, long missing) {
