@@ -1,0 +1,31 @@
+# How promise 1 is tested
+
+**Problem.** A test of accuracy needs an answer that owes nothing to Larkspur, and a way to tell a hard job from a
+wrong result.
+
+**Design.** Every job is written twice, in DML and in NumPy. NumPy also runs it on eight shuffles of the rows, and the
+largest change is that job's sensitivity. A returned result must be within 1e-9. A job that moves by less than 1e-12
+must not be refused. Larkspur's own pooled mode shares its parser and its built-ins with the engine, so it is only a
+second comparison, on a sample. So is SystemDS.
+
+**The sweep.** 583 jobs on 4,000 by 30 at four lenders: condition numbers from 1e1 to 1e12, eight stopping rules, steps
+on both sides of the stability limit, means up to 1e8 deviations, units from 1e-8 to 1e8, close fits, close eigenvalues,
+singular systems, and lenders whose sums cancel. Seed 1, at `e93fdd4`:
+
+| NumPy moves by | Jobs | Returned | Worst error | Refused |
+|---|---|---|---|---|
+| under 1e-12 | 305 | 305 | 3.9e-12 | 0 |
+| 1e-12 to 1e-11 | 43 | 43 | 7.1e-12 | 0 |
+| 1e-11 to 1e-10 | 21 | 19 | 4.9e-11 | 2 |
+| 1e-10 to 1e-9 | 21 | 3 | 2.5e-10 | 18 |
+| over 1e-9, or no finite answer | 193 | 0 | | 193 |
+
+Two of the last were `TOO_FEW_ROWS`, and all the other refusals `NUMERICALLY_UNSTABLE`.
+
+**Random scripts.** 2,000 well-typed scripts with cohorts, loops that depend on the data, branches, functions and left
+indexing, over 50 random splits among two to five lenders. 1,935 completed, and the worst error was 4.3e-13. Eight were
+`NUMERICALLY_UNSTABLE`, and NumPy itself moved by more than 1e-9 on each. 57 were `TOO_FEW_ROWS`. Those that were read
+stack several filters, or clamp a column until it is almost constant; they were not recounted row by row.
+
+**Found on the way.** SystemDS 3.3.0 rejected 18 of the first 60 scripts. Each called a function by named arguments and
+left one to its default. Larkspur accepts that, so only the odd-numbered scripts do it, and SystemDS gets even ones.
