@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import javax.net.ssl.SSLHandshakeException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Json;
@@ -141,7 +142,7 @@ public final class ApiClient {
     }
 
     private static String jobPath(String id) {
-        return "/v1/jobs/" + escape(id);
+        return "/v1/jobs/" + new JobId(id).name();
     }
 
     private static String escape(String segment) {
