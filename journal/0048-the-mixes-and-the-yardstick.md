@@ -8,7 +8,7 @@ made once, before any tuning.
 | Open choice | Taken | Why |
 |---|---|---|
 | Cohort sizes between all rows and a tenth | falling evenly with rank | A job then reads 78% of the rows on average. Geometric sizes would be less work |
-| What a cohort is | a threshold, band or code on a column of its own | None lies inside another, and none is a run of keys that a site could skip |
+| What a cohort is | a threshold, band or code on a column of its own | Only the first contains another, and none is a run of keys that a site could skip |
 | Columns | one or two ranges of 300 to 360, different for every job | No two jobs ask for the same X'X |
 | How a cohort is written | `removeEmpty` (half), a 0/1 weight, or zeroed rows | All three are in real scripts |
 | Other styles | `Xt`, `t(t(r) %*% X)`, functions, `for` or `while`; a third standardized | |

@@ -24,7 +24,7 @@ Two of the last were `TOO_FEW_ROWS`, and all the other refusals `NUMERICALLY_UNS
 
 **Random scripts.** 2,000 well-typed scripts with cohorts, loops that depend on the data, branches, functions and left
 indexing, over 50 random splits among two to five lenders. 1,935 completed, and the worst error was 4.3e-13. Eight were
-`NUMERICALLY_UNSTABLE`, and NumPy itself moved by more than 1e-9 on each. 57 were `TOO_FEW_ROWS`. Those that were read
+`NUMERICALLY_UNSTABLE`, and NumPy itself moved by more than 1e-9 on each. 57 were `TOO_FEW_ROWS`. Most that were read
 stack several filters, or clamp a column until it is almost constant; they were not recounted row by row.
 
 **Found on the way.** SystemDS 3.3.0 rejected 18 of the first 60 scripts. Each called a function by named arguments and

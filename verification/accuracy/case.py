@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 import numpy as np
@@ -46,6 +47,7 @@ class Case:
             return None
         return outputs if all(np.isfinite(value).all() for value in outputs.values()) else None
 
+    @cached_property
     def sensitivity(self) -> float:
         """How far NumPy's own answer moves when the rows are shuffled."""
         rows, random = len(next(iter(self.tables.values())).values), np.random.default_rng(0)
@@ -64,7 +66,7 @@ class Verdict:
     def of(case: Case, outcome: Outcome) -> "Verdict":
         reference = case.reference()
         error = worst_error(outcome.outputs, reference) if reference else np.inf
-        return Verdict(case, outcome, case.sensitivity(), error if outcome.completed else None)
+        return Verdict(case, outcome, case.sensitivity, error if outcome.completed else None)
 
     @property
     def wrong(self) -> bool:

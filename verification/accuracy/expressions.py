@@ -50,7 +50,8 @@ UNARY = {
     "((1 + abs({0})) ^ -0.7)": lambda x: (1 + np.abs(x)) ** -0.7,
 }
 BINARY = [
-    *2 * [("({0} + {1})", operator.add), ("({0} - 0.7 * {1})", lambda x, y: x - 0.7 * y), ("({0} * {1})", operator.mul)],
+    *2
+    * [("({0} + {1})", operator.add), ("({0} - 0.7 * {1})", lambda x, y: x - 0.7 * y), ("({0} * {1})", operator.mul)],
     ("({0} / (1 + abs({1})))", lambda x, y: x / (1 + np.abs(y))),
     ("max({0}, {1})", np.maximum),
     ("min({0}, {1})", np.minimum),
@@ -160,7 +161,9 @@ class Expressions:
         if shape.cols == 3 and self.random.random() < 0.4:
             return apply('outer({0}, t(seq(1, 3)), "==")', lambda x: 1.0 * (x == np.arange(1, 4)), code)
         if shape.cols > 1:
-            return apply("({0} - colMeans({1}))", lambda x, y: x - y.mean(axis=0), *(self.of(shape, depth) for _ in "xy"))
+            return apply(
+                "({0} - colMeans({1}))", lambda x, y: x - y.mean(axis=0), *(self.of(shape, depth) for _ in "xy")
+            )
         name, function = self.random.choice(list(ALONG.items()))
         wide, dense = self.of(Shape(shape.rows, self.size()), depth), variable(shape.rows.dense)
         return self.random.choice(

@@ -77,7 +77,9 @@ def misfit(measure: str) -> Method:
         values = {"residuals": squares, "expanded": y @ y - beta @ (x.T @ y), "r2": 1 - squares / (len(y) * y.var())}
         return {"misfit": values[measure]}
 
-    return Method(measure, f'beta = solve(t(X) %*% X, t(X) %*% y)\nmisfit = {formula}\nwrite(misfit, "misfit")', compute)
+    return Method(
+        measure, f'beta = solve(t(X) %*% X, t(X) %*% y)\nmisfit = {formula}\nwrite(misfit, "misfit")', compute
+    )
 
 
 def descent(step: float, iterations: int, logistic: bool) -> Method:
@@ -135,10 +137,15 @@ def spread(how: str) -> Method:
     formula, function = {
         "colVars": ("colVars(X)", lambda x: x.var(axis=0, ddof=1)[None]),
         "two passes": ("colSums((X - colSums(X) / n) ^ 2) / (n - 1)", lambda x: x.var(axis=0, ddof=1)[None]),
-        "one pass": ("colMeans(X ^ 2) - colMeans(X) ^ 2", lambda x: ((x**2).mean(axis=0) - x.mean(axis=0) ** 2)[None]),
+        "one pass": (
+            "colMeans(X ^ 2) - colMeans(X) ^ 2",
+            lambda x: ((x**2).mean(axis=0) - x.mean(axis=0) ** 2)[None],
+        ),
         "covariance": ("(t(X - colMeans(X)) %*% (X - colMeans(X))) / (n - 1)", lambda x: np.cov(x.T)),
     }[how]
-    return Method(f"spread by {how}", f'spread = {formula}\nwrite(spread, "spread")', lambda x, *_: {"spread": function(x)})
+    return Method(
+        f"spread by {how}", f'spread = {formula}\nwrite(spread, "spread")', lambda x, *_: {"spread": function(x)}
+    )
 
 
 def standardized(method: Method) -> Method:

@@ -115,7 +115,10 @@ class _Program(Expressions):
     def _update(self, _, among=None) -> _Statement:
         name, shape = self.random.choice(list((among or self.scope).items()))
         template, function = self.random.choice(
-            [("{0} - 0.1 * {1}", lambda x, y: x - 0.1 * y), ("0.6 * {0} + tanh({1})", lambda x, y: 0.6 * x + np.tanh(y))]
+            [
+                ("{0} - 0.1 * {1}", lambda x, y: x - 0.1 * y),
+                ("0.6 * {0} + tanh({1})", lambda x, y: 0.6 * x + np.tanh(y)),
+            ]
         )
         return _assign(name, apply(template, function, variable(name), self.of(shape, self.random.randint(1, 3))))
 
@@ -151,7 +154,11 @@ class _Program(Expressions):
         tables = [table for rows in self.row_sets for table in (rows.dense, rows.coded)]
         function, kind = self._name("f"), "Double" if shape == SCALAR else "Matrix[Double]"
         inputs = ", ".join([f"{kind} x", *(f"Matrix[Double] {table}" for table in tables), "Double rate = 0.5"])
-        self.functions += [f"{function} = function({inputs}) return ({kind} y) {{", f"  y = x + rate * {body.text}", "}"]
+        self.functions += [
+            f"{function} = function({inputs}) return ({kind} y) {{",
+            f"  y = x + rate * {body.text}",
+            "}",
+        ]
         rate = self.random.choice([0.5, 0.25])
         passed = [f"x = {name}", *(f"{table} = {table}" for table in tables)]
         if rate != 0.5 or not self._uses_defaults:
@@ -170,7 +177,9 @@ class _Program(Expressions):
     def _while(self, nesting) -> _Statement:
         """It ends once a progress measure that depends on the data reaches 1."""
         progress, body, gain = self._name("p"), self._block(nesting), self.of(SCALAR, 2)
-        advance = apply("{0} + 0.13 + abs(sin({1})) / 3", lambda p, g: p + 0.13 + abs(np.sin(g)) / 3, variable(progress), gain)
+        advance = apply(
+            "{0} + 0.13 + abs(sin({1})) / 3", lambda p, g: p + 0.13 + abs(np.sin(g)) / 3, variable(progress), gain
+        )
         body.append(_assign(progress, advance))
 
         def run(variables):

@@ -35,7 +35,7 @@ class Cohort:
 
 
 def shared_cohorts(random: Random) -> list[Cohort]:
-    """Most popular first. Shares fall evenly from all rows to a tenth, and each cohort is cut on a column of its own."""
+    """Most popular first. Shares fall evenly from all rows to a tenth, and each is cut on a column of its own."""
     # By rank, the code columns whose counts divide nearly into that rank's share.
     codes = {2: 376, 4: 379, 6: 377, 8: 375, 11: 378, 14: 373, 17: 380, 20: 374}
     percentiles = random.sample(PERCENTILE_COLUMNS, len(PERCENTILE_COLUMNS))

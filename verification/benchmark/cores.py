@@ -47,7 +47,7 @@ class Slice:
         return np.vstack([factors.T @ self._x, np.einsum("ij,ij->j", self._x, self._x)])
 
     def stacked_pass(self, jobs: int, monitored: int, block_rows: int) -> None:
-        """For each point w, sums x sigmoid(x.w). For the first few it also sums log(1 + exp(-x.w)), in a last column."""
+        """For each point w, sums x sigmoid(x.w). For the first few, also log(1 + exp(-x.w)), in a last column."""
         width = self._x.shape[1]
         negated = -self._points[: jobs * width].reshape(jobs, width)
         total, part, logs = np.zeros((jobs, width)), np.empty((jobs, width)), np.zeros(jobs)

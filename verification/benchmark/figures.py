@@ -39,7 +39,12 @@ def figures(arrivals: list[Arrival], burst: Burst, pooled: PooledBatch, data: Lo
     pass_bytes = int(np.count_nonzero(data["lender"] == 1)) * (data["loans"].shape[1] + 1) * 8
     return {
         "waits": {
-            name: {"jobs": len(each), "median": percentile(each, 0.5), "p99": percentile(each, 0.99), "longest": max(each)}
+            name: {
+                "jobs": len(each),
+                "median": percentile(each, 0.5),
+                "p99": percentile(each, 0.99),
+                "longest": max(each),
+            }
             for name, each in waits.items()
             if each
         },
@@ -86,7 +91,9 @@ def summary(result: dict) -> list[str]:
         f"passes over the largest lender: {result['passes_over_largest_lender']:.0f}",
         f"bytes read: {result['bytes_read'] / 1e9:.1f} GB",
         "CPU seconds: " + ", ".join(f"{group} {seconds:.0f}" for group, seconds in result["cpu_seconds"].items()),
-        "WAN bytes: {:.1f} MB from the sites, {:.1f} MB to them".format(*(n / 1e6 for n in result["wan_bytes"].values())),
+        "WAN bytes: {:.1f} MB from the sites, {:.1f} MB to them".format(
+            *(n / 1e6 for n in result["wan_bytes"].values())
+        ),
         f"failed jobs: {sum(result['failures'].values())} {result['failures'] or ''}".rstrip(),
         f"wrong answers: {result['wrong_answers']} (worst error {result['worst_error']:.1e})",
         f"boundary violations: {len(result['boundary_violations'])}",

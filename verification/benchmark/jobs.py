@@ -57,7 +57,7 @@ class Pca:
 
 @dataclass(frozen=True)
 class Logistic:
-    """From zero: v = momentum v - step / (1 + decay i) gradient; beta += v. Nesterov takes the gradient a step ahead."""
+    """From zero: v = momentum v - step / (1 + decay i) gradient; beta += v. Nesterov looks a step ahead first."""
 
     kind = "logistic"
     design: Design

@@ -17,7 +17,9 @@ def submission(job: Job) -> tuple[str, dict]:
             args = {"components": "components", "variances": "variances"}
             lines = _program(job, [], ["components", "variances"], _pca(job))
         case Logistic():
-            parameters = {name: getattr(job, name) for name in ("step", "reg", "decay", "momentum") if getattr(job, name)}
+            parameters = {
+                name: getattr(job, name) for name in ("step", "reg", "decay", "momentum") if getattr(job, name)
+            }
             outputs = ["beta", "losses"] if job.monitored else ["beta"]
             args = {"Y": "defaults", **parameters, **{name: name for name in outputs}}
             lines = _program(job, list(parameters), outputs, _logistic(job))
@@ -117,23 +119,26 @@ def _pca(job: Pca) -> list[str]:
     lines += ["Xt = t(X)"] * (job.style.product == "Xt")
     correction = "" if job.centring == "rows" else ' - n * outer(t(centre), centre, "*")'
     lines += [f"C = ({_back(job, 'X')}{correction}) / (n - 1)", "d = ncol(C)", f"k = {job.k}"]
-    return lines + {
-        "rev": [
-            "[values, vectors] = eigen(C)",
-            "variances = rev(values[(d - k + 1):d, ])",
-            "components = t(rev(t(vectors[, (d - k + 1):d])))",
-        ],
-        "order": [
-            "[values, vectors] = eigen(C)",
-            "position = order(target = values, by = 1, decreasing = TRUE, index.return = TRUE)",
-            "largestFirst = table(seq(1, d), position)",
-            "values = largestFirst %*% values",
-            "vectors = vectors %*% t(largestFirst)",
-            "variances = values[1:k, ]",
-            "components = vectors[, 1:k]",
-        ],
-        "svd": ["[U, S, V] = svd(C)", "values = diag(S)", "variances = values[1:k, ]", "components = V[, 1:k]"],
-    }[job.decomposition]
+    return (
+        lines
+        + {
+            "rev": [
+                "[values, vectors] = eigen(C)",
+                "variances = rev(values[(d - k + 1):d, ])",
+                "components = t(rev(t(vectors[, (d - k + 1):d])))",
+            ],
+            "order": [
+                "[values, vectors] = eigen(C)",
+                "position = order(target = values, by = 1, decreasing = TRUE, index.return = TRUE)",
+                "largestFirst = table(seq(1, d), position)",
+                "values = largestFirst %*% values",
+                "vectors = vectors %*% t(largestFirst)",
+                "variances = values[1:k, ]",
+                "components = vectors[, 1:k]",
+            ],
+            "svd": ["[U, S, V] = svd(C)", "values = diag(S)", "variances = values[1:k, ]", "components = V[, 1:k]"],
+        }[job.decomposition]
+    )
 
 
 def _logistic(job: Logistic) -> list[str]:

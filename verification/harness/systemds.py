@@ -53,7 +53,9 @@ def run_pooled(script: str, args: dict, datasets: dict[str, np.ndarray]) -> dict
         command = [java_17(), "-Xmx2g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", classpath()]
         command += ["org.apache.sysds.api.DMLScript", "-exec", "singlenode", "-f", "script.dml", "-nvargs"]
         command += [f"{name}={value}" for name, value in args.items()]
-        done = subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=600)
+        done = subprocess.run(
+            command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=600
+        )
         # It exits 0 even when the script fails.
         if done.returncode != 0 or "An Error Occurred" in done.stdout:
             raise ScriptFailed(done.stdout)

@@ -15,7 +15,7 @@ _CARRIED = """memory = y
 for (i in 1:$iterations) { memory = 0.9 * memory + tanh(X %*% w - memory); w = w - $step * t(X) %*% memory / n }"""
 
 GRAM = [{"gram": "scan"}, {"gram": "sites"}, {"gram": "centre"}, {"planner": "naive"}]
-ROWS = [{"rows": "recompute"}, {"rows": "keep"}, {"planner": "naive"}]
+ROWS = [{"rows": "recompute"}, {"rows": "keep"}, {"rows": "fuse"}, {"planner": "naive"}]
 
 WIDE, NARROW, RARE = (1, 360), (1, 12), (381, 400)
 

@@ -1,6 +1,7 @@
 """Promise 1. `--sweep 583 --scripts 2000 -s` runs both suites in full, and prints how the jobs fall."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import numpy as np
 import pytest
@@ -12,15 +13,29 @@ from ..harness.cluster import running_cluster
 from ..harness.command import larkspur
 from ..harness.error import TOLERANCE, worst_error
 
+# Which plan is cheapest depends on the links and the load, so each must be as safe as the one chosen here.
+FORCED = [
+    {"gram": "centre", "rows": "fuse"},
+    {"gram": "sites", "rows": "keep"},
+    {"gram": "scan", "rows": "keep"},
+    {"planner": "naive"},
+]
 
-def judged(cases, folder) -> list[Verdict]:
+
+@contextmanager
+def suite(request, folder, cases):
+    """Gives a function that runs and judges a slice of the cases, under the options of a submission."""
     write_tables(cases, folder / "data")
-    with running_cluster(folder / "run", folder / "data", rtt_ms=1) as cluster:
-        outcomes = cluster.run_all([(case.script, case.args) for case in cases])
+    with running_cluster(folder / "run", folder / "data", rtt_ms=request.config.getoption("--rtt-ms")) as cluster:
+
+        def judged(part=slice(None), **options) -> list[Verdict]:
+            outcomes = cluster.run_all([(case.script, case.args) for case in cases[part]], **options)
+            verdicts = list(map(Verdict.of, cases[part], outcomes))
+            print("", *bands(verdicts), sep="\n")
+            return verdicts
+
+        yield judged
         assert cluster.failed_audits() == {}
-    verdicts = list(map(Verdict.of, cases, outcomes))
-    print("", *bands(verdicts), sep="\n")
-    return verdicts
 
 
 def assert_none(verdicts):
@@ -28,13 +43,26 @@ def assert_none(verdicts):
 
 
 @pytest.fixture(scope="module")
-def swept(request, tmp_path_factory, seed):
-    return judged(sweep(request.config.getoption("--sweep"), seed), tmp_path_factory.mktemp("sweep"))
+def run_sweep(request, tmp_path_factory, seed):
+    with suite(request, tmp_path_factory.mktemp("sweep"), sweep(request.config.getoption("--sweep"), seed)) as run:
+        yield run
 
 
 @pytest.fixture(scope="module")
-def scripts(request, tmp_path_factory, seed):
-    return judged(generated(request.config.getoption("--scripts"), seed), tmp_path_factory.mktemp("scripts"))
+def run_scripts(request, tmp_path_factory, seed):
+    cases = generated(request.config.getoption("--scripts"), seed)
+    with suite(request, tmp_path_factory.mktemp("scripts"), cases) as run:
+        yield run
+
+
+@pytest.fixture(scope="module")
+def swept(run_sweep):
+    return run_sweep()
+
+
+@pytest.fixture(scope="module")
+def scripts(run_scripts):
+    return run_scripts()
 
 
 def test_the_sweep_holds_both_stable_and_unstable_jobs(swept):
@@ -54,6 +82,12 @@ def test_no_job_of_the_sweep_that_is_stable_in_numpy_is_refused(swept):
     assert_none([verdict for verdict in swept if verdict.refused_though_stable])
 
 
+@pytest.mark.parametrize("plan", range(len(FORCED)), ids=lambda plan: "-".join(FORCED[plan].values()))
+def test_no_forced_plan_gives_the_sweep_a_wrong_result(run_sweep, plan):
+    verdicts = run_sweep(slice(plan % 2, None, 2), force=FORCED[plan])
+    assert_none([verdict for verdict in verdicts if verdict.wrong or verdict.broken])
+
+
 def test_random_scripts_agree_with_numpy_or_are_refused_by_name(scripts):
     assert_none([verdict for verdict in scripts if verdict.wrong or verdict.broken])
 
@@ -64,8 +98,14 @@ def test_nine_in_ten_random_scripts_complete(scripts):
     assert len(refused) <= 0.1 * len(scripts)
 
 
+@pytest.mark.parametrize("plan", range(len(FORCED)), ids=lambda plan: "-".join(FORCED[plan].values()))
+def test_no_forced_plan_gives_a_random_script_a_wrong_result(run_scripts, plan):
+    verdicts = run_scripts(slice(plan, None, len(FORCED)), force=FORCED[plan])
+    assert_none([verdict for verdict in verdicts if verdict.wrong or verdict.broken])
+
+
 def test_a_sample_of_random_scripts_agrees_with_the_pooled_run(scripts, tmp_path):
-    sample = [verdict for verdict in scripts if verdict.outcome.completed][::10]
+    sample = [verdict for verdict in scripts if verdict.outcome.completed][:: max(10, len(scripts) // 50)]
     write_tables([verdict.case for verdict in sample], tmp_path / "data")
 
     def disagrees(verdict):

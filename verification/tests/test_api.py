@@ -46,13 +46,19 @@ def test_outputs_are_row_major_exact_doubles(api):
 @pytest.mark.parametrize("method, path", [("POST", "/v1/jobs"), ("POST", "/v1/explain"), ("GET", "/v1/jobs/x")])
 def test_a_request_needs_a_token(small, token, method, path):
     with Api(small.description["api"], small.trust, token) as stranger:
-        assert stranger.request(method, path, {"script": SUMS, "args": ARGS} if method == "POST" else None).status == 401
+        assert (
+            stranger.request(method, path, {"script": SUMS, "args": ARGS} if method == "POST" else None).status == 401
+        )
 
 
 def test_another_analysts_job_does_not_exist(small, api):
     path = "/v1/jobs/" + expect.completes(api.run(SUMS, ARGS)).job["id"]
     with small.analyst(2) as other:
-        replies = [other.request("GET", path), other.request("GET", path + "/outputs/sums"), other.request("DELETE", path)]
+        replies = [
+            other.request("GET", path),
+            other.request("GET", path + "/outputs/sums"),
+            other.request("DELETE", path),
+        ]
     assert [reply.status for reply in replies] == [404, 404, 404]
     assert api.request("GET", path + "/outputs/no_such_output").status == 404
     assert api.request("GET", "/v1/jobs/no-such-job").status == 404
@@ -106,7 +112,15 @@ def test_explain_gives_a_plan_and_reads_no_row(small, api):
 
 @pytest.mark.parametrize(
     "body",
-    [b"", b"{", b"[]", {"args": {}}, {"script": 7}, {"script": "x = 1", "args": []}, {"script": "x = 1", "tolerance": -1}],
+    [
+        b"",
+        b"{",
+        b"[]",
+        {"args": {}},
+        {"script": 7},
+        {"script": "x = 1", "args": []},
+        {"script": "x = 1", "tolerance": -1},
+    ],
     ids=str,
 )
 def test_a_malformed_submission_gets_an_error_object(api, body):

@@ -34,7 +34,9 @@ def test_a_mix_is_80_cg_40_pca_and_80_distinct_logistic_jobs_of_300_columns_or_m
 
 def test_the_mixes_are_frozen():
     text = repr([(submission(each.job), each.at) for name in MIXES for each in mix(name, 1, 200, 300)])
-    assert hashlib.sha256(text.encode()).hexdigest()[:16] == "778fae96277c1ded", "figures would no longer compare with the baseline's"
+    assert (
+        hashlib.sha256(text.encode()).hexdigest()[:16] == "778fae96277c1ded"
+    ), "figures would no longer compare with the baseline's"
 
 
 def test_cohorts_run_from_all_rows_to_a_tenth_each_on_its_own_column(book, seed):

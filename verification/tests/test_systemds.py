@@ -57,7 +57,9 @@ def disagreements(runs: dict) -> dict:
 
 @needs_java_17
 def test_it_gives_the_examples_the_same_answers_as_numpy(book):
-    sample = {name: book[name][:: len(book[name]) // 5000] for name in ("loans", "margins", "defaults", "exposures", "bureau")}
+    sample = {
+        name: book[name][:: len(book[name]) // 5000] for name in ("loans", "margins", "defaults", "exposures", "bureau")
+    }
     runs = {
         name: (example(name), args, {each: sample[each] for each in args.values() if each in sample}, answer(sample))
         for name, (args, answer) in EXAMPLES.items()
@@ -68,8 +70,13 @@ def test_it_gives_the_examples_the_same_answers_as_numpy(book):
 @needs_java_17
 def test_it_gives_a_sample_of_the_random_scripts_the_same_answers_as_numpy(request, seed):
     runs = {
-        case.title: (case.script, case.args, {each.name: each.values for each in case.tables.values()}, case.reference())
+        case.title: (
+            case.script,
+            case.args,
+            {each.name: each.values for each in case.tables.values()},
+            case.reference(),
+        )
         for case in generated(request.config.getoption("--scripts"), seed)[::20]
-        if case.sensitivity() < TOLERANCE / 100
+        if case.sensitivity < TOLERANCE / 100
     }
     assert runs and disagreements(runs) == {}

@@ -82,6 +82,4 @@ def test_a_carried_vector_stays_at_the_sites(small, force):
 
 def test_a_site_forgets_a_jobs_intermediates_when_it_ends(small):
     expect.completes(small.run(CARRIED, {"D": "points"}, force={"rows": "keep"}))
-    eventually(
-        lambda: all(small.metric(site, "larkspur_site_intermediates") == 0 for site in SPLIT), 30, "the release"
-    )
+    eventually(lambda: all(small.metric(site, "larkspur_site_intermediates") == 0 for site in SPLIT), 30, "the release")
