@@ -88,7 +88,7 @@ final class DemoCommand implements Callable<Integer> {
     }
 
     private void showTraffic(SortedMap<String, Traffic> sites) {
-        out().printf("%n== WAN bytes, counted on the links. ==%n%n");
+        out().printf("%n== WAN bytes, counted on the links ==%n%n");
         TextTable table = new TextTable("SITE", "SENT", "RECEIVED");
         sites.forEach(
                 (site, traffic) -> table.add(site, new ByteSize(traffic.sent()), new ByteSize(traffic.received())));

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -60,7 +61,7 @@ final class PooledData {
             }
             return matrix(sql, name, columns);
         } catch (SQLException e) {
-            throw new CommandFailure("cannot read " + name + ": " + firstLine(e));
+            throw new CommandFailure("cannot read " + name + ": " + gist(e));
         }
     }
 
@@ -71,7 +72,7 @@ final class PooledData {
                 columns.add(described.getString(1));
             }
         } catch (SQLException e) {
-            throw new CommandFailure(file.path() + ": " + firstLine(e));
+            throw new CommandFailure(file.path() + ": " + gist(e));
         }
         if (!columns.remove(KEY)) {
             throw new CommandFailure(file.path() + " has no column named " + KEY);
@@ -83,7 +84,7 @@ final class PooledData {
         try {
             sql.execute("INSERT INTO pooled SELECT key" + each(columns, ", %s") + " FROM " + source(file));
         } catch (SQLException e) {
-            throw new CommandFailure(file.path() + ": " + firstLine(e));
+            throw new CommandFailure(file.path() + ": " + gist(e));
         }
     }
 
@@ -127,7 +128,13 @@ final class PooledData {
                 .collect(Collectors.joining());
     }
 
-    private static String firstLine(SQLException failure) {
-        return failure.getMessage().lines().findFirst().orElse("");
+    /** DuckDB's first line, and the one that names the column if that is another. The rest is advice about DuckDB. */
+    private static String gist(SQLException failure) {
+        List<String> lines = failure.getMessage().lines().toList();
+        Stream<String> column = lines.stream()
+                .skip(1)
+                .filter(line -> line.contains("converting column"))
+                .limit(1);
+        return Stream.concat(lines.stream().limit(1), column).collect(Collectors.joining(". "));
     }
 }

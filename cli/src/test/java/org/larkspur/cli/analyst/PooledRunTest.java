@@ -1,0 +1,85 @@
+package org.larkspur.cli.analyst;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.cli.Exit;
+import org.larkspur.cli.Invocation;
+import org.larkspur.cli.Json;
+
+class PooledRunTest {
+    private static final String COPY = "write(read($X) * $by, $B)";
+
+    @TempDir
+    private Path scratch;
+
+    @BeforeEach
+    void layOutTwoSites() throws IOException {
+        write("data/a/loans.csv", "x,key,y\n5,90,6\n3,70,0.1\n");
+        write("data/b/loans.csv", "x,key,y\n1,4,2\n");
+    }
+
+    @Test
+    void poolsRowsInKeyOrderAndSavesExactValues() throws IOException {
+        run(COPY, "X=loans", "by=3", "B=beta").succeeded();
+        assertThat(scratch.resolve("out/beta.csv")).hasContent("3.0,6.0\n9.0,0.30000000000000004\n15.0,18.0");
+    }
+
+    @Test
+    void printsWhatTheScriptPrintsAndNothingElse() throws IOException {
+        assertThat(run("print($word + ($n + 1))", "word=\"7\"", "n=2")
+                        .succeeded()
+                        .out())
+                .isEqualTo("73\n");
+    }
+
+    @Test
+    void anOutputsNameCannotChooseItsFolder() throws IOException {
+        run(COPY, "X=loans", "by=1", "B=../escaped").succeeded();
+        assertThat(scratch.resolve("escaped.csv")).doesNotExist();
+    }
+
+    @Test
+    void aWrongScriptIsReportedAtItsLine() throws IOException {
+        Invocation run = run("x = 1\ny = z + 1", "--json");
+        run.failed(Exit.BAD_SCRIPT, "SCRIPT_ERROR at line 2");
+        assertThat(Json.MAPPER.readTree(run.out()).path("error").path("line").asInt())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void anUnknownDatasetListsTheKnownOnes() throws IOException {
+        run(COPY, "X=lons", "by=1", "B=b").failed(Exit.BAD_SCRIPT, "lons", "loans");
+    }
+
+    @Test
+    void aBadFileIsNamed() throws IOException {
+        write("data/b/loans.csv", "x,key,y\n1,4,two\n");
+        run(COPY, "X=loans", "by=1", "B=b").failed(Exit.FAILED, "b/loans.csv", "column \"y\"");
+    }
+
+    @Test
+    void aKeyHeldTwiceIsRefused() throws IOException {
+        write("data/b/loans.csv", "x,key,y\n1,70,2\n");
+        run(COPY, "X=loans", "by=1", "B=b").failed(Exit.FAILED, "a key occurs twice");
+    }
+
+    private Invocation run(String script, String... arguments) throws IOException {
+        List<Object> words = new ArrayList<>(List.of(
+                "run", "--pooled", scratch.resolve("data"), "--out", scratch.resolve("out"), write("s.dml", script)));
+        words.addAll(List.of(arguments));
+        return Invocation.of(words.toArray());
+    }
+
+    private Path write(String name, String text) throws IOException {
+        Files.createDirectories(scratch.resolve(name).getParent());
+        return Files.writeString(scratch.resolve(name), text);
+    }
+}
