@@ -1,6 +1,6 @@
 # Sourced by the scripts that run tests. Points LARKSPUR_PYTHON at a Python 3 that has the modules they need.
 
-python_modules=(numpy scipy pytest)
+python_modules=(numpy pytest)
 
 # The python3 on the PATH often differs from the system's, for which the system's packages are installed.
 find_python() {
