@@ -151,6 +151,23 @@ class MomentSharingTest {
     }
 
     @Test
+    void norCanItMagnifyARowThatIsNoOutlier(@TempDir Path folder) {
+        double[] base = random.doubles(4000, 1, 2).toArray();
+        base[3137] = 1.4;
+        try (var twins = new MomentSite(
+                folder,
+                columns(
+                        base.length,
+                        row -> base[row],
+                        row -> base[row] + (row == 3137 ? 0.25 : 1e-6 * random.nextGaussian())))) {
+            var product = new Fragment.KeptGramProduct(
+                    ALL, twins.x().select(0), twins.x(), RowExpr.ONE, Matrix.column(1, -1));
+
+            assertThat(twins.answer(product)).isEqualTo(Refusal.DOMINATED_CELL);
+        }
+    }
+
+    @Test
     void aProductOfComputedColumnsIsAnsweredInAPass() {
         RowExpr computed = site.x().select(0, 2).map(UnaryOp.TANH);
         var product = new Fragment.KeptGramProduct(ALL, computed, computed, RowExpr.ONE, Matrix.column(1, 2));
