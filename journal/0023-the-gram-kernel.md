@@ -1,6 +1,6 @@
 # One small register block builds X'X
 
-**Problem.** The burst asks for 20 cohorts' tables, 11 times the rows in all, at 161,000 flops a row
+**Problem.** The burst asks for 20 cohorts' tables, 11 times the rows in all, at 161,000 flops a row.
 The share-nothing mix asks for 120. The kernel must be near OpenBLAS, on AVX2 as well.
 
 **Measured.** One thread, 408 packed columns, the upper triangle, best GFlop/s in 1.2 s on an idle machine. "Aligned"
