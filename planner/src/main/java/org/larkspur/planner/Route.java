@@ -85,12 +85,6 @@ sealed interface Route {
                     i -> cells[i] == Math.rint(cells[i]) && Math.abs(cells[i]) < 0x1p40
                             ? cells[i]
                             : rounding.disturb(cells[i], Math.abs(cells[i])));
-            boolean square = bilinear.isSymmetric();
-            for (int row = 0; square && row < exact.rows(); row++) {
-                for (int col = 0; col < row; col++) {
-                    rounded[row * exact.cols() + col] = rounded[col * exact.cols() + row];
-                }
-            }
             return new Matrix(exact.rows(), exact.cols(), rounded);
         }
     }

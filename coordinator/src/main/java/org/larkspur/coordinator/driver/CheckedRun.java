@@ -44,7 +44,7 @@ final class CheckedRun {
         int count = plan.estimate().passes() <= PASSES_OF_A_SHORT_PLAN ? TWINS_OF_A_SHORT_PLAN : 1;
         for (int number = 0; number < count; number++) {
             Noise noise = new Noise(number);
-            twins.add(new Twin(number, planner.start(plan, noise), noise));
+            twins.add(new Twin(planner.start(plan, noise), noise));
         }
     }
 

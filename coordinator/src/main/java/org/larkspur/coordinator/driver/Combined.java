@@ -10,12 +10,12 @@ import org.larkspur.planner.Reply;
 sealed interface Combined {
     Reply reply();
 
-    Reply replyToTwin(int number, Rounding rounding);
+    Reply replyToTwin(Rounding rounding);
 
     /** A refusal or an extreme, which no order of summing would change. */
     record Exact(Reply reply) implements Combined {
         @Override
-        public Reply replyToTwin(int number, Rounding rounding) {
+        public Reply replyToTwin(Rounding rounding) {
             return reply;
         }
     }
@@ -27,22 +27,22 @@ sealed interface Combined {
         }
 
         @Override
-        public Reply replyToTwin(int number, Rounding rounding) {
+        public Reply replyToTwin(Rounding rounding) {
             return new Reply.Value(total.disturbed(rounding));
         }
     }
 
     /** Many jobs use one table, so the twins' copies of it are shared too. */
-    record Tabled(Matrix leftPivot, Matrix rightPivot, Total total, Map<Integer, Reply> forTwins) implements Combined {
+    record Tabled(Matrix leftPivot, Matrix rightPivot, Total total, Map<Rounding, Reply> forTwins) implements Combined {
         @Override
         public Reply reply() {
             return new Reply.Table(new MomentTable(leftPivot, rightPivot, total.sum()));
         }
 
         @Override
-        public Reply replyToTwin(int number, Rounding rounding) {
+        public Reply replyToTwin(Rounding rounding) {
             return forTwins.computeIfAbsent(
-                    number, _ -> new Reply.Table(new MomentTable(leftPivot, rightPivot, total.disturbed(rounding))));
+                    rounding, _ -> new Reply.Table(new MomentTable(leftPivot, rightPivot, total.disturbed(rounding))));
         }
     }
 }

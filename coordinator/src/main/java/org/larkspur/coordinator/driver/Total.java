@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.driver;
 
+import java.util.Arrays;
 import java.util.List;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.language.Rounding;
@@ -38,17 +39,10 @@ record Total(Matrix sum, double[] magnitudes) {
         return new Total(new Matrix(first.rows(), first.cols(), sums), magnitudes);
     }
 
-    /** The sum as another order of adding might have given it. A symmetric sum stays symmetric. */
+    /** The sum as another order of adding might have given it. */
     Matrix disturbed(Rounding rounding) {
-        double[] cells = sum.values().clone();
-        int cols = sum.cols();
-        for (int row = 0; row < sum.rows(); row++) {
-            for (int col = 0; col < cols; col++) {
-                int at = row * cols + col;
-                boolean mirrored = col < row && sum.rows() == cols && cells[at] == sum.get(col, row);
-                cells[at] = mirrored ? cells[col * cols + row] : rounding.disturb(cells[at], magnitudes[at]);
-            }
-        }
-        return new Matrix(sum.rows(), cols, cells);
+        double[] cells = new double[magnitudes.length];
+        Arrays.setAll(cells, i -> rounding.disturb(sum.values()[i], magnitudes[i]));
+        return new Matrix(sum.rows(), sum.cols(), cells);
     }
 }

@@ -20,7 +20,6 @@ final class Twin {
     /** Thirty times closer than a refusal, so that whatever decides a verdict was evaluated at every site. */
     private static final double CLOSE = 1e-12;
 
-    private final int number;
     private final PlannedRun run;
     private final Rounding noise;
     private final List<Asked> asked = new ArrayList<>();
@@ -29,8 +28,7 @@ final class Twin {
     /** A question, and how it leans on one of the script's own if it does. */
     private record Asked(Question question, Question neighbour, SampleSites.Sample sample) {}
 
-    Twin(int number, PlannedRun run, Rounding noise) {
-        this.number = number;
+    Twin(PlannedRun run, Rounding noise) {
         this.run = run;
         this.noise = noise;
     }
@@ -52,7 +50,7 @@ final class Twin {
     void answer(RoundTrip trip, Combine combine) {
         if (failure == null) {
             run.answer(asked.stream()
-                    .map(one -> combined(one, trip, combine).replyToTwin(number, noise))
+                    .map(one -> combined(one, trip, combine).replyToTwin(noise))
                     .toList());
         }
         asked.clear();

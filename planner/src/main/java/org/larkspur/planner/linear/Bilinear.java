@@ -45,11 +45,6 @@ public final class Bilinear {
                 }));
     }
 
-    /** Whether it is a matrix of one side's columns with themselves, which the script may rely on being symmetric. */
-    public boolean isSymmetric() {
-        return symmetric;
-    }
-
     /** The tables that it needs, one for each pair of terms. */
     public List<Coverage> needs() {
         return blocks.stream().map(Block::needs).toList();
@@ -83,10 +78,20 @@ public final class Bilinear {
         }
         return Optional.of(
                 switch (part) {
-                    case WHOLE -> new Matrix(leftCols, rightCols, cells);
+                    case WHOLE -> new Matrix(leftCols, rightCols, symmetric ? mirrored(cells) : cells);
                     case DIAGONAL -> Matrix.row(cells);
                     case TRACE -> Matrix.scalar(Arrays.stream(cells).sum());
                 });
+    }
+
+    /** A script may rely on X'X being symmetric to the last bit. */
+    private double[] mirrored(double[] cells) {
+        for (int row = 0; row < leftCols; row++) {
+            for (int col = 0; col < row; col++) {
+                cells[row * rightCols + col] = cells[col * rightCols + row];
+            }
+        }
+        return cells;
     }
 
     private static Block block(Cohort cohort, Term l, Line[] leftLines, Term r, Line[] rightLines) {
