@@ -53,17 +53,10 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     private long lastBeat;
 
     public Hub(List<SiteId> sites, SiteRegister register, Scheduler scheduler) {
-        this(
-                sites,
-                register,
-                scheduler,
-                Math.min(MAX_COPY_BYTES, Runtime.getRuntime().maxMemory() / 4));
-    }
-
-    Hub(List<SiteId> sites, SiteRegister register, Scheduler scheduler, long maxCopyBytes) {
         this.clock = new AwakeClock(scheduler);
         sites.stream().sorted().forEach(site -> members.put(site, new Member(site, clock)));
-        this.copies = new MomentCopies(maxCopyBytes);
+        this.copies =
+                new MomentCopies(Math.min(MAX_COPY_BYTES, Runtime.getRuntime().maxMemory() / 4));
         this.handover = new Handover(register, members.values(), scheduler);
         this.ticking = scheduler.every(AwakeClock.TICK, this::tick);
     }

@@ -1,29 +1,35 @@
 package org.larkspur.coordinator.federation;
 
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.protocol.Wire;
 
-/** A site's rates, from its heartbeats. What it has not measured, or reports as nonsense, stays as assumed. */
+/**
+ * A site's rates: the best of its recent heartbeats. Anything worse is queueing or a cold start, and one such figure
+ * would mislead every plan made at that moment. What a site has not measured, or reports as nonsense, stays as it was.
+ */
 final class Measurements {
-    private static final int SAMPLES = 8;
+    private static final int SAMPLES = 16;
 
-    private final Deque<Long> roundTrips = new ArrayDeque<>();
+    private record Sample(double roundTripSeconds, double scanBytesPerSecond, double flopsPerSecond) {}
+
+    private final Deque<Sample> recent = new ArrayDeque<>();
     private volatile SiteRates rates = SiteRates.ASSUMED;
 
-    /** The least of the recent round trips is the link's own: the rest is queueing, which the riders stand for. */
     synchronized void record(Wire.Heartbeat heartbeat, long roundTripNanos) {
-        if (roundTrips.size() == SAMPLES) {
-            roundTrips.removeFirst();
+        if (recent.size() == SAMPLES) {
+            recent.removeFirst();
         }
-        roundTrips.addLast(roundTripNanos);
+        recent.addLast(
+                new Sample(roundTripNanos / 1e9, heartbeat.getScanBytesPerSecond(), heartbeat.getFlopsPerSecond()));
         rates = new SiteRates(
-                sane(Collections.min(roundTrips) / 1e9, rates.roundTripSeconds()),
+                sane(Sample::roundTripSeconds).min().orElse(rates.roundTripSeconds()),
                 rates.linkBytesPerSecond(),
-                sane(heartbeat.getScanBytesPerSecond(), rates.scanBytesPerSecond()),
-                sane(heartbeat.getFlopsPerSecond(), rates.flopsPerSecond()),
+                sane(Sample::scanBytesPerSecond).max().orElse(rates.scanBytesPerSecond()),
+                sane(Sample::flopsPerSecond).max().orElse(rates.flopsPerSecond()),
                 heartbeat.getMemoryBytes() > 0 ? heartbeat.getMemoryBytes() : rates.memoryBytes(),
                 Math.max(0, heartbeat.getRiders()));
     }
@@ -32,7 +38,7 @@ final class Measurements {
         return rates;
     }
 
-    private static double sane(double reported, double otherwise) {
-        return Double.isFinite(reported) && reported > 0 ? reported : otherwise;
+    private DoubleStream sane(ToDoubleFunction<Sample> figure) {
+        return recent.stream().mapToDouble(figure).filter(value -> Double.isFinite(value) && value > 0);
     }
 }
