@@ -73,6 +73,11 @@ def columns(matrix: Expr, first: int, count: int) -> Expr:
     return apply("{0}[, " + span + "]", lambda x: x[:, first : first + count], matrix)
 
 
+def _group_means(values: np.ndarray, groups: np.ndarray) -> np.ndarray:
+    """In DML the mean of an empty group is 0."""
+    return np.array([[values[groups == k].mean() if k in groups else 0] for k in (1, 2, 3)])
+
+
 class Expressions:
     def __init__(self, random: Random, scope: dict[str, Shape], row_sets: list[Rows]):
         self.random, self.scope, self.row_sets = random, scope, row_sets
@@ -187,7 +192,7 @@ class Expressions:
         if (shape.rows, shape.cols) == (3, 1):
             template = 'aggregate(target = {0}, groups = {1}, fn = "mean", ngroups = 3)'
             target = self.of(Shape(rows, 1), depth)
-            return apply(template, lambda x, g: np.array([[x[g == k].mean()] for k in (1, 2, 3)]), target, code)
+            return apply(template, _group_means, target, code)
         if (shape.rows, shape.cols) == (3, 2):
             template = "(table({0}, {1} + 1, 3, 2) / 1000)"
             return apply(template, lambda g, f: (g == [1, 2, 3]).T @ (f == [0, 1]).astype(float) / 1000, code, flag)

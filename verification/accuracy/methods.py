@@ -51,7 +51,10 @@ def direct(reg: float, by="solve") -> Method:
         "inv": "beta = inv(A) %*% b",
         "cholesky": "L = cholesky(A); beta = solve(t(L), solve(L, b))",
     }[by]
-    dml = f'A = t(X) %*% X + diag(matrix({reg}, rows = ncol(X), cols = 1)); b = t(X) %*% y\n{solution}\nwrite(beta, "beta")'
+    dml = f"""
+        A = t(X) %*% X + diag(matrix({reg}, rows = ncol(X), cols = 1)); b = t(X) %*% y
+        {solution}
+        write(beta, "beta")"""
 
     def compute(x, y, _):
         a, b = x.T @ x + reg * np.eye(x.shape[1]), x.T @ y

@@ -85,6 +85,7 @@ def test_no_job_of_the_sweep_that_is_stable_in_numpy_is_refused(swept):
 @pytest.mark.parametrize("plan", range(len(FORCED)), ids=lambda plan: "-".join(FORCED[plan].values()))
 def test_no_forced_plan_gives_the_sweep_a_wrong_result(run_sweep, plan):
     verdicts = run_sweep(slice(plan % 2, None, 2), force=FORCED[plan])
+    print(*(verdict for verdict in verdicts if verdict.refused_though_stable), sep="\n")
     assert_none([verdict for verdict in verdicts if verdict.wrong or verdict.broken])
 
 
