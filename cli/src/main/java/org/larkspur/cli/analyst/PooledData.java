@@ -48,7 +48,7 @@ final class PooledData {
                     "there is no dataset named " + name,
                     "The datasets are " + datasets.keySet() + ".");
         }
-        try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        try (Connection duck = DriverManager.getConnection("jdbc:duckdb:;jdbc_stream_results=true");
                 Statement sql = duck.createStatement()) {
             List<String> columns = columns(sql, files.getFirst());
             sql.execute("CREATE TABLE pooled (key BIGINT NOT NULL" + each(columns, ", %s DOUBLE") + ")");

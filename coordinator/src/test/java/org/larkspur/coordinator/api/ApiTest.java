@@ -199,10 +199,10 @@ class ApiTest {
     }
 
     @Test
-    void theCatalogSaysNothingOfKeys() {
+    void theCatalogShowsNeitherMeanKeysNorTheirDigests() {
         assertThat(ada.get("/v1/datasets").body().replace('"', '\'')).isEqualTo("""
                 {'datasets':[{'name':'loans','rows':1000,'columns':['rate','term'],\
-                'federation_map':[{'site':'lender-01','version':'v1','first_row':0,'rows':1000}]}]}""");
+                'federation_map':[{'site':'lender-01','version':'v1','first_row':0,'rows':1000}],'same_keys_as':[]}]}""");
     }
 
     @Test
