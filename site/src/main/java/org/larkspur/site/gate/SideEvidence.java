@@ -51,7 +51,7 @@ public final class SideEvidence {
         return ranges;
     }
 
-    long rows() {
+    public long rows() {
         return rows;
     }
 }

@@ -1,5 +1,6 @@
 package org.larkspur.site.gate;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.RunningSums;
 import org.larkspur.kernels.scan.UnequalPairs;
@@ -9,31 +10,44 @@ import org.larkspur.kernels.scan.UnequalPairs;
  * {@link Certificate} can clear them. Only the weights themselves are counted exactly.
  */
 public final class StackedEvidence {
-    /** Early batches are short, which keeps the bound on the mass tight where rows are few. */
-    private static final int BATCHES_PER_DOUBLING = 48;
+    /** Shorter batches bound the mass more tightly, and longer ones cost less. */
+    private static final int BATCHES_PER_LAP = 128;
 
     /** The most rows that are added up plainly, give or take a tile. */
     private static final int LONGEST_BATCH = 2048;
 
-    /** The search for unequal pairs gives up after so many times the threshold in rows. */
+    /** A lane's search for unequal pairs gives up after so many times the threshold in rows. */
     private static final int PATIENCE = 32;
 
     private final Rules rules;
     private final PanelColumns columns;
+    private final long batchLength;
+    private final AtomicBoolean paired;
     private final RunningSums sums;
     private final CellEvidence weights;
     private final double[] pairs;
-    private int firstUnpaired;
     private long rows;
     private int batchRows;
     private double batchWeight;
 
-    public StackedEvidence(Rules rules, PanelColumns columns) {
+    /** @param expectedRows a guess at the cohort's size, on which only the tightness of the bounds depends */
+    public StackedEvidence(Rules rules, PanelColumns columns, long expectedRows) {
+        this(rules, columns, Math.min(expectedRows / BATCHES_PER_LAP, LONGEST_BATCH), new AtomicBoolean());
+    }
+
+    private StackedEvidence(Rules rules, PanelColumns columns, long batchLength, AtomicBoolean paired) {
         this.rules = rules;
         this.columns = columns;
+        this.batchLength = batchLength;
+        this.paired = paired;
         sums = new RunningSums(columns.shifts().length);
         weights = new CellEvidence(rules.threshold());
         pairs = new double[columns.shifts().length];
+    }
+
+    /** Empty evidence for one thread's rows, to be merged into this. Once one lane has enough pairs, all stop looking. */
+    public StackedEvidence newLane() {
+        return new StackedEvidence(rules, columns, batchLength, paired);
     }
 
     /** Where the tile's products must be added before {@link #add} is called. */
@@ -43,38 +57,42 @@ public final class StackedEvidence {
 
     public void add(RowPanel panel, int[] panelRows, int count, double[] tileWeights) {
         batchWeight += weights.add(tileWeights, count);
-        if (wantsPairs()) {
+        if (!paired.get() && rows < (long) PATIENCE * rules.threshold()) {
             UnequalPairs.count(panel, panelRows, count, columns.shifts(), tileWeights, pairs);
+            if (hasEnoughPairs()) {
+                paired.set(true);
+            }
         }
         rows += count;
         batchRows += count;
-        if (batchRows >= Math.min(rows / BATCHES_PER_DOUBLING, LONGEST_BATCH)) {
+        if (batchRows >= batchLength) {
             closeBatch();
         }
     }
 
-    private boolean wantsPairs() {
-        int[] dense = columns.dense();
-        while (firstUnpaired < dense.length && pairs[dense[firstUnpaired]] >= rules.threshold()) {
-            firstUnpaired++;
+    private boolean hasEnoughPairs() {
+        for (int col : columns.dense()) {
+            if (pairs[col] < rules.threshold()) {
+                return false;
+            }
         }
-        return firstUnpaired < dense.length && rows < (long) PATIENCE * rules.threshold();
+        return true;
     }
 
-    /** Call it after the last tile. */
-    public void closeBatch() {
+    private void closeBatch() {
         sums.closeBatch(batchWeight, columns.shifts(), columns.rawShifts());
         batchRows = 0;
         batchWeight = 0;
     }
 
-    /** Adds what was counted on other rows. */
-    public void merge(StackedEvidence other) {
-        sums.merge(other.sums);
-        weights.merge(other.weights);
-        rows += other.rows;
+    /** Adds a lane that has seen its last tile. */
+    public void merge(StackedEvidence lane) {
+        lane.closeBatch();
+        sums.merge(lane.sums);
+        weights.merge(lane.weights);
+        rows += lane.rows;
         for (int col = 0; col < pairs.length; col++) {
-            pairs[col] += other.pairs[col];
+            pairs[col] += lane.pairs[col];
         }
     }
 

@@ -18,7 +18,11 @@ import org.larkspur.site.memory.CohortName;
 
 /** All the cells of {@code t(wide) %*% narrow}, at the speed of a matrix product, for the gate to clear by certificate. */
 final class StackedSum implements Summation {
-    private static final int ARRAYS_PER_EVIDENCE = 8;
+    /** A lane's eight, and as many for the total. */
+    private static final int ARRAYS_PER_EVIDENCE = 16;
+
+    /** A cohort of unknown size is taken to be one row in so many. */
+    private static final int SMALL_COHORT = 8;
 
     /** Exact evidence takes a kilobyte a cell. */
     private static final int MOST_EXACT_AT_ONCE = 1 << 13;
@@ -32,7 +36,8 @@ final class StackedSum implements Summation {
     private final BitSet watched;
     private final Optional<Hindsight.Side> sideName;
     private final Optional<SideEvidence> knownSide;
-    private final List<Lane> lanes = new ArrayList<>();
+    private SideEvidence side;
+    private StackedEvidence[] totals;
 
     StackedSum(
             Request request,
@@ -96,12 +101,16 @@ final class StackedSum implements Summation {
 
     @Override
     public Rider.Lane newLane(RowProgram.Frame frame) {
+        start();
         return new Lane(frame);
     }
 
     @Override
     public List<Summation> present(ReleaseGate gate) {
-        SideEvidence side = knownSide.orElseGet(this::mergeSides);
+        start();
+        if (knownSide.isEmpty()) {
+            sideName.ifPresent(name -> hindsight.remember(name, side));
+        }
         for (int col : wide.columns().positions()) {
             if (col != ColumnView.CONSTANT) {
                 gate.operand(side.variety(col));
@@ -110,7 +119,7 @@ final class StackedSum implements Summation {
         BitSet doubtful = new BitSet();
         BitSet hard = new BitSet();
         for (int k = 0; k < narrow.cols(); k++) {
-            StackedEvidence stack = mergeStacks(k);
+            StackedEvidence stack = totals[k];
             gate.operand(stack.weights().variety());
             Certificate certificate = new Certificate(rules, side, stack);
             for (int column = 0; column < wideCols(); column++) {
@@ -130,26 +139,21 @@ final class StackedSum implements Summation {
                 : gate.implied(certificate, column);
     }
 
-    private SideEvidence mergeSides() {
-        SideEvidence side = new SideEvidence(rules, wide.panelCols());
-        lanes.forEach(lane -> side.merge(lane.side));
-        sideName.ifPresent(name -> hindsight.remember(name, side));
-        return side;
-    }
-
-    private StackedEvidence mergeStacks(int k) {
-        if (lanes.isEmpty()) {
-            return new StackedEvidence(rules, wide.columns());
+    /** Nothing is allocated until the rider has boarded, and so has been granted the memory. */
+    private synchronized void start() {
+        if (totals == null) {
+            long expectedRows =
+                    knownSide.map(SideEvidence::rows).orElse(habit.cohort().rows() / SMALL_COHORT);
+            side = knownSide.orElseGet(() -> new SideEvidence(rules, wide.panelCols()));
+            totals = new StackedEvidence[narrow.cols()];
+            Arrays.setAll(totals, _ -> new StackedEvidence(rules, wide.columns(), expectedRows));
         }
-        StackedEvidence stack = lanes.getFirst().stacks[k];
-        lanes.subList(1, lanes.size()).forEach(lane -> stack.merge(lane.stacks[k]));
-        return stack;
     }
 
     private final class Lane implements Rider.Lane {
         private final Function<Tile, double[]> narrowValues;
         private final Function<Tile, double[]> wideValues;
-        private final SideEvidence side = knownSide.isPresent() ? null : new SideEvidence(rules, wide.panelCols());
+        private final SideEvidence seen = knownSide.isPresent() ? null : new SideEvidence(rules, wide.panelCols());
         private final StackedEvidence[] stacks = new StackedEvidence[narrow.cols()];
         private final double[][] weights = new double[narrow.cols()][];
         private final double[][] batches = new double[narrow.cols()][];
@@ -158,7 +162,7 @@ final class StackedSum implements Summation {
             narrowValues = narrow.bind(frame);
             wideValues =
                     wide instanceof WideSide.Copied copied ? copied.operand().bind(frame) : null;
-            Arrays.setAll(stacks, _ -> new StackedEvidence(rules, wide.columns()));
+            Arrays.setAll(stacks, k -> totals[k].newLane());
             Arrays.setAll(batches, k -> stacks[k].batch());
             if (weights.length > 1) {
                 Arrays.setAll(weights, _ -> new double[Tile.ROWS]);
@@ -200,8 +204,8 @@ final class StackedSum implements Summation {
         }
 
         private void record(RowPanel panel, int[] rows, int count) {
-            if (side != null) {
-                side.add(panel, rows, count);
+            if (seen != null) {
+                seen.add(panel, rows, count);
             }
             for (int k = 0; k < stacks.length; k++) {
                 stacks[k].add(panel, rows, count, weights[k]);
@@ -210,10 +214,12 @@ final class StackedSum implements Summation {
 
         @Override
         public void finish() {
-            for (StackedEvidence stack : stacks) {
-                stack.closeBatch();
+            if (seen != null) {
+                side.merge(seen);
             }
-            lanes.add(this);
+            for (int k = 0; k < stacks.length; k++) {
+                totals[k].merge(stacks[k]);
+            }
         }
     }
 }
