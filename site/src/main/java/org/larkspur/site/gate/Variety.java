@@ -20,9 +20,21 @@ public final class Variety {
 
     /** Adds {@code count} cells that lie {@code stride} apart. */
     public void add(double[] cells, int from, int stride, int count) {
+        if (!varied() && count >= 2 * threshold && hasUnequalPairs(cells, from, stride, count)) {
+            becomeVaried();
+        }
         for (int i = 0; i < count && !varied(); i++) {
             add(cells[from + i * stride], 1);
         }
+    }
+
+    /** A short cut for most vectors: each pair of unequal rows holds one that differs from the commonest value. */
+    private boolean hasUnequalPairs(double[] cells, int from, int stride, int count) {
+        int unequal = 0;
+        for (int i = 1; i < count && unequal < threshold; i += 2) {
+            unequal += Math.abs(cells[from + i * stride] - cells[from + (i - 1) * stride]) > 0 ? 1 : 0;
+        }
+        return unequal >= threshold;
     }
 
     /** Adds so many rows of one value. Both zeros are one value, and so are all NaNs. */
@@ -46,11 +58,13 @@ public final class Variety {
         rows += times;
         commonest = Math.max(commonest, counts[slot]);
         if (varied()) {
-            forgetValues();
+            becomeVaried();
         }
     }
 
-    private void forgetValues() {
+    private void becomeVaried() {
+        rows = threshold;
+        commonest = 0;
         values = null;
         counts = null;
         distinct = 0;
@@ -59,9 +73,7 @@ public final class Variety {
     /** Adds what was counted on other rows. */
     public void merge(Variety other) {
         if (other.varied()) {
-            rows = other.rows;
-            commonest = other.commonest;
-            forgetValues();
+            becomeVaried();
         }
         for (int slot = 0; slot < other.distinct && !varied(); slot++) {
             add(Double.longBitsToDouble(other.values[slot]), other.counts[slot]);

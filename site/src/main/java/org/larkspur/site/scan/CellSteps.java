@@ -25,17 +25,23 @@ final class CellSteps {
 
     static Step gather(Table table, ColumnView view, double[] out) {
         long rowBytes = (long) table.cols() * Double.BYTES;
-        if (view.cols() == 1 && view.columns()[0] != ColumnView.CONSTANT) {
-            return tile -> gatherColumn(tile, tile.cells(table), rowBytes, view, out);
+        if (view.cols() == 1) {
+            return tile -> gatherColumn(tile, table, view, 0, out);
         }
         return tile -> gatherRows(tile, tile.cells(table), rowBytes, view, out);
     }
 
-    private static void gatherColumn(Tile tile, MemorySegment cells, long rowBytes, ColumnView view, double[] out) {
+    static void gatherColumn(Tile tile, Table table, ColumnView view, int col, double[] out) {
+        double scale = view.scales()[col];
+        if (view.columns()[col] == ColumnView.CONSTANT) {
+            Arrays.fill(out, 0, tile.count(), scale);
+            return;
+        }
+        MemorySegment cells = tile.cells(table);
         int[] rows = tile.rows();
-        long offset = (long) view.columns()[0] * Double.BYTES;
-        double shift = view.shifts()[0];
-        double scale = view.scales()[0];
+        long rowBytes = (long) table.cols() * Double.BYTES;
+        long offset = (long) view.columns()[col] * Double.BYTES;
+        double shift = view.shifts()[col];
         for (int i = 0, count = tile.count(); i < count; i++) {
             out[i] = scale * (cells.get(CELL, rows[i] * rowBytes + offset) - shift);
         }

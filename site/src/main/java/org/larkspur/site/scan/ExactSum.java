@@ -3,8 +3,9 @@ package org.larkspur.site.scan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.scan.Elementwise;
 import org.larkspur.site.gate.CellEvidence;
 import org.larkspur.site.gate.ReleaseGate;
 import org.larkspur.site.gate.Rules;
@@ -22,7 +23,7 @@ final class ExactSum implements Summation {
     private final int[] cells;
     private Evidence total;
 
-    /** @param cells each the wide column times the narrow side's width, plus the narrow column */
+    /** @param cells each the wide column times the narrow side's width, plus the narrow column; ascending */
     ExactSum(Rules rules, Operand wide, Operand narrow, Placement placement, int[] cells) {
         this.rules = rules;
         this.wide = wide;
@@ -34,8 +35,8 @@ final class ExactSum implements Summation {
     private final class Evidence {
         final CellEvidence[] ofCells = new CellEvidence[cells.length];
 
-        /** The wide columns, then the narrow ones. A plain sum's terms are its operand, so it needs none. */
-        final Variety[] ofColumns = new Variety[plain() || !placement.released() ? 0 : wide.cols() + narrow.cols()];
+        /** The wide columns, then the narrow ones, where they are this summation's to judge. */
+        final Variety[] ofColumns = new Variety[judgesColumns() ? wide.cols() + narrow.cols() : 0];
 
         Evidence() {
             Arrays.setAll(ofCells, _ -> new CellEvidence(rules.threshold()));
@@ -50,6 +51,11 @@ final class ExactSum implements Summation {
                 ofColumns[i].merge(other.ofColumns[i]);
             }
         }
+    }
+
+    /** A plain sum's terms are its operand. */
+    private boolean judgesColumns() {
+        return placement.released() && !plain();
     }
 
     private boolean plain() {
@@ -70,12 +76,12 @@ final class ExactSum implements Summation {
 
     @Override
     public long bytesPerLane() {
-        return (long) BYTES_PER_CELL * cells.length + (wide.cols() + narrow.cols() + 1L) * Tile.ROWS * Double.BYTES;
+        return (long) BYTES_PER_CELL * cells.length + 3L * Tile.ROWS * Double.BYTES;
     }
 
     @Override
     public Rider.Lane newLane(RowProgram.Frame frame) {
-        return new Lane(wide.bind(frame), narrow.bind(frame));
+        return new Lane(wide.bindColumns(frame), narrow.bindColumns(frame));
     }
 
     @Override
@@ -95,42 +101,37 @@ final class ExactSum implements Summation {
     }
 
     private final class Lane implements Rider.Lane {
-        private final Function<Tile, double[]> wideValues;
-        private final Function<Tile, double[]> narrowValues;
+        private final Operand.Columns wideColumns;
+        private final Operand.Columns narrowColumns;
         private final Evidence evidence = new Evidence();
-        private final boolean termsAreOperand = plain() && wide.cols() == 1;
-        private final double[] terms = new double[termsAreOperand ? 0 : Tile.ROWS];
+        private final boolean plain = plain();
+        private final double[] terms = new double[plain ? 0 : Tile.ROWS];
 
-        Lane(Function<Tile, double[]> wideValues, Function<Tile, double[]> narrowValues) {
-            this.wideValues = wideValues;
-            this.narrowValues = narrowValues;
+        Lane(Operand.Columns wideColumns, Operand.Columns narrowColumns) {
+            this.wideColumns = wideColumns;
+            this.narrowColumns = narrowColumns;
         }
 
         @Override
         public void visit(Tile tile) {
             int count = tile.count();
-            double[] left = wideValues.apply(tile);
-            if (termsAreOperand) {
-                evidence.ofCells[0].add(left, count);
-                return;
-            }
-            double[] right = narrowValues.apply(tile);
-            int leftCols = wide.cols();
-            int rightCols = narrow.cols();
-            for (int col = 0; col < evidence.ofColumns.length; col++) {
-                if (col < leftCols) {
-                    evidence.ofColumns[col].add(left, col, leftCols, count);
-                } else {
-                    evidence.ofColumns[col].add(right, col - leftCols, rightCols, count);
-                }
-            }
+            int width = narrow.cols();
+            double[] left = null;
             for (int i = 0; i < cells.length; i++) {
-                int leftCol = cells[i] / rightCols;
-                int rightCol = cells[i] % rightCols;
-                for (int row = 0; row < count; row++) {
-                    terms[row] = left[row * leftCols + leftCol] * right[row * rightCols + rightCol];
+                if (i == 0 || cells[i] / width != cells[i - 1] / width) {
+                    left = wideColumns.on(tile, cells[i] / width);
                 }
-                evidence.ofCells[i].add(terms, count);
+                if (!plain) {
+                    Elementwise.zip(BinaryOp.MULTIPLY, left, narrowColumns.on(tile, cells[i] % width), terms, count);
+                }
+                evidence.ofCells[i].add(plain ? left : terms, count);
+            }
+            for (int col = 0; col < evidence.ofColumns.length; col++) {
+                if (!evidence.ofColumns[col].varied()) {
+                    double[] values =
+                            col < wide.cols() ? wideColumns.on(tile, col) : narrowColumns.on(tile, col - wide.cols());
+                    evidence.ofColumns[col].add(values, 0, 1, count);
+                }
             }
         }
 

@@ -16,6 +16,14 @@ sealed interface Operand {
     /** Gives one lane the values on a tile, row-major, once its frame has run. */
     Function<Tile, double[]> bind(RowProgram.Frame frame);
 
+    /** Likewise, but a column at a time, which needs room for one column only. */
+    Columns bindColumns(RowProgram.Frame frame);
+
+    interface Columns {
+        /** The array is good until the next call. */
+        double[] on(Tile tile, int col);
+    }
+
     /** The dataset's own columns, if these are shifted copies of them. The gate looks through a shift. */
     Optional<Operand> raw();
 
@@ -43,6 +51,22 @@ sealed interface Operand {
         }
 
         @Override
+        public Columns bindColumns(RowProgram.Frame frame) {
+            double[] values = frame.values(expr);
+            int cols = cols();
+            if (cols == 1) {
+                return (_, _) -> values;
+            }
+            double[] column = new double[Tile.ROWS];
+            return (tile, col) -> {
+                for (int i = 0; i < tile.count(); i++) {
+                    column[i] = values[i * cols + col];
+                }
+                return column;
+            };
+        }
+
+        @Override
         public Optional<Operand> raw() {
             return Optional.empty();
         }
@@ -66,6 +90,15 @@ sealed interface Operand {
             return tile -> {
                 gather.run(tile);
                 return values;
+            };
+        }
+
+        @Override
+        public Columns bindColumns(RowProgram.Frame frame) {
+            double[] column = new double[Tile.ROWS];
+            return (tile, col) -> {
+                CellSteps.gatherColumn(tile, table, view, col, column);
+                return column;
             };
         }
 
