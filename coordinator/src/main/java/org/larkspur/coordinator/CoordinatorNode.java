@@ -13,7 +13,6 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.coordinator.api.ApiConfig;
 import org.larkspur.coordinator.api.ApiServer;
 import org.larkspur.coordinator.api.Sites;
 import org.larkspur.coordinator.driver.Driver;
@@ -77,10 +76,9 @@ public final class CoordinatorNode implements AutoCloseable {
         // The tenure ends before any part goes, so that no job is failed for what stopping does to it.
         ledger.start(new Succession(register, hub, jobs));
         parts.push(ledger);
-        ApiConfig api = config.api(credentials);
-        own(new ApiServer(api, ledger, jobs, new Sites(hub::catalog, hub::health), meters));
+        own(new ApiServer(config.api(credentials), ledger, jobs, new Sites(hub::catalog, hub::health), meters));
         measure(meters, ledger, jobs, hub);
-        WarmUp.start(api);
+        WarmUp.start();
         LOG.info(
                 "{} serves analysts on port {} and sites on port {}",
                 config.name(),
