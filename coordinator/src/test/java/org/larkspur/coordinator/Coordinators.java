@@ -74,13 +74,12 @@ public final class Coordinators implements AutoCloseable {
     /** Of every tenure, in the order that they began. */
     public final List<Long> terms = new CopyOnWriteArrayList<>();
 
-    public volatile SiteHealth lenderHealth = LENDER_HEALTH;
-
     private final Path folder;
     private final JobLimits limits;
     private final Retention retention;
     private final Map<List<Node>, Cable> cables = new HashMap<>();
     private final HttpClient http;
+    private volatile SiteHealth lenderHealth = LENDER_HEALTH;
 
     public Coordinators(Path folder, int count) throws IOException {
         this(folder, count, JobLimits.STANDARD, Retention.STANDARD);
@@ -115,6 +114,11 @@ public final class Coordinators implements AutoCloseable {
                 Stream.of(analysts)
                         .map(name -> sha256(name + "-token") + " " + name)
                         .toList());
+    }
+
+    public void forgetTheLender() {
+        lenderHealth = new SiteHealth(
+                LENDER, false, Duration.ZERO, Optional.empty(), SiteRates.ASSUMED, 0, 0, Optional.empty());
     }
 
     public Node leader() {

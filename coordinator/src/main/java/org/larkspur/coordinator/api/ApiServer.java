@@ -93,8 +93,11 @@ public final class ApiServer implements AutoCloseable {
             LOG.info("the reply to {} broke off: {}", http.path(), failure.toString());
             return;
         }
+        if (failure instanceof IOException) {
+            LOG.error("{} could not be read from the ledger", http.path(), failure);
+        }
         Optional<URI> leader = ledger.standing().leader().map(config.coordinators()::get);
-        if (failure instanceof NotLeading && leader.isPresent()) {
+        if ((failure instanceof NotLeading || failure instanceof IOException) && leader.isPresent()) {
             String query = http.queryString() == null ? "" : "?" + http.queryString();
             http.status(307)
                     .header("Location", leader.get().resolve("/") + http.path().substring(1) + query);
@@ -118,10 +121,7 @@ public final class ApiServer implements AutoCloseable {
             case HttpResponseException unrouted when unrouted.getStatus() == 404 -> Rejection.notFound("path");
             case HttpResponseException unrouted ->
                 Rejection.malformed(unrouted.getStatus(), "that path does not take such a request");
-            case IOException unreadable -> {
-                LOG.error("{} could not be read from the ledger", http.path(), unreadable);
-                yield Rejection.unavailable("this coordinator cannot read its copy of the job");
-            }
+            case IOException _ -> Rejection.unavailable("this coordinator cannot read its copy of the job");
             default -> {
                 LOG.error("unexpected fault in {} {}", http.method(), http.path(), failure);
                 yield Rejection.internal();

@@ -30,14 +30,14 @@ final class JobRoutes {
 
     void submit(AnalystId analyst, Context http) throws InterruptedException {
         JobBody body = JobBody.read(analyst, http);
-        sites.requireCatalog();
+        checkCanPlan();
         JobId id = jobs.submit(body.request(), body.requestId());
         Json.reply(http.status(202).header("Location", "/v1/jobs/" + id), Map.of("id", id.name()));
     }
 
     void explain(AnalystId analyst, Context http) throws InterruptedException {
         JobBody body = JobBody.read(analyst, http);
-        sites.requireCatalog();
+        checkCanPlan();
         Json.reply(http, jobs.explain(body.request()));
     }
 
@@ -100,6 +100,12 @@ final class JobRoutes {
             json.writeEndArray();
             json.writeEndObject();
         }
+    }
+
+    /** In this order, since a follower may not have heard from a site that the leader knows. */
+    private void checkCanPlan() {
+        jobs.checkLead();
+        sites.requireCatalog();
     }
 
     private void reply(Context http, JobStatus status) throws IOException {

@@ -55,8 +55,14 @@ final class Explainer implements AutoCloseable {
     private Explanation run(JobRequest request) throws InterruptedException {
         Future<Explanation> plan = workers.submit(() -> engine.explain(request.submission(), request.options()));
         try {
-            return plan.get(TIME_LIMIT.toSeconds(), TimeUnit.SECONDS);
-        } catch (TimeoutException _) {
+            // A second at a time, so that a pause of the whole process is not held against the script.
+            for (long second = 0; second < TIME_LIMIT.toSeconds(); second++) {
+                try {
+                    return plan.get(1, TimeUnit.SECONDS);
+                } catch (TimeoutException _) {
+                    // Still planning.
+                }
+            }
             throw new LarkspurException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "the script could not be planned in %d seconds".formatted(TIME_LIMIT.toSeconds()),

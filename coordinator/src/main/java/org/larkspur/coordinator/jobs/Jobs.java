@@ -149,6 +149,11 @@ public final class Jobs implements Leadership, AutoCloseable {
                 .toList();
     }
 
+    /** Cheap, and may pass for a moment after the lead is lost. */
+    public void checkLead() {
+        leading();
+    }
+
     /** For anything else that only a leader knows. */
     public void confirmLead() {
         leading().tenure().confirm();

@@ -6,12 +6,10 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -22,16 +20,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.larkspur.algebra.catalog.SiteRates;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.larkspur.algebra.id.JobId;
-import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.Analyst;
 import org.larkspur.coordinator.Analyst.Reply;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.driver.RunOptions;
-import org.larkspur.coordinator.federation.SiteHealth;
 import org.larkspur.coordinator.jobs.JobRequest;
 
+@Execution(ExecutionMode.CONCURRENT)
 class ApiTest {
     @TempDir
     Path folder;
@@ -208,15 +206,7 @@ class ApiTest {
     @Test
     void nothingIsPlannedWhileASiteHasNeverAnnounced() {
         assertThat(ada.get("/health").status()).isEqualTo(200);
-        cluster.lenderHealth = new SiteHealth(
-                new SiteId("lender-01"),
-                false,
-                Duration.ZERO,
-                Optional.empty(),
-                SiteRates.ASSUMED,
-                0,
-                0,
-                Optional.empty());
+        cluster.forgetTheLender();
 
         assertThat(ada.get("/health").status()).isEqualTo(503);
         assertThat(ada.post("/v1/jobs", "{'script': 'draw'}").body()).contains("UNAVAILABLE", "lender-01");

@@ -11,12 +11,15 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Analyst;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.coordinator.ledger.Retention;
 
+@Execution(ExecutionMode.CONCURRENT)
 class JobLimitsTest {
     private static final String HOLD = "{'script': 'hold'}";
     private static final Duration DAY = Duration.ofDays(1);
@@ -64,15 +67,24 @@ class JobLimitsTest {
     }
 
     @Test
-    void aJobThatRunsTooLongOrWritesTooMuchFails() throws IOException {
+    void aJobThatRunsTooLongFails() throws IOException {
         try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 9, Duration.ofSeconds(2), 1000))) {
             Analyst ada = cluster.leader().ada();
             JsonNode endless = ada.awaitEnd(ada.submit(HOLD));
-            JsonNode huge = ada.awaitEnd(ada.submit("{'script': 'draw', 'args': {'rows': 500}}"));
 
             assertThat(endless.get("error").toString()).contains("LIMIT_EXCEEDED", "the longest allowed");
-            assertThat(huge.get("error").toString()).contains("LIMIT_EXCEEDED", "1003 cells");
+
             await().until(() -> cluster.engine.interrupted.size() == 1);
+        }
+    }
+
+    @Test
+    void aJobThatWritesTooMuchFails() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 9, DAY, 1000))) {
+            Analyst ada = cluster.leader().ada();
+            JsonNode huge = ada.awaitEnd(ada.submit("{'script': 'draw', 'args': {'rows': 500}}"));
+
+            assertThat(huge.get("error").toString()).contains("LIMIT_EXCEEDED", "1003 cells");
         }
     }
 

@@ -54,6 +54,7 @@ class FailoverTest {
         await().until(() -> follower.ada().get("/v1/jobs/" + done).status() == 200);
 
         follower.ada().assertDrawn(done, 1, 10);
+        cluster.forgetTheLender();
         assertThat(follower.ada().post("/v1/jobs", "{'script': 'draw'}").status())
                 .isEqualTo(307);
         for (String path : List.of("/v1/jobs/" + held + "?wait=5", "/v1/jobs/unknown", "/v1/jobs", "/v1/datasets")) {

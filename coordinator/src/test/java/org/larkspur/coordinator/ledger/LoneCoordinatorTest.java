@@ -11,10 +11,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.coordinator.jobs.JobLimits;
 
+@Execution(ExecutionMode.CONCURRENT)
 class LoneCoordinatorTest {
     @TempDir
     Path folder;
