@@ -16,7 +16,7 @@ sender shares that code. It was read, not run.
 **Decision.** Use Ratis's own extension point for transports. `PeerRpc` sends its messages over mutual TLS
 between named coordinators, and `Replicator` takes a follower's word for where its log ends. Wrapping the gRPC
 transport would have needed a hook for each of the four points. The price is one batch in flight for each
-follower, of up to 4 MB, and some 500 lines that are ours to keep right.
+follower, of up to 4 MB, and some 650 lines that are ours to keep right.
 
 **Elections.** A needless one restarts every running job, so the timeout is 2 to 3.5 s, with pre-votes. A new
 leader was serving 3.2 to 6.0 s after the old one was killed, paused or cut off (seven runs, load average 68
