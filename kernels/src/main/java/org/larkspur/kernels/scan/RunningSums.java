@@ -39,21 +39,40 @@ public final class RunningSums {
      * @param rawShifts a second set of shifts, for which only the mass is wanted
      */
     public void closeBatch(double weight, double[] shifts, double[] rawShifts) {
-        DoubleVector zero = DoubleVector.zero(SPECIES);
-        DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+        // Short loops: in one long one the compiler runs out of room to inline, and boxes the vectors.
+        addMass(weight, shifts, mass);
+        addMass(weight, rawShifts, rawMass);
+        addSums(weight, shifts);
+        countHitsAndClear();
+    }
+
+    private void addMass(double weight, double[] shifts, double[] total) {
         DoubleVector less = DoubleVector.broadcast(SPECIES, -weight);
         for (int col = 0; col < batch.length; col += LANES) {
-            DoubleVector plain = at(batch, col);
-            DoubleVector term = at(shifts, col).fma(less, plain);
+            DoubleVector term = at(shifts, col).fma(less, at(batch, col));
+            at(total, col).add(term.abs()).intoArray(total, col);
+        }
+    }
+
+    private void addSums(double weight, double[] shifts) {
+        DoubleVector less = DoubleVector.broadcast(SPECIES, -weight);
+        for (int col = 0; col < batch.length; col += LANES) {
+            DoubleVector carry = at(carries, col);
             DoubleVector before = at(sums, col);
+            DoubleVector term = at(shifts, col).fma(less, at(batch, col));
             DoubleVector after = before.add(term);
             DoubleVector taken = after.sub(before);
             DoubleVector lost = before.sub(after.sub(taken)).add(term.sub(taken));
             after.intoArray(sums, col);
-            at(carries, col).add(lost).intoArray(carries, col);
-            at(mass, col).add(term.abs()).intoArray(mass, col);
-            at(rawMass, col).add(at(rawShifts, col).fma(less, plain).abs()).intoArray(rawMass, col);
-            at(hits, col).add(one.blend(zero, plain.eq(zero))).intoArray(hits, col);
+            carry.add(lost).intoArray(carries, col);
+        }
+    }
+
+    private void countHitsAndClear() {
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+        for (int col = 0; col < batch.length; col += LANES) {
+            at(hits, col).add(one.blend(zero, at(batch, col).eq(zero))).intoArray(hits, col);
             zero.intoArray(batch, col);
         }
     }

@@ -179,6 +179,29 @@ class HostileFragmentsTest {
     }
 
     @Test
+    void aFewZerosDoNotMakeTermsVaried() {
+        Matrix signs = table(ROWS, 9, (row, col) -> col == 0 && row == 7 ? 0 : row % 3 == 0 ? -1 : 1);
+        try (Lender other = new Lender(Map.of(LOANS, signs), spill)) {
+            RowExpr all = other.read(LOANS);
+            assertThat(other.answer(new Fragment.Cross(EVERYONE, all, all.select(1))))
+                    .isEqualTo(Refusal.NEARLY_CONSTANT);
+        }
+    }
+
+    @Test
+    void anInterceptsCellIsJudgedLikeAnyOther() {
+        Matrix cells = table(ROWS, 10, (row, col) -> row != 7 ? Math.sin(row + col) : col == 0 ? 1e9 : 0);
+        try (Lender other = new Lender(Map.of(LOANS, cells), spill)) {
+            RowExpr spiked = other.read(LOANS).select(0);
+            RowExpr blindToIt = other.read(LOANS).select(IntStream.range(1, 10).toArray());
+            other.assertAnswers(new Fragment.Cross(EVERYONE, blindToIt, spiked));
+            assertThat(other.answer(
+                            new Fragment.Cross(EVERYONE, RowExpr.concat(List.of(blindToIt, RowExpr.ONE)), spiked)))
+                    .isEqualTo(Refusal.DOMINATED_CELL);
+        }
+    }
+
+    @Test
     void anExtremeMustBeShared() {
         assertThat(lender.answer(new Fragment.Extremes(EVERYONE, income, true))).isEqualTo(Refusal.RARE_EXTREME);
         assertThat(lender.answer(new Fragment.Extremes(EVERYONE, rare, true))).isEqualTo(Refusal.RARE_EXTREME);
