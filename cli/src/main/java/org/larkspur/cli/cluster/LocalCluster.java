@@ -151,7 +151,9 @@ public final class LocalCluster {
         Files.createDirectories(node.state());
         List<String> command = layout.coordinators().contains(name)
                 ? JavaCommand.coordinator(node.config())
-                : JavaCommand.site(node.config(), SiteConfig.read(node.config()));
+                : new Wiring(folder, layout)
+                        .cpuShare(name)
+                        .applyTo(JavaCommand.site(node.config(), SiteConfig.read(node.config())));
         return new Daemon(node).start(command);
     }
 

@@ -12,9 +12,6 @@ import org.larkspur.site.SiteConfig;
 
 /** Turns a layout into the configuration of each process. Every link between two nodes leads through the shaper. */
 record Wiring(RunFolder folder, Layout layout) {
-    /** More threads than cores, so that no core idles while a site waits for its next requests. */
-    private static final double THREADS_PER_CORE = 1.25;
-
     void writeConfigs() throws IOException {
         Json.write(folder.shaper().config(), network());
         for (String name : layout.coordinators()) {
@@ -87,13 +84,12 @@ record Wiring(RunFolder folder, Layout layout) {
                         .map(peer -> new SiteConfig.Coordinator(peer, Ports.HOST, ports.route(name, peer)))
                         .toList(),
                 layout.conditions().siteMemoryBytes(),
-                scanThreads(layout.shares().get(name), Runtime.getRuntime().availableProcessors()),
+                cpuShare(name).threads(),
                 new SiteConfig.Http(Ports.HOST, ports.metrics(name)));
     }
 
-    /** The sites that share a dataset scan it at the same time, and a job waits for the slowest of them. */
-    static int scanThreads(double share, int cores) {
-        return Math.clamp(Math.round(THREADS_PER_CORE * share * cores), 1, cores);
+    CpuShare cpuShare(String site) {
+        return CpuShare.of(site, layout.shares(), Runtime.getRuntime().availableProcessors());
     }
 
     URI api(String coordinator) {

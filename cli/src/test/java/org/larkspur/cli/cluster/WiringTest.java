@@ -65,9 +65,10 @@ class WiringTest {
 
     @Test
     void scanThreadsFollowASitesShareOfTheRows() {
-        assertThat(Wiring.scanThreads(0.24, 32)).isEqualTo(10);
-        assertThat(Wiring.scanThreads(0.01, 32)).isEqualTo(1);
-        assertThat(Wiring.scanThreads(1, 2)).isEqualTo(2);
+        Map<String, Double> shares = Map.of("large", 0.24, "small", 0.01, "partner", 1.0);
+        assertThat(CpuShare.of("large", shares, 32)).isEqualTo(new CpuShare(10, 0));
+        assertThat(CpuShare.of("small", shares, 32)).isEqualTo(new CpuShare(1, 10));
+        assertThat(CpuShare.of("partner", shares, 2)).isEqualTo(new CpuShare(2, 0));
     }
 
     @Test
