@@ -17,6 +17,10 @@
       <artifactId>larkspur-algebra</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-kernels</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
     </dependency>

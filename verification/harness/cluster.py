@@ -20,8 +20,9 @@ ANALYSTS = 200
 
 @contextmanager
 def running_cluster(folder: Path, data: Path, **options):
-    """Options are those of `cluster up`, as in `rtt_ms=1`."""
+    """Options are those of `cluster up`, as in `rtt_ms=1` or `allow_masked_joins=True`."""
     flags = [part for name, value in options.items() for part in (f"--{name.replace('_', '-')}", value)]
+    flags = [part for part in flags if part is not True]
     try:
         larkspur("cluster", "up", "--dir", folder, "--data", data, *flags)
         yield Cluster(Path(folder))

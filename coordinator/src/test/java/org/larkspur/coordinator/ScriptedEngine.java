@@ -31,7 +31,7 @@ import org.larkspur.planner.Explanation;
  * {@code cols} and {@code seed}; {@code hold} does the same once released; the rest fail in their several ways.
  */
 public final class ScriptedEngine implements Engine {
-    public static final Explanation.Estimate ESTIMATE = new Explanation.Estimate(3, 100, 50, 1, 64, 0.25);
+    public static final Explanation.Estimate ESTIMATE = new Explanation.Estimate(3, 100, 50, 1, 64, 0.25, 0, 0);
 
     public final List<AttemptId> started = new CopyOnWriteArrayList<>();
     public final List<AttemptId> interrupted = new CopyOnWriteArrayList<>();

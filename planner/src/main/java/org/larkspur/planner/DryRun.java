@@ -38,6 +38,7 @@ final class DryRun {
     private final Map<Residence, Trial> trials = new EnumMap<>(Residence.class);
     private final Map<CallSite, Lowering.Lowered> specimens = new LinkedHashMap<>();
     private final Map<CallSite, Integer> sightings = new HashMap<>();
+    private final List<Lowering.Lowered> wantingOptIn = new ArrayList<>();
 
     DryRun(Rehearsal rehearsal, SiteGroups groups, Forcing forcing) {
         this.rehearsal = rehearsal;
@@ -58,6 +59,9 @@ final class DryRun {
                 && rehearsal.advance() instanceof Progress.Waiting(List<Demand> demands)) {
             rounds.add(round(demands));
             asks += demands.size();
+        }
+        if (!wantingOptIn.isEmpty()) {
+            throw lowering.crossSiteRows(wantingOptIn);
         }
         Map<Residence, Integer> columnsKept = new EnumMap<>(Residence.class);
         trials.forEach((residence, trial) -> columnsKept.put(residence, trial.mostColumns));
@@ -84,7 +88,7 @@ final class DryRun {
             if (lowered.isLegal()) {
                 legal.add(lowered);
             } else if (!demand.speculative()) {
-                throw lowering.crossSiteRows(lowered);
+                refuseInTime(lowered);
             }
         }
         List<Fragment> fragments = legal.stream()
@@ -98,6 +102,14 @@ final class DryRun {
         demands.forEach(demand -> demand.supply(
                 Matrix.filled(demand.fragment().resultRows(), demand.fragment().resultCols(), 0)));
         return round;
+    }
+
+    /** The price of opting in is that of the whole script, so the rehearsal goes on past what only lacks an opt-in. */
+    private void refuseInTime(Lowering.Lowered illegal) {
+        if (!lowering.lacksOnlyOptIn(illegal)) {
+            throw lowering.crossSiteRows(List.of(illegal));
+        }
+        wantingOptIn.add(illegal);
     }
 
     private Ask ask(Lowering.Lowered lowered, Map<Residence, Iterator<Load>> loads) {

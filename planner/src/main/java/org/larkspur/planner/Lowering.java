@@ -1,19 +1,21 @@
 package org.larkspur.planner;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Demand;
 import org.larkspur.planner.cost.CallSite;
+import org.larkspur.planner.cost.GramDecision;
 import org.larkspur.planner.cost.Load;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.HoistGram;
 import org.larkspur.planner.linear.TableKey;
+import org.larkspur.planner.masked.CrossSiteRefusal;
+import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.rewrite.KeepGramAtSites;
 import org.larkspur.planner.rewrite.PushFilter;
 import org.larkspur.planner.rewrite.RowMemo;
@@ -64,8 +66,9 @@ final class Lowering {
         List<SeparateSites.Piece> pieces = separateSites.apply(fragment).orElse(List.of());
         Optional<Bilinear> bilinear = hoistGram
                 .apply(fragment)
-                .filter(found ->
-                        !found.needs().isEmpty() && found.needs().stream().allMatch(this::isLocal));
+                .filter(found -> !found.needs().isEmpty()
+                        && found.needs().stream()
+                                .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
         return new Lowered(demand, CallSite.of(demand.line(), written), fragment, pieces, bilinear);
     }
 
@@ -74,8 +77,25 @@ final class Lowering {
         return new Question(fragment, groups.of(fragment.cohort().base()).sites(), origin);
     }
 
-    Fragment.Moments fragmentOf(Coverage table) {
-        return (Fragment.Moments) groups.localize(table.fragment()).orElseThrow();
+    Question question(Coverage table, CallSite origin) {
+        Fragment.Moments moments = table.fragment();
+        return groups.localize(moments)
+                .map(local -> question(local, origin))
+                .orElseGet(
+                        () -> new Question(moments, masked(table).orElseThrow().sites(), origin));
+    }
+
+    Coverage tableFor(GramDecision decision, Coverage need) {
+        return decision.tableFor(need, groups);
+    }
+
+    /** The product at its own sites, answered from the X'X that they keep if it has that form. */
+    Fragment withKeptGram(Fragment.Cross product) {
+        Fragment local = groups.localize(product).orElseThrow();
+        return KeepGramAtSites.apply(local)
+                .filter(match -> !match.transposed())
+                .<Fragment>map(KeepGramAtSites.Match::fragment)
+                .orElse(local);
     }
 
     List<Load> scanLoads(Lowered lowered) {
@@ -95,14 +115,60 @@ final class Lowering {
         return Load.ofScan(fragment, groups.of(fragment.cohort().base()), known);
     }
 
-    LarkspurException crossSiteRows(Lowered lowered) {
-        return groups.crossSiteRows(lowered.fragment).at(lowered.origin.line());
+    /** Whether masked exchange could answer it, were the sites to opt in. */
+    boolean lacksOnlyOptIn(Lowered illegal) {
+        return hoistGram
+                .apply(illegal.fragment)
+                .filter(found -> found.needs().stream()
+                        .allMatch(need -> isLocal(need) || masked(need).isPresent()))
+                .isPresent();
+    }
+
+    /** @param illegal the first is the one refused; the others add to the price of opting in */
+    LarkspurException crossSiteRows(List<Lowered> illegal) {
+        Lowered first = illegal.getFirst();
+        if (!lacksOnlyOptIn(first)) {
+            boolean linear = hoistGram
+                    .apply(first.fragment)
+                    .filter(found -> found.needs().stream().allMatch(this::hasLocalAtoms))
+                    .isPresent();
+            return (linear
+                            ? CrossSiteRefusal.beyondMasking(first.fragment, groups)
+                            : CrossSiteRefusal.notLinear(first.fragment, groups))
+                    .at(first.origin.line());
+        }
+        Map<TableKey, Coverage> tables = new HashMap<>();
+        illegal.forEach(lowered -> hoistGram
+                .apply(lowered.fragment)
+                .orElseThrow()
+                .needs()
+                .forEach(need -> tables.merge(need.key(), need, Coverage::union)));
+        List<MaskedProduct> products = tables.values().stream()
+                .flatMap(table -> masked(table).stream())
+                .toList();
+        return CrossSiteRefusal.forWantOfOptIn(first.fragment, products, groups).at(first.origin.line());
     }
 
     private boolean isLocal(Coverage need) {
-        TableKey key = need.key();
-        List<RowExpr> roots = new ArrayList<>(key.cohort().filters());
-        Collections.addAll(roots, key.left(), key.right(), key.weight());
-        return groups.together(RowExpr.datasetsOf(roots));
+        return groups.together(need.key().datasets());
+    }
+
+    private boolean hasLocalAtoms(Coverage need) {
+        return groups.together(need.key().left().datasets())
+                && groups.together(need.key().right().datasets());
+    }
+
+    private boolean mayBeMasked(Coverage need) {
+        return masked(need)
+                .filter(product -> product.holdouts(groups.optIns()).isEmpty())
+                .isPresent();
+    }
+
+    /** A weight or a filter that changes with the model would make a new product in every iteration. */
+    private Optional<MaskedProduct> masked(Coverage need) {
+        Fragment.Moments table = need.fragment();
+        return table.roots().stream().anyMatch(root -> traits.of(root).fitted())
+                ? Optional.empty()
+                : MaskedProduct.of(table, groups);
     }
 }

@@ -91,7 +91,7 @@ final class OperatorListing {
         for (Coverage need : lowered.bilinear().orElseThrow().needs()) {
             Coverage table = place == GramPlace.SITES
                     ? need.whole()
-                    : plan.decisionAt(lowered.origin()).tableFor(need);
+                    : plan.decisionAt(lowered.origin()).tableFor(need, groups);
             Fragment.Moments moments = table.fragment();
             int line = Math.max(1, lineOf(table.key().left(), lowered.origin().line()));
             String shape = moments.resultRows() + " x " + moments.resultCols();
@@ -100,7 +100,11 @@ final class OperatorListing {
                     .filter(root -> !root.equals(RowExpr.ONE))
                     .toList();
             int built = add(
-                    new Key(line, "X'X", shape, place == GramPlace.SITES ? KEEP_REMOTE : PUSH_DOWN),
+                    new Key(
+                            line,
+                            groups.together(datasets) ? "X'X" : "masked cross product",
+                            shape,
+                            place == GramPlace.SITES ? KEEP_REMOTE : PUSH_DOWN),
                     listRows(roots, line, 1),
                     datasets,
                     1);

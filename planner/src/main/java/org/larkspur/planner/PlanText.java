@@ -3,6 +3,7 @@ package org.larkspur.planner;
 import java.util.List;
 import java.util.Locale;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.planner.cost.Amounts;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /** A plan laid out for a terminal. */
@@ -30,6 +31,13 @@ final class PlanText {
         text.append('\n')
                 .append(PRICES.formatted("", "round trips", "from sites", "to sites", "passes", "memory", "seconds"));
         text.append(price("this plan", plan.estimate()));
+        if (plan.estimate().maskedBytes() > 0) {
+            text.append(String.format(
+                    Locale.ROOT,
+                    "%nIt first builds masked products: %s between the sites, and %.2f s on the busiest link.%n",
+                    Amounts.bytes(plan.estimate().maskedBytes()),
+                    plan.estimate().maskedSeconds()));
+        }
         for (Explanation.Choice choice : plan.choices()) {
             text.append("%nchoice '%s', line %d: %s%n".formatted(choice.name(), choice.line(), choice.subject()));
             choice.alternatives()
@@ -46,18 +54,10 @@ final class PlanText {
         return PRICES.formatted(
                 name,
                 estimate.roundTrips(),
-                bytes(estimate.bytesFromSites()),
-                bytes(estimate.bytesToSites()),
+                Amounts.bytes(estimate.bytesFromSites()),
+                Amounts.bytes(estimate.bytesToSites()),
                 estimate.passes(),
-                bytes(estimate.memoryBytes()),
+                Amounts.bytes(estimate.memoryBytes()),
                 String.format(Locale.ROOT, "%.2f", estimate.seconds()));
-    }
-
-    private static String bytes(long count) {
-        String[] units = {"B", "kB", "MB", "GB", "TB"};
-        int unit = Math.min(units.length - 1, (Long.toString(count).length() - 1) / 3);
-        return unit == 0
-                ? count + " B"
-                : String.format(Locale.ROOT, "%.1f %s", count / Math.pow(1000, unit), units[unit]);
     }
 }

@@ -121,18 +121,25 @@ public final class PlannedRun {
             return atSites(lowered, decision.place());
         }
         reordered = true;
-        TableShelf.Order order = shelf.order(bilinear.needs(), decision::tableFor);
+        TableShelf.Order order = shelf.order(bilinear.needs(), need -> lowering.tableFor(decision, need));
         List<Question> questions = order.missing().stream()
-                .map(table -> lowering.question(lowering.fragmentOf(table), lowered.origin()))
+                .map(table -> lowering.question(table, lowered.origin()))
                 .toList();
         // If the gate withholds a cell, the sites have built their tables by then, and may as well use them.
         return Optional.of(new Route.Central(
-                lowered.demand(), bilinear, order, questions, rounding, () -> atSites(lowered, GramPlace.SITES)));
+                lowered.demand(),
+                bilinear,
+                order,
+                questions,
+                rounding,
+                central -> lowered.pieces().isEmpty()
+                        ? Patched.of(central, lowering, lowered.origin())
+                        : atSites(lowered, GramPlace.SITES)));
     }
 
     private Optional<Route> atSites(Lowering.Lowered lowered, GramPlace place) {
         if (lowered.pieces().isEmpty()) {
-            lowered.demand().refuse(lowering.crossSiteRows(lowered));
+            lowered.demand().refuse(lowering.crossSiteRows(List.of(lowered)));
             return Optional.empty();
         }
         Optional<KeepGramAtSites.Match> match = place == GramPlace.SITES ? lowered.keptGram() : Optional.empty();

@@ -53,6 +53,8 @@ final class Replanning {
                 .orElseThrow();
         boolean repeated = secondsSpent.containsKey(largest.key()) || (origin.rows() > 1 && origin.cols() > 1);
         double spent = secondsSpent.merge(largest.key(), costs.seconds(lowering.scanLoads(lowered)), Double::sum);
-        return repeated && spent >= costs.seconds(List.of(costs.loadOf(BUILD.tableFor(largest)))) ? BUILD : planned;
+        return repeated && spent >= costs.seconds(List.of(costs.loadOf(lowering.tableFor(BUILD, largest))))
+                ? BUILD
+                : planned;
     }
 }

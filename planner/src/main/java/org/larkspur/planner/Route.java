@@ -3,7 +3,7 @@ package org.larkspur.planner;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.language.Demand;
@@ -12,7 +12,7 @@ import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.rewrite.SeparateSites;
 
 /** A way to answer one demand. It asks its questions in one round trip, and may then hand over to another way. */
-sealed interface Route {
+sealed interface Route permits Route.Scan, Route.KeptGram, Route.Central, Patched {
     /** Empty if the centre can answer by itself. */
     List<Question> questions();
 
@@ -67,13 +67,17 @@ sealed interface Route {
             TableShelf.Order order,
             List<Question> questions,
             Rounding rounding,
-            Supplier<Optional<Route>> otherwise)
+            Function<Central, Optional<Route>> otherwise)
             implements Route {
         @Override
         public Optional<Route> settle(List<Reply> replies) {
             Optional<Matrix> value = order.fill(replies).flatMap(bilinear::evaluate);
-            value.ifPresent(cells -> supply(demand, rounded(cells)));
-            return value.isPresent() ? Optional.empty() : otherwise.get();
+            value.ifPresent(this::supplyRounded);
+            return value.isPresent() ? Optional.empty() : otherwise.apply(this);
+        }
+
+        void supplyRounded(Matrix exact) {
+            supply(demand, rounded(exact));
         }
 
         /** The tables are taken about their pivots, and so are more exact than the value's own last digit. */

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.GramTable;
@@ -17,7 +18,7 @@ final class TableShelf {
     /** An empty value stands for a table that the sites refused, so that it is not asked for again. */
     private final LinkedHashMap<TableKey, Shelved> tables = new LinkedHashMap<>(16, 0.75f, true);
 
-    private record Shelved(Coverage coverage, Optional<GramTable> table) {}
+    private record Shelved(Coverage coverage, Optional<GramTable> table, Optional<LarkspurException> refusal) {}
 
     /** @param toBuild says which table to ask for where the shelf has none that meets a need */
     Order order(List<Coverage> needs, UnaryOperator<Coverage> toBuild) {
@@ -43,7 +44,8 @@ final class TableShelf {
                 coverage,
                 reply instanceof Reply.Table(MomentTable moments)
                         ? Optional.of(new GramTable(coverage, moments))
-                        : Optional.empty());
+                        : Optional.empty(),
+                reply instanceof Reply.Refused(LarkspurException reason) ? Optional.of(reason) : Optional.empty());
         tables.put(coverage.key(), shelved);
         while (tables.size() > 1
                 && tables.values().stream()
@@ -67,15 +69,25 @@ final class TableShelf {
         /** All of them in order, given a reply for each that was missing, or nothing if one was refused. */
         Optional<List<GramTable>> fill(List<Reply> replies) {
             int next = 0;
-            List<GramTable> all = new ArrayList<>();
-            for (Shelved shelved : found) {
-                if (shelved == null) {
-                    shelved = shelve(missing.get(next), replies.get(next));
+            for (int i = 0; i < found.size(); i++) {
+                if (found.get(i) == null) {
+                    found.set(i, shelve(missing.get(next), replies.get(next)));
                     next++;
                 }
-                shelved.table.ifPresent(all::add);
             }
+            List<GramTable> all = tables();
             return all.size() == found.size() ? Optional.of(all) : Optional.empty();
+        }
+
+        /** Those that were not refused, once the order is filled. */
+        List<GramTable> tables() {
+            List<GramTable> all = new ArrayList<>();
+            found.forEach(shelved -> shelved.table.ifPresent(all::add));
+            return all;
+        }
+
+        Optional<LarkspurException> refusal() {
+            return found.stream().flatMap(shelved -> shelved.refusal.stream()).findFirst();
         }
     }
 }

@@ -16,6 +16,7 @@ import org.larkspur.site.disk.JsonFile;
  * @param markDir what a site with an old or empty disk must still know: its fence, and what it has published
  * @param keyDigestSecret a file of random bytes that all sites share and no coordinator holds
  * @param siteSecret a file of random bytes that only this site holds; it keys version names and admits publications
+ * @param partners where to dial for masked exchange; a site opens a port only if it finds its own name here
  * @param memoryBytes the budget for all that grows with rows
  * @param http where health, metrics and publication are served
  */
@@ -31,6 +32,7 @@ public record SiteConfig(
         Path keyDigestSecret,
         Path siteSecret,
         List<Coordinator> coordinators,
+        List<Partner> partners,
         long memoryBytes,
         int scanThreads,
         Http http) {
@@ -41,10 +43,14 @@ public record SiteConfig(
     /** @param name must be the name in the coordinator's certificate */
     public record Coordinator(String name, String host, int port) {}
 
+    /** @param name must be the name in the partner's certificate */
+    public record Partner(String name, String host, int port) {}
+
     public record Http(String host, int port) {}
 
     public SiteConfig {
         coordinators = List.copyOf(coordinators);
+        partners = List.copyOf(partners);
         if (memoryBytes <= 0 || scanThreads <= 0) {
             throw new IllegalArgumentException("memoryBytes and scanThreads must be positive");
         }

@@ -1,7 +1,10 @@
 package org.larkspur.site;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
@@ -10,6 +13,7 @@ import org.larkspur.protocol.link.LinkDialer;
 import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.gateway.Gateway;
+import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.scan.Evaluator;
 import org.larkspur.site.source.ImportException;
@@ -50,7 +54,18 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Ga
         SiteStore store = SiteStore.open(settings, config.sourceDir());
         Evaluator evaluator = new Evaluator(
                 config.scanThreads(), config.memoryBytes(), config.stateDir().resolve("spill"));
-        Gateway gateway = new Gateway(config.markDir(), store, policy, log, evaluator, Scheduler.system());
+        MaskedJoins joins = new MaskedJoins(
+                credentials,
+                config.partners().stream()
+                        .collect(Collectors.toMap(
+                                at -> new SiteId(at.name()),
+                                at -> InetSocketAddress.createUnresolved(at.host(), at.port()))),
+                store,
+                evaluator,
+                policy,
+                log,
+                Math.max(2, config.scanThreads()));
+        Gateway gateway = new Gateway(config.markDir(), store, policy, log, evaluator, joins, Scheduler.system());
         gateway.dial(
                 new LinkDialer(credentials),
                 config.coordinators().stream()

@@ -59,6 +59,7 @@ class SiteMainTest {
                     Files.writeString(root.resolve("shared.key"), "known to all the sites"),
                     Files.writeString(root.resolve("own.key"), "known only to this site"),
                     List.of(),
+                    List.of(),
                     64 << 20,
                     1,
                     new SiteConfig.Http("127.0.0.1", free.getLocalPort()));

@@ -2,21 +2,35 @@ package org.larkspur.algebra.catalog;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 
 /** The datasets of some sites, each site at one data version. */
 public final class Catalog {
     private final SortedMap<DatasetName, FederationMap> maps = new TreeMap<>();
 
+    private final Map<SiteId, MaskedTerms> optIns;
+
     public Catalog(Collection<Holding> holdings) {
+        this(holdings, Map.of());
+    }
+
+    public Catalog(Collection<Holding> holdings, Map<SiteId, MaskedTerms> optIns) {
+        this.optIns = Map.copyOf(optIns);
         holdings.stream()
                 .collect(Collectors.groupingBy(Holding::dataset))
                 .forEach((dataset, parts) -> maps.put(dataset, new FederationMap(dataset, parts)));
+    }
+
+    /** The sites that opt in to masked exchange. */
+    public Map<SiteId, MaskedTerms> optIns() {
+        return optIns;
     }
 
     public Collection<FederationMap> datasets() {

@@ -26,6 +26,22 @@ public enum Refusal implements Answer {
             ErrorCode.TOO_FEW_ROWS,
             "too few rows share this minimum or maximum",
             "Count the rows beyond a threshold instead."),
+    UNCERTIFIED_CELL(
+            ErrorCode.TOO_FEW_ROWS,
+            "a cell of this masked product cannot be shown to rest on enough rows, none of them dominant",
+            "Leave out one side's sparse or heavy-tailed columns, merge rare categories, or widen the cohort."),
+    OUT_OF_RANGE(
+            ErrorCode.NUMERICALLY_UNSTABLE,
+            "a column of this masked product has missing or infinite values, or does not fit the fixed-point range",
+            "Replace missing values, and rescale columns beyond 1e130 or below 1e-130."),
+    NOT_OPTED_IN(
+            ErrorCode.CROSS_SITE_ROWS,
+            "the site's policy does not allow masked exchange with the other site",
+            "The owners of both sites must opt in."),
+    PEER_LOST(
+            ErrorCode.SITE_UNREACHABLE,
+            "the site could not keep up a link to the other site of a masked product",
+            "Ask the two sites' operators to check that the partner's port can be reached."),
     DIFFERENT_KEYS(
             ErrorCode.KEY_MISMATCH,
             "the datasets do not have the same keys",

@@ -1,8 +1,8 @@
 package org.larkspur.cli.cluster;
 
 /** What may differ from one {@code cluster up} to the next. */
-public record Conditions(double rttMs, double mbit, long siteMemoryBytes) {
-    public static final Conditions STAND_IN = new Conditions(80, 1000, 64 << 20);
+public record Conditions(double rttMs, double mbit, long siteMemoryBytes, boolean maskedJoins) {
+    public static final Conditions STAND_IN = new Conditions(80, 1000, 64 << 20, false);
 
     public Conditions {
         if (!(rttMs >= 0 && mbit > 0 && siteMemoryBytes > 0)) {

@@ -34,7 +34,8 @@ public record Founding(Origin origin, int coordinators, int analysts) {
         List<String> names = IntStream.rangeClosed(1, coordinators)
                 .mapToObj(n -> "coordinator-" + n)
                 .toList();
-        SortedMap<String, Double> shares = placeData(folder, names);
+        List<DataFile> files = origin.files(folder.generated());
+        SortedMap<String, Double> shares = placeData(folder, files, names);
         Authority authority = Authority.create();
         String keyDigestSecret = Secrets.fresh();
         for (String site : shares.keySet()) {
@@ -42,7 +43,8 @@ public record Founding(Origin origin, int coordinators, int analysts) {
             authority.issueToSite(site).save(node.keys());
             PrivateFile.replace(node.keyDigestSecret(), keyDigestSecret);
             PrivateFile.replace(node.siteSecret(), Secrets.fresh());
-            SitePolicy.OPEN.write(node.policy());
+            (conditions.maskedJoins() ? SitePolicy.OPEN.withMaskedJoins(Set.of("*")) : SitePolicy.OPEN)
+                    .write(node.policy());
         }
         RunFolder.Node first = folder.node(names.getFirst());
         SortedMap<String, String> tokens = new TokenFile(first.tokens()).issue(analystNames());
@@ -51,11 +53,20 @@ public record Founding(Origin origin, int coordinators, int analysts) {
             Files.copy(first.tokens(), folder.node(name).tokens());
         }
         PrivateFile.replace(folder.authority(), Files.readString(first.keys().resolve(Credentials.AUTHORITY_FILE)));
-        return new Layout(origin.toString(), shares, names, tokens, Secrets.fresh(), conditions, 0, Set.of());
+        return new Layout(
+                origin.toString(),
+                shares,
+                SourceFiles.partners(files),
+                names,
+                tokens,
+                Secrets.fresh(),
+                conditions,
+                0,
+                Set.of());
     }
 
-    private SortedMap<String, Double> placeData(RunFolder folder, List<String> coordinatorNames) throws IOException {
-        List<DataFile> files = origin.files(folder.generated());
+    private SortedMap<String, Double> placeData(RunFolder folder, List<DataFile> files, List<String> coordinatorNames)
+            throws IOException {
         for (DataFile file : files) {
             checkName(file, coordinatorNames);
             SourceFiles.keep(file, folder.node(file.site()).source());

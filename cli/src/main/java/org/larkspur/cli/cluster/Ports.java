@@ -12,7 +12,7 @@ import org.larkspur.cli.CommandFailure;
  * A cluster's ports: one unbroken range, below those that the kernel hands to outgoing connections, so that a dead
  * node's ports are still free when it returns. The shaper holds the range's two ends, which keeps other clusters out.
  */
-record Ports(int first, List<String> coordinators, List<String> sites) {
+record Ports(int first, List<String> coordinators, List<String> sites, List<String> hosts) {
     static final String HOST = "127.0.0.1";
 
     private static final int LOWEST = 10_000;
@@ -40,13 +40,27 @@ record Ports(int first, List<String> coordinators, List<String> sites) {
         return firstOfSites() + sites.indexOf(site);
     }
 
+    /** Where a partner listens for masked exchange. */
+    int masked(String host) {
+        return firstOfSites() + sites.size() + hosts.indexOf(host) * (sites.size() + 1);
+    }
+
+    /** The shaper's port that leads there from another site. */
+    int maskedRoute(String site, String host) {
+        return masked(host) + 1 + sites.indexOf(site);
+    }
+
     /** The shaper's port that leads from a node to a coordinator. */
     int route(String node, String coordinator) {
         int caller = sites.contains(node) ? coordinators.size() + sites.indexOf(node) : coordinators.indexOf(node);
-        return firstOfSites() + sites.size() + caller * coordinators.size() + coordinators.indexOf(coordinator);
+        int firstOfRoutes = firstOfSites() + sites.size() + hosts.size() * (sites.size() + 1);
+        return firstOfRoutes + caller * coordinators.size() + coordinators.indexOf(coordinator);
     }
 
     List<Integer> ownedBy(String node) {
+        if (hosts.contains(node)) {
+            return List.of(metrics(node), masked(node));
+        }
         return sites.contains(node) ? List.of(metrics(node)) : List.of(api(node), hub(node), ledger(node));
     }
 
@@ -67,7 +81,7 @@ record Ports(int first, List<String> coordinators, List<String> sites) {
                 return candidate;
             }
             int start = ThreadLocalRandom.current().nextInt(LOWEST, FIRST_EPHEMERAL - (last() - first));
-            candidate = new Ports(start, coordinators, sites);
+            candidate = new Ports(start, coordinators, sites, hosts);
         }
         throw new CommandFailure("found no " + (last() - first + 1) + " free ports in a row");
     }

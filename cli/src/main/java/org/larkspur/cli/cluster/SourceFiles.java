@@ -7,8 +7,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.larkspur.cli.DataFile;
 
 /** A site's own hold on the files that it imports, so that it can rebuild a lost disk after the originals are gone. */
@@ -23,6 +25,22 @@ final class SourceFiles {
         } catch (IOException | UnsupportedOperationException otherFileSystem) {
             Files.copy(file.path(), kept);
         }
+    }
+
+    /** The sites that share none of their datasets with another. */
+    static List<String> partners(List<DataFile> files) {
+        Map<String, Long> holders =
+                files.stream().collect(Collectors.groupingBy(DataFile::dataset, Collectors.counting()));
+        Set<String> lenders = files.stream()
+                .filter(file -> holders.get(file.dataset()) > 1)
+                .map(DataFile::site)
+                .collect(Collectors.toSet());
+        return files.stream()
+                .map(DataFile::site)
+                .filter(site -> !lenders.contains(site))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Each site's largest file as a share of the largest dataset, going by the files' sizes. */

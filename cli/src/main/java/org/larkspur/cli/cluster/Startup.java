@@ -16,6 +16,7 @@ import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Folders;
 import org.larkspur.cli.Json;
+import org.larkspur.site.policy.PolicyFile;
 
 /** {@code cluster up}: founds a cluster or brings one back, and waits until jobs can run. If it fails, it stops what it started. */
 public final class Startup {
@@ -59,12 +60,23 @@ public final class Startup {
             LocalCluster cluster = LocalCluster.in(folder);
             Layout layout = cluster.layout().withCut(Set.of());
             if (!cluster.isAnythingRunning()) {
+                if (conditions.maskedJoins() && !layout.conditions().maskedJoins()) {
+                    optIn(layout.sites());
+                }
+                layout = layout.with(conditions, layout.firstPort());
                 layout = layout.with(conditions, layout.ports().orFreeOnes().first());
             } else if (!conditions.equals(layout.conditions())) {
                 throw new CommandFailure("the cluster is running with other settings; take it down first");
             }
             progress.println("Bringing the cluster back with the data that it had. 'cluster publish' changes that.");
             launch(layout);
+        }
+    }
+
+    private void optIn(List<String> sites) throws IOException {
+        for (String site : sites) {
+            Path policy = folder.node(site).policy();
+            new PolicyFile(policy).current().withMaskedJoins(Set.of("*")).write(policy);
         }
     }
 

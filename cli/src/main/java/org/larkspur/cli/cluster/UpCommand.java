@@ -58,7 +58,9 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--workers", paramLabel = "SITE=N", description = "Not built yet.")
     private Map<String, Integer> workers = new HashMap<>();
 
-    @Option(names = "--allow-masked-joins", description = "Not built yet.")
+    @Option(
+            names = "--allow-masked-joins",
+            description = "Every site opts in to masked exchange. See docs/partners.md.")
     private boolean allowMaskedJoins;
 
     private static final class Source {
@@ -109,10 +111,6 @@ final class UpCommand implements Callable<Integer> {
         if (!workers.isEmpty()) {
             throw new CommandFailure("--workers is not built yet: each site scans its data in its own process");
         }
-        if (allowMaskedJoins) {
-            throw new CommandFailure(
-                    "--allow-masked-joins is not built yet: what needs two sites' values in one row is refused");
-        }
     }
 
     private void checkSameCluster(Layout layout) {
@@ -132,6 +130,7 @@ final class UpCommand implements Callable<Integer> {
         return new Conditions(
                 rttMs.orElse(usual.rttMs()),
                 mbit.orElse(usual.mbit()),
-                siteMemory.map(ByteSize::bytes).orElse(usual.siteMemoryBytes()));
+                siteMemory.map(ByteSize::bytes).orElse(usual.siteMemoryBytes()),
+                allowMaskedJoins || usual.maskedJoins());
     }
 }

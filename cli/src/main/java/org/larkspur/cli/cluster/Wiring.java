@@ -35,6 +35,13 @@ record Wiring(RunFolder folder, Layout layout) {
                 }
             }
         }
+        for (String to : layout.hosts()) {
+            for (String from : layout.sites()) {
+                if (!from.equals(to)) {
+                    routes.add(new Network.Route(from, to, ports.maskedRoute(from, to), ports.masked(to), true));
+                }
+            }
+        }
         Conditions conditions = layout.conditions();
         return new Network(conditions.rttMs(), conditions.mbit(), ports.control(), layout.secret(), routes);
     }
@@ -82,6 +89,12 @@ record Wiring(RunFolder folder, Layout layout) {
                 node.siteSecret(),
                 layout.coordinators().stream()
                         .map(peer -> new SiteConfig.Coordinator(peer, Ports.HOST, ports.route(name, peer)))
+                        .toList(),
+                layout.hosts().stream()
+                        .map(host -> new SiteConfig.Partner(
+                                host,
+                                Ports.HOST,
+                                host.equals(name) ? ports.masked(host) : ports.maskedRoute(name, host)))
                         .toList(),
                 layout.conditions().siteMemoryBytes(),
                 cpuShare(name).threads(),

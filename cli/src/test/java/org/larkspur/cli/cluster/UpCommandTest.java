@@ -19,7 +19,6 @@ class UpCommandTest {
     @Test
     void saysPlainlyWhatIsNotBuilt() {
         up("--rows", 1000, "--workers", "lender-01=2").failed(Exit.FAILED, "--workers is not built");
-        up("--rows", 1000, "--allow-masked-joins").failed(Exit.FAILED, "--allow-masked-joins is not built");
         assertThat(scratch.resolve("run")).doesNotExist();
     }
 

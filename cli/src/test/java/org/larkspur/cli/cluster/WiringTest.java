@@ -21,6 +21,7 @@ class WiringTest {
     private final Layout layout = new Layout(
             "--rows 1",
             new TreeMap<>(Map.of("bank", 0.75, "union", 0.25)),
+            List.of(),
             COORDINATORS,
             new TreeMap<>(),
             "secret",

@@ -14,11 +14,13 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.link.Dialer;
 import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.gateway.Gateway;
+import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.scan.Evaluator;
@@ -30,6 +32,8 @@ import org.larkspur.site.store.StoreSettings;
 
 /** A real site, from store to gateway, with rows that a test can sum for itself. */
 final class TestSite implements AutoCloseable {
+    private static final Authority AUTHORITY = Authority.create();
+
     static final int ROWS = 200;
     static final int COLS = 3;
 
@@ -69,7 +73,10 @@ final class TestSite implements AutoCloseable {
         store = SiteStore.open(settings, Map.of(dataset, rows(0)));
         log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
         evaluator = new Evaluator(1, 16 << 20, root.resolve("spill"));
-        gateway = new Gateway(marks, store, new PolicyFile(policyFile()), log, evaluator, scheduler);
+        PolicyFile policy = new PolicyFile(policyFile());
+        MaskedJoins joins =
+                new MaskedJoins(AUTHORITY.issueToSite(id.name()), Map.of(), store, evaluator, policy, log, 1);
+        gateway = new Gateway(marks, store, policy, log, evaluator, joins, scheduler);
         gateway.dial(dialer, coordinators);
     }
 

@@ -15,6 +15,7 @@ import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Planner;
 import org.larkspur.planner.cost.Conditions;
+import org.larkspur.planner.masked.MaskedProduct;
 
 /** Runs scripts over the consortium, and returns a result only if its accuracy can be vouched for. */
 public final class Driver implements Engine {
@@ -33,6 +34,11 @@ public final class Driver implements Engine {
             @Override
             public boolean shares(Fragment.Moments moments) {
                 return consortium.shares(moments);
+            }
+
+            @Override
+            public boolean holds(MaskedProduct product) {
+                return consortium.holds(product);
             }
         };
     }

@@ -8,6 +8,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.planner.masked.MaskedProduct;
 
 /** All the sites, as the leading coordinator knows them. */
 public interface Consortium {
@@ -19,6 +20,11 @@ public interface Consortium {
 
     /** Whether a job that asked for these moments now would probably share a table that is built, or being built. */
     boolean shares(Fragment.Moments moments);
+
+    /** Whether a job that asked for this masked product now would find all of it built. */
+    default boolean holds(MaskedProduct product) {
+        return false;
+    }
 
     /**
      * Pins, in one round trip, the current version at every site that holds one of the datasets.

@@ -10,16 +10,20 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.masked.Pairing;
+import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Identifiers;
@@ -47,6 +51,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     private final MomentCopies copies;
     private final AwakeClock clock;
     private final Handover handover;
+    private final MaskedBuilds masked;
     private final Scheduler.Repetition ticking;
     private volatile long term = FOLLOWING;
     private volatile CountDownLatch nextTick = new CountDownLatch(1);
@@ -58,6 +63,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         this.copies =
                 new MomentCopies(Math.min(MAX_COPY_BYTES, Runtime.getRuntime().maxMemory() / 4));
         this.handover = new Handover(register, members.values(), scheduler);
+        this.masked = new MaskedBuilds(this, register);
         this.ticking = scheduler.every(AwakeClock.TICK, this::tick);
     }
 
@@ -68,6 +74,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         }
         stepDown();
         handover.takeOver();
+        masked.takeOver();
         term = newTerm;
         beat();
     }
@@ -92,6 +99,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     public Optional<String> waitingFor(AttemptId attempt) {
         return Optional.ofNullable(attempts.get(attempt))
                 .flatMap(RoundTrips::waitingFor)
+                .or(() -> masked.waitingFor(attempt))
                 .or(() -> unannounced().map(member -> member.site() + ", which has not yet said what it holds"));
     }
 
@@ -108,9 +116,12 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
             Thread.currentThread().interrupt();
             throw new LarkspurException(ErrorCode.CANCELLED, "the wait for the sites was cut short", "Try again.");
         }
-        return new Catalog(members().stream()
-                .flatMap(member -> member.announcement().orElseThrow().holdings().stream())
-                .toList());
+        List<Announcement> all = announcements();
+        return new Catalog(
+                all.stream()
+                        .flatMap(announcement -> announcement.holdings().stream())
+                        .toList(),
+                Announcement.optIns(all));
     }
 
     @Override
@@ -130,12 +141,30 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     }
 
     @Override
+    public boolean holds(MaskedProduct product) {
+        Map<SiteId, MaskedTerms> optIns = Announcement.optIns(announcements());
+        return product.holdouts(optIns).isEmpty()
+                && Pairing.of(
+                                product,
+                                site -> member(site)
+                                        .announcement()
+                                        .orElseThrow()
+                                        .version(),
+                                optIns)
+                        .stream()
+                        .allMatch(masked::has);
+    }
+
+    @Override
     public Federation open(AttemptId attempt, Submission submission, Set<DatasetName> datasets)
             throws InterruptedException {
-        RoundTrips trips = enrol(attempt);
+        RoundTrips trips = enrol(attempt, 0);
         try {
             SortedMap<SiteId, Announcement> pinned = new Pinning(this, trips, submission, datasets).run();
-            return new PinnedSites(trips, recentMoments, submission.analyst(), pinned, datasets);
+            PinnedSites sites = new PinnedSites(trips, recentMoments, submission.analyst(), pinned, datasets);
+            return sites.catalog().optIns().isEmpty()
+                    ? sites
+                    : new JoinedSites(sites, masked, attempt, submission.analyst());
         } catch (InterruptedException | RuntimeException e) {
             trips.close();
             throw e;
@@ -169,6 +198,14 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
 
     long term() {
         return term;
+    }
+
+    AwakeClock clock() {
+        return clock;
+    }
+
+    Stream<AttemptId> attempts() {
+        return attempts.keySet().stream();
     }
 
     Collection<Member> members() {
@@ -208,17 +245,23 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         }
     }
 
+    private List<Announcement> announcements() {
+        return members().stream()
+                .flatMap(member -> member.announcement().stream())
+                .toList();
+    }
+
     private Optional<Member> unannounced() {
         return members().stream()
                 .filter(member -> member.announcement().isEmpty())
                 .findFirst();
     }
 
-    private synchronized RoundTrips enrol(AttemptId attempt) throws InterruptedException {
+    synchronized RoundTrips enrol(AttemptId attempt, long firstStep) throws InterruptedException {
         if (term == FOLLOWING) {
             throw deposed();
         }
-        RoundTrips trips = new RoundTrips(this, attempt, term);
+        RoundTrips trips = new RoundTrips(this, attempt, term, firstStep);
         if (attempts.putIfAbsent(attempt, trips) != null) {
             throw new IllegalStateException(attempt + " is open already");
         }

@@ -64,6 +64,7 @@ final class Inbound implements Link.Listener {
             case OPENED -> opened(reply);
             case ANSWERS -> answered(reply);
             case REFUSED -> new Reply.Refused(Refusal.valueOf(reply.getRefused()));
+            case SHARE -> new Reply.Shared(new DataVersion(reply.getVersion()), reply.getShare());
             case BUSY -> new Reply.Busy();
             case OUTCOME_NOT_SET -> throw new IllegalArgumentException("a reply that says nothing");
         };
@@ -98,6 +99,6 @@ final class Inbound implements Link.Listener {
         }
         return answers.size() < reply.getAnswers().getEachCount()
                 ? new Reply.CopyLost()
-                : new Reply.Answered(new DataVersion(reply.getVersion()), answers);
+                : new Reply.Answered(new DataVersion(reply.getVersion()), answers, reply.getReusedList());
     }
 }

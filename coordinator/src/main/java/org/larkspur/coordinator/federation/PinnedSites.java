@@ -48,9 +48,11 @@ final class PinnedSites implements Federation {
         Map<SiteId, DataVersion> bySite = new LinkedHashMap<>();
         pinned.forEach((site, announcement) -> bySite.put(site, announcement.version()));
         this.versions = Collections.unmodifiableMap(bySite);
-        this.catalog = new Catalog(pinned.values().stream()
-                .flatMap(announcement -> announcement.holdingsOf(datasets).stream())
-                .toList());
+        this.catalog = new Catalog(
+                pinned.values().stream()
+                        .flatMap(announcement -> announcement.holdingsOf(datasets).stream())
+                        .toList(),
+                Announcement.optIns(pinned.values()));
     }
 
     static LarkspurException misbehaved(SiteId site) {
@@ -72,6 +74,12 @@ final class PinnedSites implements Federation {
 
     @Override
     public Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) throws InterruptedException {
+        return exchange(work, Map.of());
+    }
+
+    /** @param reuses masked products, which the job may use only if this returns */
+    Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work, Map<SiteId, List<Wire.Reuse>> reuses)
+            throws InterruptedException {
         if (!versions.keySet().containsAll(work.keySet())) {
             throw new IllegalArgumentException(
                     "work for " + work.keySet() + ", but only " + versions.keySet() + " are pinned");
@@ -87,9 +95,12 @@ final class PinnedSites implements Federation {
                     .setStamp(stamp)
                     .setAnalyst(analyst.name())
                     .setVersion(versions.get(site).name())
-                    .setInFull(inFull);
+                    .setInFull(inFull)
+                    .addAllReuses(reuses.getOrDefault(site, List.of()));
             return encoded.get(site).message(head, mirror);
         });
+        reuses.forEach((site, asked) ->
+                requireConfirmed(site, asked, complete.outcomes().get(site)));
         Map<SiteId, List<Answer>> answers = new LinkedHashMap<>();
         complete.outcomes()
                 .forEach((site, outcome) ->
@@ -118,7 +129,7 @@ final class PinnedSites implements Federation {
     private List<Answer> checked(SiteId site, List<Fragment> fragments, Reply.Outcome outcome) {
         return switch (outcome) {
             case Reply.Refused(Refusal refusal) -> Collections.nCopies(fragments.size(), refusal);
-            case Reply.Answered(DataVersion version, List<Answer> answers) -> {
+            case Reply.Answered(DataVersion version, List<Answer> answers, List<Wire.Hash> _) -> {
                 if (!version.equals(versions.get(site))) {
                     throw Refusal.VERSION_GONE.by(site);
                 }
@@ -128,8 +139,19 @@ final class PinnedSites implements Federation {
                 }
                 yield answers;
             }
-            case Reply.Opened _, Reply.Busy _, Reply.CopyLost _ -> throw misbehaved(site);
+            case Reply.Opened _, Reply.Shared _, Reply.Busy _, Reply.CopyLost _ -> throw misbehaved(site);
         };
+    }
+
+    private static void requireConfirmed(SiteId site, List<Wire.Reuse> reuses, Reply.Outcome outcome) {
+        if (outcome instanceof Reply.Refused(Refusal refusal)) {
+            throw refusal.by(site);
+        }
+        if (!(outcome instanceof Reply.Answered answered
+                && answered.reused()
+                        .equals(reuses.stream().map(Wire.Reuse::getSide).toList()))) {
+            throw misbehaved(site);
+        }
     }
 
     private static boolean fits(Answer answer, Fragment fragment) {

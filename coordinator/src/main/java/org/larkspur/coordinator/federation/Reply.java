@@ -6,6 +6,7 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
+import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 
 /** What one site said to one try. The site is the one in the link's certificate: no message names it. */
@@ -14,7 +15,11 @@ record Reply(SiteId site, Stamp stamp, Outcome outcome, int bytes) {
 
     record Opened(Announcement pinned) implements Outcome {}
 
-    record Answered(DataVersion version, List<Answer> answers) implements Outcome {}
+    /** @param reused the sides of the masked products that the site confirmed */
+    record Answered(DataVersion version, List<Answer> answers, List<Wire.Hash> reused) implements Outcome {}
+
+    /** A site's share of a masked product. */
+    record Shared(DataVersion version, Wire.Share share) implements Outcome {}
 
     /** The whole request, and not one fragment of it. */
     record Refused(Refusal refusal) implements Outcome {}

@@ -40,7 +40,8 @@ final class RoundTrips {
     private volatile Tally open;
     private volatile List<SiteId> busy = List.of();
 
-    RoundTrips(Hub hub, AttemptId attempt, long term) {
+    RoundTrips(Hub hub, AttemptId attempt, long term, long firstStep) {
+        this.nextStep = firstStep;
         this.hub = hub;
         this.attempt = attempt;
         this.term = term;

@@ -389,6 +389,8 @@ components:
         bytes_to_sites: {type: integer}
         passes: {type: integer, description: At the busiest site.}
         memory_bytes: {type: integer, description: At the busiest site.}
+        masked_bytes: {type: integer, description: Between the sites; for the masked products that are not built yet.}
+        masked_seconds: {type: number, description: Their wire time on the busiest link. It is part of the seconds.}
         seconds: {type: number}
 
     Dataset:

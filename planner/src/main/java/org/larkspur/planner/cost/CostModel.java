@@ -13,6 +13,8 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.TableKey;
+import org.larkspur.planner.masked.MaskedProduct;
+import org.larkspur.planner.masked.MaskedTraffic;
 import org.larkspur.planner.rewrite.Residence;
 import org.larkspur.planner.rewrite.SiteGroups;
 
@@ -71,6 +73,7 @@ public final class CostModel {
         private final Set<TableKey> atCentre = new HashSet<>();
         private final Set<TableKey> atSites = new HashSet<>();
         private final List<Load> round = new ArrayList<>();
+        private final MaskedTraffic masked = new MaskedTraffic();
         private long roundTrips;
         private long bytesFromSites;
         private long bytesToSites;
@@ -98,12 +101,24 @@ public final class CostModel {
                         boolean squared =
                                 decision.sumsFromSquare() && need.key().isMargin();
                         if (atCentre.add(squared ? need.key().square() : need.key())) {
-                            round.add(loadOf(decision.tableFor(need)));
+                            build(decision.tableFor(need, groups));
                         }
                         seconds += 4 * need.cells() / CENTRAL_FLOPS_PER_SECOND;
                     }
                 }
             }
+        }
+
+        private void build(Coverage table) {
+            if (groups.together(table.key().datasets())) {
+                round.add(loadOf(table));
+                return;
+            }
+            MaskedProduct product = MaskedProduct.of(table.fragment(), groups).orElseThrow();
+            if (!shared.computeIfAbsent(table, _ -> conditions.holds(product))) {
+                masked.add(product);
+            }
+            round.add(Load.ofTable(table, product.callers()).confirmed());
         }
 
         void endRound() {
@@ -136,13 +151,16 @@ public final class CostModel {
 
         /** Adds the round trip that pins the versions. */
         Explanation.Estimate total() {
+            double wireTime = masked.seconds(conditions::rates);
             return new Explanation.Estimate(
                     roundTrips + 1,
                     bytesFromSites,
                     bytesToSites,
                     passes,
                     mostRows * columnsKept * Double.BYTES,
-                    seconds + latency);
+                    seconds + latency + wireTime,
+                    masked.bytes(),
+                    wireTime);
         }
     }
 }

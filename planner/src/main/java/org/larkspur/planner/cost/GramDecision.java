@@ -5,6 +5,8 @@ import java.util.Map;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.TableKey;
+import org.larkspur.planner.masked.MaskedProduct;
+import org.larkspur.planner.rewrite.SiteGroups;
 
 /**
  * How the linear aggregates of one call site are answered.
@@ -23,14 +25,15 @@ public record GramDecision(GramPlace place, Map<RowExpr, BitSet> columns, boolea
         return new GramDecision(place, columns, sumsFromSquare);
     }
 
-    /** The table to build so as to meet this need and the ones to come. */
-    public Coverage tableFor(Coverage need) {
+    /** The table to build so as to meet this need and the ones to come. Masked columns are too dear to add on a guess. */
+    public Coverage tableFor(Coverage need, SiteGroups groups) {
         Coverage table = sumsFromSquare && need.key().isMargin() ? need.square() : need;
         TableKey key = table.key();
-        return table.union(new Coverage(
-                        key,
-                        columns.getOrDefault(key.left(), table.left()),
-                        columns.getOrDefault(key.right(), table.right())))
-                .rounded();
+        Coverage wanted = table.union(new Coverage(
+                key, columns.getOrDefault(key.left(), table.left()), columns.getOrDefault(key.right(), table.right())));
+        if (groups.together(key.datasets())) {
+            return wanted.rounded();
+        }
+        return MaskedProduct.of(wanted.fragment(), groups).isPresent() ? wanted : need;
     }
 }

@@ -3,7 +3,9 @@ package org.larkspur.planner.linear;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
@@ -22,7 +24,16 @@ public final class Bilinear {
         TRACE
     }
 
-    private record Block(Coverage needs, Line[] left, Line[] right, boolean swapped) {}
+    private record Block(Coverage needs, Line[] left, Line[] right, boolean swapped) {
+        /** The lines over the table's left atom. */
+        Line[] first() {
+            return swapped ? right : left;
+        }
+
+        Line[] second() {
+            return swapped ? left : right;
+        }
+    }
 
     private final List<Block> blocks = new ArrayList<>();
     private final Part part;
@@ -55,17 +66,42 @@ public final class Bilinear {
      * @return nothing if a cell that it needs was withheld, or if too many digits cancel
      */
     public Optional<Matrix> evaluate(List<GramTable> tables) {
+        return evaluate(tables, Map.of());
+    }
+
+    /** The blocks that need a cell which their table lacks. */
+    public List<Patch> patches(List<GramTable> tables) {
+        List<Patch> patches = new ArrayList<>();
+        for (int b = 0; b < blocks.size(); b++) {
+            Block block = blocks.get(b);
+            double[] sum = {0};
+            tables.get(b).contract(block.first(), block.second(), part != Part.WHOLE, (_, _, value) -> sum[0] += value);
+            if (Double.isNaN(sum[0])) {
+                patches.add(new Patch(b, block.needs.key(), block.first(), block.second()));
+            }
+        }
+        return patches;
+    }
+
+    /** @param patched the value of each patch's fragment */
+    public Optional<Matrix> evaluate(List<GramTable> tables, Map<Patch, Matrix> patched) {
+        Map<Integer, Matrix> fromRows = new HashMap<>();
+        patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
         double[] cells = new double[part == Part.WHOLE ? leftCols * rightCols : leftCols];
         double[] squares = new double[leftCols];
         for (int b = 0; b < blocks.size(); b++) {
             Block block = blocks.get(b);
             GramTable table = tables.get(b);
-            Line[] first = block.swapped ? block.right : block.left;
-            Line[] second = block.swapped ? block.left : block.right;
-            table.contract(first, second, part != Part.WHOLE, (i, j, value) -> {
+            Line[] first = block.first();
+            GramTable.CellSink sink = (i, j, value) -> {
                 int whole = block.swapped ? j * rightCols + i : i * rightCols + j;
                 cells[part == Part.WHOLE ? whole : i] += value;
-            });
+            };
+            if (fromRows.containsKey(b)) {
+                pour(fromRows.get(b), sink);
+                continue;
+            }
+            table.contract(first, block.second(), part != Part.WHOLE, sink);
             if (sumOfSquares
                     && block.needs.key().left().equals(block.needs.key().right())) {
                 Arrays.setAll(squares, col -> squares[col] + table.squaresWithoutCancellation(first[col]));
@@ -92,6 +128,16 @@ public final class Bilinear {
             }
         }
         return cells;
+    }
+
+    private void pour(Matrix cells, GramTable.CellSink sink) {
+        for (int i = 0; i < cells.rows(); i++) {
+            for (int j = 0; j < cells.cols(); j++) {
+                if (part == Part.WHOLE || i == j) {
+                    sink.add(i, j, cells.get(i, j));
+                }
+            }
+        }
     }
 
     private static Block block(Cohort cohort, Term l, Line[] leftLines, Term r, Line[] rightLines) {

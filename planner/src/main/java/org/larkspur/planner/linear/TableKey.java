@@ -1,7 +1,12 @@
 package org.larkspur.planner.linear;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 
@@ -20,6 +25,12 @@ public record TableKey(Cohort cohort, RowExpr left, RowExpr right, RowExpr weigh
     /** Whether only an atom's sums are wanted. Its {@link #square} has them too. */
     public boolean isMargin() {
         return right.equals(RowExpr.ONE);
+    }
+
+    public Set<DatasetName> datasets() {
+        List<RowExpr> roots = new ArrayList<>(cohort.filters());
+        Collections.addAll(roots, left, right, weight);
+        return RowExpr.datasetsOf(roots);
     }
 
     public TableKey square() {

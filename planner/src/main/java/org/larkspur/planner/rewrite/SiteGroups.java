@@ -8,10 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.larkspur.algebra.ErrorCode;
-import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -69,20 +68,8 @@ public final class SiteGroups {
                         : fragment.with(new Cohort(base, cohort.filters()), fragment.operands()));
     }
 
-    public LarkspurException crossSiteRows(Fragment fragment) {
-        String operator = switch (fragment) {
-            case Fragment.Sums _ -> "sum";
-            case Fragment.Extremes _ -> "minimum or maximum";
-            case Fragment.Cross _, Fragment.Moments _, Fragment.KeptGramProduct _ -> "product (%*%)";
-        };
-        String places = RowExpr.datasetsOf(fragment.roots()).stream()
-                .sorted()
-                .map(dataset -> "'" + dataset + "' at " + describe(of(dataset).sites()))
-                .collect(Collectors.joining(", "));
-        return new LarkspurException(
-                ErrorCode.CROSS_SITE_ROWS,
-                "this " + operator + " needs values from different sites in one row: " + places,
-                "Column statistics of joined data do run, and so does any model on one side's columns alone.");
+    public Map<SiteId, MaskedTerms> optIns() {
+        return catalog.optIns();
     }
 
     public static String describe(List<SiteId> sites) {

@@ -3,10 +3,16 @@ package org.larkspur.protocol.codec;
 import static org.larkspur.protocol.codec.Messages.require;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -16,8 +22,9 @@ import org.larkspur.protocol.Wire;
  * What a site holds at one version.
  *
  * @param logSeq how long its boundary log was then, which puts its announcements in order
+ * @param masked empty unless the site opts in to masked exchange
  */
-public record Announcement(DataVersion version, List<Holding> holdings, long logSeq) {
+public record Announcement(DataVersion version, List<Holding> holdings, long logSeq, Optional<MaskedTerms> masked) {
     public Announcement {
         holdings = List.copyOf(holdings);
         require(
@@ -38,7 +45,11 @@ public record Announcement(DataVersion version, List<Holding> holdings, long log
                     holding.getMeanKey(),
                     new KeyDigest(holding.getKeysHigh(), holding.getKeysLow())));
         }
-        return new Announcement(new DataVersion(announcement.getVersion()), holdings, announcement.getLogSeq());
+        Optional<MaskedTerms> masked = Optional.of(announcement.getMasked())
+                .filter(_ -> announcement.hasMasked())
+                .map(terms ->
+                        new MaskedTerms(Set.copyOf(terms.getPeersList()), terms.getListens(), terms.getThreshold()));
+        return new Announcement(new DataVersion(announcement.getVersion()), holdings, announcement.getLogSeq(), masked);
     }
 
     public Wire.Announcement encode() {
@@ -53,7 +64,21 @@ public record Announcement(DataVersion version, List<Holding> holdings, long log
                     .setKeysHigh(holding.keys().high())
                     .setKeysLow(holding.keys().low()));
         }
+        masked.ifPresent(terms -> announcement.setMasked(Wire.MaskedTerms.newBuilder()
+                .addAllPeers(new TreeSet<>(terms.peers()))
+                .setListens(terms.listens())
+                .setThreshold(terms.threshold())));
         return announcement.build();
+    }
+
+    /** The opt-ins among some sites' announcements. */
+    public static Map<SiteId, MaskedTerms> optIns(Collection<Announcement> announcements) {
+        Map<SiteId, MaskedTerms> optIns = new HashMap<>();
+        for (Announcement announcement : announcements) {
+            announcement.masked.ifPresent(
+                    terms -> announcement.holdings.forEach(holding -> optIns.put(holding.site(), terms)));
+        }
+        return optIns;
     }
 
     public List<Holding> holdingsOf(Set<DatasetName> datasets) {

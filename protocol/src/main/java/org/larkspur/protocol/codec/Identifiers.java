@@ -33,7 +33,7 @@ public final class Identifiers {
         return new Stamp(decode(stamp.getAttempt()), stamp.getStep(), stamp.getTryNumber());
     }
 
-    static Wire.Hash encode(Lineage lineage) {
+    public static Wire.Hash encode(Lineage lineage) {
         return Wire.Hash.newBuilder()
                 .setA(lineage.a())
                 .setB(lineage.b())
@@ -42,7 +42,7 @@ public final class Identifiers {
                 .build();
     }
 
-    static Lineage decode(Wire.Hash hash) {
+    public static Lineage decode(Wire.Hash hash) {
         return new Lineage(hash.getA(), hash.getB(), hash.getC(), hash.getD());
     }
 }

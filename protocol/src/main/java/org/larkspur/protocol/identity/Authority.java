@@ -37,6 +37,9 @@ import org.bouncycastle.util.IPAddress;
 
 /** The consortium's certificate authority. A running node needs only its {@link Credentials}, never this. */
 public final class Authority {
+    /** A partner takes other sites' calls. That makes no site a coordinator, since every caller checks the role. */
+    private static final KeyPurposeId[] BOTH_ENDS = {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
+
     public static final String KEY_FILE = "ca-key.pem";
 
     private static final X500Name NAME = new X500Name("CN=Larkspur consortium");
@@ -115,20 +118,12 @@ public final class Authority {
             X509v3CertificateBuilder draft = draft(subject, nodeKey, certificate.getPublicKey())
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes(node.role())))
+                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(BOTH_ENDS))
                     .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
             return sign(draft, key);
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
             throw new IllegalStateException("cannot issue a certificate to " + node.name(), e);
         }
-    }
-
-    /** A site only ever dials, so its certificate is of no use to a server. */
-    private static KeyPurposeId[] purposes(Role role) {
-        return switch (role) {
-            case SITE -> new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
-            case COORDINATOR -> new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
-        };
     }
 
     static KeyPair newKeys() {

@@ -28,6 +28,7 @@ public final class Audit {
     private final LogFolder folder;
     private final Anchors anchors;
     private final Receipts receipts = new Receipts();
+    private final OptIns optIns = new OptIns();
     private final List<Findings.Problem> problems = new ArrayList<>();
     /** Heads that the chain must still pass through, by who vouches for them. */
     private final Map<String, LogHead> awaited = new LinkedHashMap<>();
@@ -112,7 +113,7 @@ public final class Audit {
         }
         head = line.map(Line::head).orElseGet(() -> new LogHead(head.seq() + 1, Sha256.hex(bytes)));
         if (json.isObject()) {
-            LineRules.breach(json).ifPresent(breach -> report(place, breach));
+            optIns.breach(json).or(() -> LineRules.breach(json)).ifPresent(breach -> report(place, breach));
             receipts.add(json);
             if (site.isEmpty()) {
                 site = json.path("site").asText();

@@ -28,7 +28,14 @@ record Line(byte[] bytes, String prev, LogHead head) {
     /** All that a line says of its release. This part needs no place in the chain, so callers can write it at once. */
     static String describe(Release release) {
         StringBuilder json = new StringBuilder(400);
-        text(json, "kind", release.kind() == Release.Kind.AGGREGATE ? "aggregate" : "control");
+        text(
+                json,
+                "kind",
+                switch (release.kind()) {
+                    case AGGREGATE -> "aggregate";
+                    case CONTROL -> "control";
+                    case MASKED -> "masked";
+                });
         text(json, "what", release.what());
         text(json, "to", release.to());
         if (release.purpose().isPresent()) {

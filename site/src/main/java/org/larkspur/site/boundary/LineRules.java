@@ -30,7 +30,10 @@ final class LineRules {
                         ? Optional.empty()
                         : Optional.of("an aggregate rests on fewer than " + SitePolicy.LEAST_THRESHOLD + " rows");
             }
-            case "masked" -> Optional.of("masked rows left, and no opt-in is recorded");
+            case "masked" ->
+                texts(line, "analyst", "job", "version", "fragment")
+                        ? Optional.empty()
+                        : Optional.of("masked rows left without an analyst, job, version or fragment");
             default -> Optional.of("its kind is unknown");
         };
     }

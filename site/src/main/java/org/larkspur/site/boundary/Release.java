@@ -22,9 +22,17 @@ public record Release(
         OptionalLong minRows,
         byte[] payload) {
 
+    /** The line with which this site tells a peer that its policy allows one masked exchange. */
+    public static final String OWN_OPT_IN = "own opt-in";
+
+    /** The line with which it answers, once the peer has said the same over mutual TLS. */
+    public static final String PEERS_OPT_IN = "peer's opt-in";
+
     public enum Kind {
         AGGREGATE,
-        CONTROL
+        CONTROL,
+        /** Rows under one-time masks, for another site. */
+        MASKED
     }
 
     /** The gate has checked all this. Checking again means that no bug there can write a line that fails the audit. */
@@ -33,7 +41,7 @@ public record Release(
             throw new IllegalArgumentException("a release rests on too few rows");
         }
         if (kind == Kind.CONTROL ? cells != 0 || minRows.isPresent() : purpose.isEmpty() || cells < 0) {
-            throw new IllegalArgumentException("only an aggregate has cells, and it must have a purpose");
+            throw new IllegalArgumentException("a control message has no cells, and cells must have a purpose");
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -24,13 +25,15 @@ import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.gate.Cleared;
 import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.masked.Assignment;
+import org.larkspur.site.masked.Share;
 import org.larkspur.site.scan.ScanGauges;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
 /**
  * One message on its way out, cut into the parts that each get a line in the boundary log. The factories below are all
- * that a site can say. Cells get into one only from a {@link Cleared}, and free text not at all.
+ * that a site can say. Cells get into one only from a {@link Cleared} or a {@link Share}, and free text not at all.
  */
 final class Dispatch {
     /** A larger reply would delay the iterations behind it by more than half a millisecond. */
@@ -44,9 +47,9 @@ final class Dispatch {
         this.releases = releases;
     }
 
-    static Dispatch announcement(String to, Snapshot snapshot, LogHead head) {
+    static Dispatch announcement(String to, Snapshot snapshot, LogHead head, Optional<MaskedTerms> masked) {
         Wire.FromSite message = Wire.FromSite.newBuilder()
-                .setAnnouncement(announce(snapshot, head))
+                .setAnnouncement(announce(snapshot, head, masked))
                 .build();
         return control(Release.control(to, "announcement", message.toByteArray()));
     }
@@ -66,9 +69,10 @@ final class Dispatch {
     }
 
     /** @param unannounced the pinned version, unless it is the one that the coordinator last heard of */
-    static Dispatch opened(String to, Purpose purpose, Optional<Snapshot> unannounced, LogHead head) {
+    static Dispatch opened(
+            String to, Purpose purpose, Optional<Snapshot> unannounced, LogHead head, Optional<MaskedTerms> masked) {
         Wire.Opened.Builder opened = Wire.Opened.newBuilder();
-        unannounced.ifPresent(snapshot -> opened.setPinned(announce(snapshot, head)));
+        unannounced.ifPresent(snapshot -> opened.setPinned(announce(snapshot, head, masked)));
         return control(
                 to,
                 "opened",
@@ -122,6 +126,48 @@ final class Dispatch {
         }
         boolean bulky = bytes > BULK_BYTES || verdicts.stream().anyMatch(Dispatch::isBulky);
         return new Dispatch(bulky ? Lane.BULK : Lane.MAIN, releases);
+    }
+
+    static Dispatch refusal(String to, Assignment assignment, Refusal refusal) {
+        return control(
+                to,
+                refusal.name(),
+                assignment.purpose(),
+                stamped(assignment.stamp()).setRefused(refusal.name()));
+    }
+
+    static Dispatch share(String to, Assignment assignment, Share share) {
+        Purpose purpose = assignment.purpose();
+        Wire.Reply.Builder reply =
+                stamped(assignment.stamp()).setVersion(purpose.version().name()).setShare(share.message());
+        return new Dispatch(
+                Lane.BULK,
+                List.of(new Release(
+                        Release.Kind.AGGREGATE,
+                        to,
+                        "share",
+                        Optional.of(purpose),
+                        Optional.of(assignment.side().lineage()),
+                        share.cells(),
+                        share.minRows(),
+                        bytesOf(reply))));
+    }
+
+    /** The same answers, and a confirmation of each masked product that the step uses again. */
+    Dispatch confirming(String to, Purpose purpose, List<Wire.Reuse> reuses) {
+        if (reuses.isEmpty()) {
+            return this;
+        }
+        List<Release> all = new ArrayList<>(releases);
+        for (Wire.Reuse reuse : reuses) {
+            all.add(Release.control(
+                    to,
+                    "confirmation",
+                    purpose,
+                    Optional.of(Identifiers.decode(reuse.getSide())),
+                    bytesOf(Wire.Reply.newBuilder().addReused(reuse.getSide()))));
+        }
+        return new Dispatch(lane, all);
     }
 
     static boolean isBulky(Verdict verdict) {
@@ -182,12 +228,12 @@ final class Dispatch {
         }
     }
 
-    private static Wire.Announcement announce(Snapshot snapshot, LogHead head) {
+    private static Wire.Announcement announce(Snapshot snapshot, LogHead head, Optional<MaskedTerms> masked) {
         List<Holding> holdings = snapshot.tables().values().stream()
                 .map(Table::holding)
                 .sorted(Comparator.comparing(Holding::dataset))
                 .toList();
-        return new Announcement(snapshot.version(), holdings, head.seq()).encode();
+        return new Announcement(snapshot.version(), holdings, head.seq(), masked).encode();
     }
 
     private static Dispatch control(String to, String what, Purpose purpose, Wire.Reply.Builder reply) {

@@ -11,6 +11,7 @@ import org.larkspur.protocol.link.Dialer;
 import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.scan.Evaluator;
 import org.larkspur.site.store.SiteStore;
@@ -26,20 +27,24 @@ public final class Gateway implements AutoCloseable {
     private final AwakeClock clock;
     private final Attempts attempts;
     private final Condition condition;
+    private final MaskedJoins joins;
     private final Map<Endpoint, Call> calls = new ConcurrentHashMap<>();
     private Runnable stopDialling = () -> {};
     private boolean closed;
 
-    /** @param markFolder outlives the state disk */
+    /** @param markFolder outlives the state disk
+     * @param joins is closed with the gateway */
     public Gateway(
             Path markFolder,
             SiteStore store,
             PolicyFile policy,
             BoundaryLog log,
             Evaluator evaluator,
+            MaskedJoins joins,
             Scheduler scheduler)
             throws IOException {
         this.log = log;
+        this.joins = joins;
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
         this.attempts = new Attempts(new Fence(markFolder), store, policy, evaluator, clock);
@@ -63,6 +68,7 @@ public final class Gateway implements AutoCloseable {
         calls.values().forEach(call -> call.session().close());
         stopDialling.run();
         attempts.closeAll();
+        joins.close();
     }
 
     private synchronized void tick(Dialer dialer) {
@@ -83,7 +89,7 @@ public final class Gateway implements AutoCloseable {
 
     private void call(Dialer dialer, Endpoint coordinator) {
         Outbox outbox = new Outbox(log);
-        Session session = new Session(coordinator.name(), attempts, condition, outbox, clock);
+        Session session = new Session(coordinator.name(), attempts, condition, joins, outbox, clock);
         calls.put(coordinator, new Call(session, clock.nanos()));
         outbox.dial(dialer, coordinator, session::listen);
     }

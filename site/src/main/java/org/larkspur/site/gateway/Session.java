@@ -10,7 +10,9 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -25,6 +27,8 @@ import org.larkspur.protocol.link.Link;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.masked.Assignment;
+import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.store.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,12 +46,15 @@ final class Session {
     private final Condition site;
     private final AwakeClock clock;
     private final Outbox outbox;
+    private final MaskedSteps masked;
     private final List<Ear> ears = new ArrayList<>();
     private final WorkDecoder decoder = new WorkDecoder();
     private final SentTables sentTables = new SentTables();
     private Optional<DataVersion> announced = Optional.empty();
+    private Optional<MaskedTerms> announcedTerms = Optional.empty();
 
-    Session(String coordinator, Attempts attempts, Condition site, Outbox outbox, AwakeClock clock) {
+    Session(String coordinator, Attempts attempts, Condition site, MaskedJoins joins, Outbox outbox, AwakeClock clock) {
+        this.masked = new MaskedSteps(coordinator, joins, site, outbox);
         this.coordinator = coordinator;
         this.attempts = attempts;
         this.site = site;
@@ -110,9 +117,11 @@ final class Session {
         if (announced.isEmpty()) {
             LOG.info("Connected to {}", coordinator);
         }
-        if (!announced.equals(Optional.of(current.version()))) {
+        Optional<MaskedTerms> terms = masked.terms();
+        if (!announced.equals(Optional.of(current.version())) || !terms.equals(announcedTerms)) {
+            announcedTerms = terms;
             announced = Optional.of(current.version());
-            outbox.post(Dispatch.announcement(coordinator, current, site.logHead()));
+            outbox.post(Dispatch.announcement(coordinator, current, site.logHead(), terms));
         }
     }
 
@@ -136,7 +145,7 @@ final class Session {
     private synchronized void opened(Purpose purpose, Snapshot pinned) {
         Optional<Snapshot> news =
                 announced.equals(Optional.of(pinned.version())) ? Optional.empty() : Optional.of(pinned);
-        outbox.post(Dispatch.opened(coordinator, purpose, news, site.logHead()));
+        outbox.post(Dispatch.opened(coordinator, purpose, news, site.logHead(), announcedTerms));
     }
 
     private void step(Wire.Step step) {
@@ -153,13 +162,28 @@ final class Session {
             outbox.post(Dispatch.refusal(coordinator, purpose, Refusal.MALFORMED));
             return;
         }
-        List<Lineage> fragments = decoded.get().lineages();
+        Work work = decoded.get().work();
+        Optional<Refusal> objection = masked.objectionTo(step, purpose, work);
+        if (objection.isPresent()) {
+            outbox.post(Dispatch.refusal(coordinator, purpose, objection.get()));
+        } else if (step.hasDeal()) {
+            granted(attempts.step(step.getTerm(), purpose, decoded.get()), purpose)
+                    .ifPresent(grant ->
+                            masked.start(Assignment.of(purpose, step.getDeal(), work), grant.lease(), grant.value()));
+        } else {
+            evaluate(step, purpose, decoded.get());
+        }
+    }
+
+    private void evaluate(Wire.Step step, Purpose purpose, DecodedWork work) {
+        List<Lineage> fragments = work.lineages();
         boolean inFull = step.getInFull();
-        granted(attempts.step(step.getTerm(), purpose, decoded.get()), purpose)
+        List<Wire.Reuse> reuses = step.getReusesList();
+        granted(attempts.step(step.getTerm(), purpose, work), purpose)
                 .ifPresent(grant -> grant.value()
                         .thenAccept(verdicts -> {
                             if (!grant.lease().hasEnded()) {
-                                answer(purpose, fragments, verdicts, inFull);
+                                answer(purpose, fragments, verdicts, inFull, reuses);
                             }
                         })
                         .exceptionally(failure -> {
@@ -179,13 +203,15 @@ final class Session {
         }
     }
 
-    private synchronized void answer(Purpose purpose, List<Lineage> fragments, List<Verdict> verdicts, boolean inFull) {
+    private synchronized void answer(
+            Purpose purpose, List<Lineage> fragments, List<Verdict> verdicts, boolean inFull, List<Wire.Reuse> reuses) {
         if (!site.mayServe()) {
             close();
         } else if (outbox.isCongested() && verdicts.stream().anyMatch(Dispatch::isBulky)) {
             outbox.post(Dispatch.busy(coordinator, purpose));
         } else if (!outbox.isClosed()) {
-            outbox.post(Dispatch.answers(coordinator, purpose, fragments, verdicts, sentTables, inFull));
+            outbox.post(Dispatch.answers(coordinator, purpose, fragments, verdicts, sentTables, inFull)
+                    .confirming(coordinator, purpose, reuses));
         }
     }
 

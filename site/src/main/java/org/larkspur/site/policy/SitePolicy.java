@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.site.disk.JsonFile;
 
 /**
@@ -13,14 +14,15 @@ import org.larkspur.site.disk.JsonFile;
  * @param threshold the fewest rows on which anything that leaves may rest
  * @param analysts the names of those admitted, or {@code "*"} for all
  * @param datasets the names of those that may be read, or {@code "*"} for all
+ * @param maskedJoinsWith the sites that may be sent masked rows, or {@code "*"} for all; usually none
  */
-public record SitePolicy(int threshold, Set<String> analysts, Set<String> datasets) {
+public record SitePolicy(int threshold, Set<String> analysts, Set<String> datasets, Set<String> maskedJoinsWith) {
     /** The consortium's promise, which no owner can weaken. */
     public static final int LEAST_THRESHOLD = 50;
 
     private static final String ALL = "*";
 
-    public static final SitePolicy OPEN = new SitePolicy(LEAST_THRESHOLD, Set.of(ALL), Set.of(ALL));
+    public static final SitePolicy OPEN = new SitePolicy(LEAST_THRESHOLD, Set.of(ALL), Set.of(ALL), Set.of());
 
     public SitePolicy {
         if (threshold < LEAST_THRESHOLD) {
@@ -28,6 +30,7 @@ public record SitePolicy(int threshold, Set<String> analysts, Set<String> datase
         }
         analysts = Set.copyOf(analysts);
         datasets = Set.copyOf(datasets);
+        maskedJoinsWith = Set.copyOf(maskedJoinsWith);
     }
 
     public boolean admits(AnalystId analyst) {
@@ -38,12 +41,20 @@ public record SitePolicy(int threshold, Set<String> analysts, Set<String> datase
         return datasets.contains(ALL) || datasets.contains(dataset.name());
     }
 
+    public boolean exchangesWith(SiteId peer) {
+        return maskedJoinsWith.contains(ALL) || maskedJoinsWith.contains(peer.name());
+    }
+
+    public SitePolicy withMaskedJoins(Set<String> peers) {
+        return new SitePolicy(threshold, analysts, datasets, peers);
+    }
+
     public void write(Path file) throws IOException {
         JsonFile.write(file, this);
     }
 
     /** The same threshold, with nobody admitted. */
     SitePolicy closed() {
-        return new SitePolicy(threshold, Set.of(), Set.of());
+        return new SitePolicy(threshold, Set.of(), Set.of(), Set.of());
     }
 }

@@ -14,7 +14,9 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.gate.Cleared;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.gate.Verdict;
@@ -116,6 +118,17 @@ public final class Evaluator implements AutoCloseable {
         if (kept != null) {
             kept.close();
         }
+    }
+
+    /** A request that keeps and recalls nothing. */
+    public Request request(AttemptId attempt, AnalystId analyst, Snapshot snapshot, Rules rules) {
+        KeptValues none = new KeptValues(memory);
+        return new Request(attempt, analyst, snapshot, rules, none, none.newDrafts(), false);
+    }
+
+    /** For expressions that {@link #evaluate} has accepted, in a fragment on the same base. */
+    public RowCursor cursor(Request request, DatasetName base, List<RowExpr> roots, long firstRow, long rows) {
+        return new RowCursor(request, base, roots, firstRow, rows, scan.meter());
     }
 
     public ScanGauges gauges() {

@@ -3,8 +3,11 @@ package org.larkspur.site.store;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import org.larkspur.algebra.catalog.KeyDigest;
 
 /**
  * A key and a hash for each row of a table, in key order. They are kept off the state disk, so that a new version can
@@ -56,6 +59,23 @@ final class Fingerprints implements AutoCloseable {
             }
             return differing;
         }
+    }
+
+    /** The digest of the keys of a range of rows. */
+    static KeyDigest digest(Path file, long first, long rows, KeyTally tally) throws IOException {
+        long[] keys = new long[Table.BLOCK_ROWS];
+        byte[] bytes = new byte[keys.length * ROW_BYTES];
+        try (DataInputStream in = new DataInputStream(Files.newInputStream(file))) {
+            in.skipNBytes(first * ROW_BYTES);
+            for (long left = rows; left > 0; left -= keys.length) {
+                int count = (int) Math.min(left, keys.length);
+                in.readFully(bytes, 0, count * ROW_BYTES);
+                ByteBuffer read = ByteBuffer.wrap(bytes);
+                Arrays.setAll(keys, row -> read.getLong(row * ROW_BYTES));
+                tally.add(keys, count);
+            }
+        }
+        return tally.digest();
     }
 
     private void advance() throws IOException {

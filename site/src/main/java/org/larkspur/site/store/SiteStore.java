@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.ImportException;
@@ -86,6 +87,17 @@ public final class SiteStore implements AutoCloseable {
     /** Empty if the site does not hold that version. */
     public Optional<Pin> pin(DataVersion version) {
         return versions.pin(version);
+    }
+
+    /** The digest of the keys of a range of a pinned table's rows. It must not leave: the range may be a single row. */
+    public KeyDigest keysOf(DataVersion version, DatasetName dataset, long firstRow, long rows) throws IOException {
+        Part part = versions.publications().stream()
+                .filter(publication -> publication.version().equals(version))
+                .flatMap(publication -> publication.part(dataset).stream())
+                .findAny()
+                .orElseThrow();
+        return Fingerprints.digest(
+                archive.fingerprints(part.table()), firstRow, rows, new KeyTally(settings.keyDigestSecret()));
     }
 
     public int versionsHeld() {

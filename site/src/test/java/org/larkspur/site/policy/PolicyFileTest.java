@@ -27,7 +27,9 @@ class PolicyFileTest {
         PolicyFile policy = new PolicyFile(file);
         assertThat(policy.current().admits(ADA)).isTrue();
 
-        Files.writeString(file, "{\"threshold\": 80, \"analysts\": [\"bob\"], \"datasets\": [\"loans\"]}");
+        Files.writeString(
+                file,
+                "{\"threshold\": 80, \"analysts\": [\"bob\"], \"datasets\": [\"loans\"], \"masked_joins_with\": []}");
         assertThat(policy.current().threshold()).isEqualTo(80);
         assertThat(policy.current().admits(ADA)).isFalse();
         assertThat(policy.current().admits(new AnalystId("bob"))).isTrue();
@@ -43,14 +45,14 @@ class PolicyFileTest {
             strings = {
                 "",
                 "null",
-                "{\"threshold\": 49, \"analysts\": [\"*\"], \"datasets\": [\"*\"]}",
-                "{\"threshold\": 50, \"analysts\": [\"*\"]}",
-                "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"analyst\": [\"bob\"]}",
-                "{\"threshold\": 50, \"analysts\": [\"bob\"], \"analysts\": [\"*\"], \"datasets\": [\"*\"]}"
+                "{\"threshold\": 49, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"masked_joins_with\": []}",
+                "{\"threshold\": 50, \"analysts\": [\"*\"], \"masked_joins_with\": []}",
+                "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"analyst\": [\"bob\"], \"masked_joins_with\": []}",
+                "{\"threshold\": 50, \"analysts\": [\"bob\"], \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"masked_joins_with\": []}"
             })
     void aBrokenFileAdmitsNobodyUntilItIsMended(String broken) throws IOException {
         Path file = folder.resolve("policy.json");
-        new SitePolicy(70, Set.of("*"), Set.of("*")).write(file);
+        new SitePolicy(70, Set.of("*"), Set.of("*"), Set.of()).write(file);
         PolicyFile policy = new PolicyFile(file);
 
         Files.writeString(file, broken);

@@ -1,0 +1,141 @@
+package org.larkspur.coordinator.federation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.coordinator.masked.Pairing;
+import org.larkspur.planner.masked.MaskedProduct;
+import org.larkspur.planner.rewrite.SiteGroups;
+import org.larkspur.protocol.Wire;
+
+/**
+ * An open attempt whose sites opt in to masked exchange. A table of moments that spans two groups of sites is taken out
+ * of the work and answered from masked products. Each caller answers with its own rows' table, and the host with zeros,
+ * once both have confirmed it in the round trip that does the rest of the work.
+ */
+final class JoinedSites implements Federation {
+    private record Spanning(MaskedProduct product, List<Pairing> pairings) {}
+
+    private final PinnedSites pinned;
+    private final MaskedBuilds builds;
+    private final AttemptId attempt;
+    private final AnalystId analyst;
+    private final SiteGroups groups;
+
+    JoinedSites(PinnedSites pinned, MaskedBuilds builds, AttemptId attempt, AnalystId analyst) {
+        this.pinned = pinned;
+        this.builds = builds;
+        this.attempt = attempt;
+        this.analyst = analyst;
+        this.groups = new SiteGroups(pinned.catalog());
+    }
+
+    @Override
+    public Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) throws InterruptedException {
+        Map<Fragment, Spanning> spanning = spanningIn(work);
+        if (spanning.isEmpty()) {
+            return pinned.exchange(work);
+        }
+        Map<Pairing, MaskedBuild.Outcome> outcomes =
+                builds.await(spanning.values().stream().map(Spanning::pairings).toList(), attempt, analyst);
+        Map<SiteId, Work> rest = new HashMap<>();
+        work.forEach((site, all) -> rest.put(
+                site,
+                new Work(
+                        all.fragments().stream()
+                                .filter(fragment -> !spanning.containsKey(fragment))
+                                .toList(),
+                        all.retained())));
+        Map<SiteId, List<Answer>> answers = new HashMap<>();
+        pinned.exchange(rest, reusesOf(outcomes)).forEach((site, ordinary) -> {
+            Iterator<Answer> next = ordinary.iterator();
+            answers.put(
+                    site,
+                    work.get(site).fragments().stream()
+                            .map(fragment -> spanning.containsKey(fragment)
+                                    ? answerOf(site, fragment, spanning.get(fragment), outcomes)
+                                    : next.next())
+                            .toList());
+        });
+        return answers;
+    }
+
+    @Override
+    public Catalog catalog() {
+        return pinned.catalog();
+    }
+
+    @Override
+    public Map<SiteId, DataVersion> versions() {
+        return pinned.versions();
+    }
+
+    @Override
+    public Traffic traffic() {
+        return pinned.traffic();
+    }
+
+    @Override
+    public void close() {
+        pinned.close();
+    }
+
+    private Map<Fragment, Spanning> spanningIn(Map<SiteId, Work> work) {
+        Map<Fragment, Spanning> spanning = new IdentityHashMap<>();
+        for (Work some : work.values()) {
+            for (Fragment fragment : some.fragments()) {
+                if (fragment instanceof Fragment.Moments table && !groups.together(RowExpr.datasetsOf(table.roots()))) {
+                    spanning.computeIfAbsent(table, _ -> {
+                        MaskedProduct product = MaskedProduct.of(table, groups).orElseThrow();
+                        return new Spanning(product, Pairing.of(product, versions()::get, groups.optIns()));
+                    });
+                }
+            }
+        }
+        return spanning;
+    }
+
+    private static Map<SiteId, List<Wire.Reuse>> reusesOf(Map<Pairing, MaskedBuild.Outcome> outcomes) {
+        Map<SiteId, List<Wire.Reuse>> reuses = new HashMap<>();
+        outcomes.forEach((pairing, outcome) -> {
+            if (outcome instanceof MaskedBuild.Built) {
+                pairing.parties()
+                        .forEach(party -> reuses.computeIfAbsent(party.site(), _ -> new ArrayList<>())
+                                .add(pairing.reuseAt(party)));
+            }
+        });
+        return reuses;
+    }
+
+    /** One refusal fails the table, so it does not matter that a pairing which was given up answers with zeros. */
+    private static Answer answerOf(
+            SiteId site, Fragment table, Spanning spanning, Map<Pairing, MaskedBuild.Outcome> outcomes) {
+        for (Pairing pairing : spanning.pairings) {
+            MaskedBuild.Outcome outcome = outcomes.get(pairing);
+            if (outcome instanceof MaskedBuild.Refused refused && refused.site().equals(site)) {
+                return refused.refusal();
+            } else if (outcome instanceof MaskedBuild.Built built
+                    && pairing.caller().site().equals(site)) {
+                return spanning.product.reading().of(built.table());
+            }
+        }
+        return new MomentTable(
+                Matrix.filled(1, table.resultRows() - 1, 0),
+                Matrix.filled(1, table.resultCols() - 1, 0),
+                Matrix.filled(table.resultRows(), table.resultCols(), 0));
+    }
+}

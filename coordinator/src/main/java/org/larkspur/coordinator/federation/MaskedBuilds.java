@@ -1,0 +1,214 @@
+package org.larkspur.coordinator.federation;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.masked.Dealer;
+import org.larkspur.coordinator.masked.Pairing;
+import org.larkspur.protocol.masked.Courtesy;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds each pairing once, however many jobs ask. A build is an attempt of its own, so that it outlives the job that
+ * began it for as long as another waits, and so that its tries concern only its two sites.
+ */
+final class MaskedBuilds {
+    private static final Logger LOG = LoggerFactory.getLogger(MaskedBuilds.class);
+    private static final long SHELF_BYTES = 64L << 20;
+    private static final int MOST_AT_A_SITE = 20;
+    private static final int MOST_BUILDS = 4096;
+
+    /** The sites log a build under the job that began it, with step numbers that no script reaches. */
+    private static final long STEPS_APART = 1_000_000;
+
+    private static final class Build {
+        final CompletableFuture<MaskedBuild.Outcome> outcome = new CompletableFuture<>();
+        Thread thread;
+        int waiters;
+    }
+
+    private final Hub hub;
+    private final ProductShelf shelf;
+    private final Courtesy courtesy;
+    private final Map<Lineage, Build> builds = new HashMap<>();
+    private final Map<SiteId, Semaphore> room = new ConcurrentHashMap<>();
+    private final AtomicLong serials = new AtomicLong();
+    private final Set<AttemptId> building = ConcurrentHashMap.newKeySet();
+    private final Map<AttemptId, String> waiting = new ConcurrentHashMap<>();
+
+    MaskedBuilds(Hub hub, SiteRegister register) {
+        this.hub = hub;
+        this.shelf = new ProductShelf(register, SHELF_BYTES);
+        this.courtesy = new Courtesy(
+                Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
+                () -> hub.attempts().anyMatch(attempt -> !building.contains(attempt) && !waiting.containsKey(attempt)));
+    }
+
+    void takeOver() {
+        shelf.load();
+    }
+
+    boolean has(Pairing pairing) {
+        return shelf.find(pairing.name()).isPresent();
+    }
+
+    Optional<String> waitingFor(AttemptId attempt) {
+        return Optional.ofNullable(waiting.get(attempt));
+    }
+
+    /**
+     * Waits for the products. A product is given up at its first refusal, so its other pairings may have no outcome.
+     *
+     * @param products each a list of pairings
+     */
+    Map<Pairing, MaskedBuild.Outcome> await(Collection<List<Pairing>> products, AttemptId attempt, AnalystId analyst)
+            throws InterruptedException {
+        Map<Pairing, MaskedBuild.Outcome> outcomes = new HashMap<>();
+        Map<Pairing, Build> open = new HashMap<>();
+        BlockingQueue<Pairing> ended = new LinkedBlockingQueue<>();
+        try {
+            for (Pairing pairing : largestFirst(products)) {
+                Build build = join(pairing, attempt, analyst);
+                open.put(pairing, build);
+                build.outcome.whenComplete((_, _) -> ended.add(pairing));
+            }
+            while (!open.isEmpty()) {
+                waiting.put(
+                        attempt,
+                        "masked products, of which %d of %d are built"
+                                .formatted(outcomes.size(), outcomes.size() + open.size()));
+                Pairing pairing = ended.take();
+                if (open.containsKey(pairing)) {
+                    MaskedBuild.Outcome outcome = outcomeOf(open.get(pairing));
+                    outcomes.put(pairing, outcome);
+                    products.stream()
+                            .filter(product -> product.contains(pairing))
+                            .flatMap(List::stream)
+                            .filter(other -> other.equals(pairing) || outcome instanceof MaskedBuild.Refused)
+                            .forEach(over ->
+                                    Optional.ofNullable(open.remove(over)).ifPresent(build -> leave(over, build)));
+                }
+            }
+            return outcomes;
+        } finally {
+            waiting.remove(attempt);
+            open.forEach(this::leave);
+        }
+    }
+
+    private static List<Pairing> largestFirst(Collection<List<Pairing>> products) {
+        return products.stream()
+                .flatMap(List::stream)
+                .distinct()
+                .sorted(Comparator.comparingLong(Pairing::rows).reversed())
+                .toList();
+    }
+
+    private synchronized Build join(Pairing pairing, AttemptId attempt, AnalystId analyst) {
+        Lineage name = pairing.name();
+        Build build = builds.containsKey(name) ? builds.get(name) : new Build();
+        if (build.waiters == 0) {
+            if (builds.size() >= MOST_BUILDS) {
+                throw new LarkspurException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "too many masked products are waiting to be built",
+                        "Try again later.");
+            }
+            builds.put(name, build);
+            shelf.find(name)
+                    .ifPresentOrElse(
+                            table -> build.outcome.complete(new MaskedBuild.Built(table)),
+                            () -> build.thread = Thread.ofVirtual()
+                                    .name("masked-build")
+                                    .start(() -> run(build, pairing, attempt, analyst)));
+        }
+        build.waiters++;
+        return build;
+    }
+
+    private synchronized void leave(Pairing pairing, Build build) {
+        if (--build.waiters == 0) {
+            builds.remove(pairing.name());
+            if (!build.outcome.isDone()) {
+                build.thread.interrupt();
+            }
+        }
+    }
+
+    private void run(Build build, Pairing pairing, AttemptId first, AnalystId analyst) {
+        // Room is taken in the order of the sites' names, so that no two builds can wait for each other.
+        List<Semaphore> held = new ArrayList<>();
+        try {
+            for (SiteId site :
+                    pairing.parties().stream().map(Pairing.Party::site).sorted().toList()) {
+                Semaphore places = room.computeIfAbsent(site, _ -> new Semaphore(MOST_AT_A_SITE, true));
+                places.acquire();
+                held.add(places);
+            }
+            MaskedBuild.Outcome outcome = build(pairing, first, analyst);
+            if (outcome instanceof MaskedBuild.Built(MomentTable table)) {
+                keep(pairing, table);
+            }
+            build.outcome.complete(outcome);
+        } catch (InterruptedException | RuntimeException | Error e) {
+            build.outcome.completeExceptionally(e);
+        } finally {
+            held.forEach(Semaphore::release);
+        }
+    }
+
+    private MaskedBuild.Outcome build(Pairing pairing, AttemptId first, AnalystId analyst) throws InterruptedException {
+        long serial = serials.incrementAndGet();
+        AttemptId own = new AttemptId(new JobId(first.job() + ".masked-" + serial), first.number());
+        RoundTrips trips = hub.enrol(own, serial * STEPS_APART);
+        building.add(own);
+        try {
+            return new MaskedBuild(hub, trips, pairing, analyst, () -> new Dealer(pairing, first.job(), courtesy))
+                    .run();
+        } finally {
+            trips.close();
+            building.remove(own);
+        }
+    }
+
+    private void keep(Pairing pairing, MomentTable table) throws InterruptedException {
+        try {
+            shelf.put(pairing.name(), table).get();
+        } catch (ExecutionException e) {
+            LOG.warn("A masked product could not be stored, and the next leader may have to build it again", e);
+        }
+    }
+
+    private static MaskedBuild.Outcome outcomeOf(Build build) throws InterruptedException {
+        try {
+            return build.outcome.get();
+        } catch (ExecutionException e) {
+            switch (e.getCause()) {
+                case InterruptedException _ -> throw Hub.deposed();
+                case LarkspurException named -> throw named;
+                default -> throw new IllegalStateException("a masked product failed", e.getCause());
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package org.larkspur.coordinator.masked;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.kernels.ring.RingProduct;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.masked.Courtesy;
+import org.larkspur.protocol.masked.FixedPoint;
+import org.larkspur.protocol.masked.Masks;
+import org.larkspur.protocol.masked.Shape;
+
+/**
+ * Deals the masks for one try at one pairing, and works out their product while the sites exchange rows. Its seeds are
+ * drawn when it is made and never stored, so a new try needs a new dealer.
+ */
+public final class Dealer implements AutoCloseable {
+    private final Pairing pairing;
+    private final Map<SiteId, Wire.Deal> deals = new HashMap<>();
+    private final FutureTask<RingMatrix> correction;
+
+    /** @param job in whose name the sites log what they send */
+    public Dealer(Pairing pairing, JobId job, Courtesy courtesy) {
+        this.pairing = pairing;
+        for (Pairing.Party party : pairing.parties()) {
+            boolean calls = party.site().equals(pairing.caller().site());
+            Pairing.Party peer = pairing.peerOf(party);
+            deals.put(
+                    party.site(),
+                    Wire.Deal.newBuilder()
+                            .setJob(job.name())
+                            .setPeer(peer.site().name())
+                            .setCalls(calls)
+                            .setFirstRow(calls ? 0 : pairing.firstRow())
+                            .setRows(pairing.rows())
+                            .setPeerCols(peer.side().resultRows())
+                            .setSeed(Masks.freshSeed())
+                            .build());
+        }
+        correction = new FutureTask<>(() -> productOfMasks(courtesy));
+        Thread.ofPlatform().name("dealer").daemon().start(correction);
+    }
+
+    public Wire.Deal dealTo(SiteId site) {
+        return deals.get(site);
+    }
+
+    /**
+     * Adds the two shares and the product of the masks.
+     *
+     * @throws IllegalArgumentException if a share has the wrong shape
+     * @throws ArithmeticException if the masks do not cancel
+     */
+    public MomentTable open(Wire.Share caller, Wire.Share host) throws InterruptedException {
+        Shape shape = pairing.shape();
+        RingMatrix sum = cellsOf(caller, shape.callerCols());
+        sum.add(cellsOf(host, shape.hostCols()));
+        try {
+            sum.add(correction.get());
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("the masks could not be multiplied", e);
+        }
+        double[] cells = new double[sum.rows() * sum.cols()];
+        Arrays.setAll(cells, at -> {
+            int i = at / sum.cols();
+            int j = at % sum.cols();
+            return FixedPoint.decode(sum.get(i, j), caller.getExponents(i), host.getExponents(j));
+        });
+        return new MomentTable(pivotsOf(caller), pivotsOf(host), new Matrix(sum.rows(), sum.cols(), cells));
+    }
+
+    @Override
+    public void close() {
+        correction.cancel(true);
+    }
+
+    private RingMatrix productOfMasks(Courtesy courtesy) throws InterruptedException {
+        Shape shape = pairing.shape();
+        Masks callerMasks = masksOf(pairing.caller());
+        Masks hostMasks = masksOf(pairing.host());
+        RingMatrix left = shape.newBlock(shape.callerCols());
+        RingMatrix right = shape.newBlock(shape.hostCols());
+        RingMatrix sum = shape.newProduct();
+        for (long first = 0; first < shape.rows(); first += left.rows()) {
+            left.reshape(shape.blockRowsFrom(first));
+            right.reshape(left.rows());
+            courtesy.work(() -> {
+                callerMasks.fill(left);
+                hostMasks.fill(right);
+                RingProduct.addCross(left, right, sum);
+            });
+        }
+        return sum;
+    }
+
+    private Masks masksOf(Pairing.Party party) {
+        return Masks.dealt(
+                dealTo(party.site()),
+                party.site(),
+                party.version(),
+                party.side().lineage());
+    }
+
+    private RingMatrix cellsOf(Wire.Share share, int ownCols) {
+        RingMatrix cells = pairing.shape().newProduct();
+        if (share.getCells().size() != cells.bytes()
+                || share.getExponentsCount() != ownCols
+                || share.getPivotsCount() != ownCols - 1) {
+            throw new IllegalArgumentException("a share of the wrong shape");
+        }
+        cells.read(share.getCells().toByteArray());
+        return cells;
+    }
+
+    private static Matrix pivotsOf(Wire.Share share) {
+        return Matrix.row(
+                share.getPivotsList().stream().mapToDouble(Double::doubleValue).toArray());
+    }
+}

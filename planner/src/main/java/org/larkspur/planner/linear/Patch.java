@@ -1,0 +1,86 @@
+package org.larkspur.planner.linear;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.dense.Products;
+
+/**
+ * One block of a {@link Bilinear}, taken from the rows because the gate withheld a cell of its table. The sites multiply
+ * the wider side's columns with the narrower side's lines, and the centre applies the wider side's lines to that.
+ */
+public final class Patch {
+    private final int block;
+    private final Side wide;
+    private final boolean firstIsWide;
+    private final Fragment.Cross fragment;
+
+    Patch(int block, TableKey key, Line[] first, Line[] second) {
+        this.block = block;
+        this.firstIsWide = first.length >= second.length;
+        this.wide = firstIsWide ? Side.of(key.left(), first) : Side.of(key.right(), second);
+        Side narrow = firstIsWide ? Side.of(key.right(), second) : Side.of(key.left(), first);
+        RowExpr lines = narrow.columns.times(narrow.factor);
+        this.fragment = new Fragment.Cross(
+                key.cohort(),
+                wide.columns,
+                key.weight().equals(RowExpr.ONE) ? lines : lines.zip(BinaryOp.MULTIPLY, key.weight()));
+    }
+
+    public Fragment.Cross fragment() {
+        return fragment;
+    }
+
+    int block() {
+        return block;
+    }
+
+    /** Each first line times each second line, given the fragment's value. */
+    Matrix cells(Matrix value) {
+        Matrix cells = Products.times(wide.factor.transpose(), value);
+        return firstIsWide ? cells : cells.transpose();
+    }
+
+    /** Lines as {@code columns %*% factor}. The columns are shifted as the script shifts them, and end in ones. */
+    private record Side(RowExpr columns, Matrix factor) {
+        static Side of(RowExpr atom, Line[] lines) {
+            SortedMap<Integer, Double> shifts = new TreeMap<>();
+            for (Line line : lines) {
+                for (int e = 0; e < line.index().length; e++) {
+                    shifts.putIfAbsent(line.index()[e], line.shift()[e]);
+                }
+            }
+            int[] used = shifts.keySet().stream().mapToInt(Integer::intValue).toArray();
+            double[] factor = new double[(used.length + 1) * lines.length];
+            for (int j = 0; j < lines.length; j++) {
+                Line line = lines[j];
+                double offset = line.offset();
+                for (int e = 0; e < line.index().length; e++) {
+                    factor[Arrays.binarySearch(used, line.index()[e]) * lines.length + j] += line.coef()[e];
+                    offset += line.coef()[e] * (shifts.get(line.index()[e]) - line.shift()[e]);
+                }
+                factor[used.length * lines.length + j] = offset;
+            }
+            return new Side(columnsOf(atom, used, shifts.values()), new Matrix(used.length + 1, lines.length, factor));
+        }
+
+        private static RowExpr columnsOf(RowExpr atom, int[] used, Collection<Double> shifts) {
+            if (used.length == 0) {
+                return RowExpr.ONE;
+            }
+            RowExpr columns = used.length == atom.cols() ? atom : atom.select(used);
+            if (shifts.stream().anyMatch(shift -> shift != 0)) {
+                Matrix row = Matrix.row(
+                        shifts.stream().mapToDouble(Double::doubleValue).toArray());
+                columns = columns.zip(BinaryOp.SUBTRACT, RowExpr.constant(row));
+            }
+            return RowExpr.concat(List.of(columns, RowExpr.ONE));
+        }
+    }
+}

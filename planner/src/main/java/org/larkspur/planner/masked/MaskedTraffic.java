@@ -1,0 +1,49 @@
+package org.larkspur.planner.masked;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.id.SiteId;
+
+/** The bytes of some masked products, on each site's link and in each direction. */
+public final class MaskedTraffic {
+    /** A cell travels as an integer modulo 2^128. */
+    public static final int CELL_BYTES = 16;
+
+    private final Map<SiteId, Long> sent = new HashMap<>();
+    private final Map<SiteId, Long> received = new HashMap<>();
+
+    public void add(MaskedProduct product) {
+        for (Holding caller : product.callers().holdings()) {
+            carry(
+                    caller.site(),
+                    product.host(),
+                    caller.rows() * product.callerSide().resultRows());
+            carry(
+                    product.host(),
+                    caller.site(),
+                    caller.rows() * product.hostSide().resultRows());
+        }
+    }
+
+    public long bytes() {
+        return sent.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** The wire time on the busiest link. */
+    public double seconds(Function<SiteId, SiteRates> rates) {
+        double seconds = 0;
+        for (SiteId site : sent.keySet()) {
+            long bytes = Math.max(sent.get(site), received.get(site));
+            seconds = Math.max(seconds, bytes / rates.apply(site).linkBytesPerSecond());
+        }
+        return seconds;
+    }
+
+    private void carry(SiteId from, SiteId to, long cells) {
+        sent.merge(from, cells * CELL_BYTES, Long::sum);
+        received.merge(to, cells * CELL_BYTES, Long::sum);
+    }
+}

@@ -1,0 +1,45 @@
+package org.larkspur.protocol.masked;
+
+import java.math.BigInteger;
+import java.util.OptionalInt;
+
+/**
+ * How a column of doubles becomes ring elements and a product comes back. A column is scaled by the power of two that
+ * brings its norm just under 2^60. By Cauchy and Schwarz no product then reaches 2^121, so none can wrap around.
+ */
+public final class FixedPoint {
+    private static final int NORM_BITS = 60;
+
+    /** Rounding each of up to 2^63 cells adds less to the norm than this spare bit. */
+    private static final double CELL_LIMIT = Math.scalb(1.0, NORM_BITS + 1);
+
+    private static final int PRODUCT_BITS = 2 * NORM_BITS + 1;
+
+    /** Two such scales are still within the range of a double, and so is every product. */
+    private static final int MOST_EXPONENT = 500;
+
+    private FixedPoint() {}
+
+    /** The exponent of the scale. Empty if the norm is not finite, or absurdly large or small. */
+    public static OptionalInt exponentFor(double norm) {
+        int exponent = norm == 0 ? 0 : NORM_BITS - 1 - Math.getExponent(norm);
+        return Math.abs(exponent) <= MOST_EXPONENT ? OptionalInt.of(exponent) : OptionalInt.empty();
+    }
+
+    /** @throws ArithmeticException if the value is not one of the column that the scale was chosen for */
+    public static long encode(double value, double scale) {
+        double scaled = value * scale;
+        if (!(Math.abs(scaled) < CELL_LIMIT)) {
+            throw new ArithmeticException("a value is out of the fixed-point range");
+        }
+        return (long) Math.rint(scaled);
+    }
+
+    /** @throws ArithmeticException if no two columns have this product, as when the masks have not cancelled */
+    public static double decode(BigInteger product, int exponent, int otherExponent) {
+        if (product.bitLength() > PRODUCT_BITS) {
+            throw new ArithmeticException("a product is out of the fixed-point range");
+        }
+        return Math.scalb(product.doubleValue(), -exponent - otherExponent);
+    }
+}

@@ -1,0 +1,91 @@
+package org.larkspur.protocol.masked;
+
+import com.google.protobuf.ByteString;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.protocol.Wire;
+
+/** A stream of uniform ring elements: AES-256 in counter mode, under a key that serves this one stream. */
+public final class Masks {
+    public static final int SEED_BYTES = 32;
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** Many short calls get the cipher compiled with its intrinsics far sooner than a few long ones. */
+    private static final byte[] ZEROS = new byte[8 << 10];
+
+    private final Cipher cipher;
+    private byte[] stream = {};
+
+    private Masks(Lineage hash) {
+        byte[] key = HexFormat.of().parseHex(hash.toString());
+        try {
+            cipher = Cipher.getInstance("AES/CTR/NoPadding");
+            cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), new IvParameterSpec(new byte[16]));
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    public static ByteString freshSeed() {
+        byte[] seed = new byte[SEED_BYTES];
+        RANDOM.nextBytes(seed);
+        return ByteString.copyFrom(seed);
+    }
+
+    /**
+     * The masks of one site's operand. The key is the SHA-256 of the deal and of all that decides which values it will
+     * hide. So even a dealer that repeats a seed cannot get one mask put on two different values.
+     */
+    public static Masks dealt(Wire.Deal deal, SiteId site, DataVersion version, Lineage operand) {
+        return new Masks(Lineage.of("masks")
+                .add(hex(deal.getSeed()))
+                .add(site.name())
+                .add(version.name())
+                .add(operand)
+                .add(deal.getPeer())
+                .add(deal.getFirstRow())
+                .add(deal.getRows())
+                .add(deal.getPeerCols())
+                .build());
+    }
+
+    /** The pad that two sites share and the dealer lacks. It is fresh if either seed is. */
+    public static Masks agreed(ByteString callerSeed, ByteString hostSeed) {
+        return new Masks(
+                Lineage.of("pad").add(hex(callerSeed)).add(hex(hostSeed)).build());
+    }
+
+    /** Overwrites the matrix with the stream's next cells. */
+    public void fill(RingMatrix masks) {
+        if (stream.length < masks.bytes()) {
+            stream = new byte[masks.bytes()];
+        }
+        try {
+            for (int at = 0; at < masks.bytes(); at += ZEROS.length) {
+                int length = Math.min(ZEROS.length, masks.bytes() - at);
+                if (cipher.update(ZEROS, 0, length, stream, at) != length) {
+                    throw new IllegalStateException("the cipher held bytes back");
+                }
+            }
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError(e);
+        }
+        masks.read(stream);
+    }
+
+    private static String hex(ByteString seed) {
+        if (seed.size() != SEED_BYTES) {
+            throw new IllegalArgumentException("a seed has " + SEED_BYTES + " bytes");
+        }
+        return HexFormat.of().formatHex(seed.toByteArray());
+    }
+}

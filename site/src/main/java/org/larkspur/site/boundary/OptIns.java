@@ -1,0 +1,36 @@
+package org.larkspur.site.boundary;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Holds each {@code masked} line to the two opt-ins that its own exchange must have recorded before it. */
+final class OptIns {
+    private static final List<String> EXCHANGE = List.of("to", "job", "attempt", "step", "try", "version", "fragment");
+
+    private final Set<List<String>> own = new HashSet<>();
+    private final Set<List<String>> peers = new HashSet<>();
+
+    /** Call it for every line, in order. */
+    Optional<String> breach(JsonNode line) {
+        String kind = line.path("kind").asText();
+        String what = line.path("what").asText();
+        if (kind.equals("masked")) {
+            List<String> exchange = exchangeOf(line);
+            return own.contains(exchange) && peers.contains(exchange)
+                    ? Optional.empty()
+                    : Optional.of("masked rows left, and the opt-in of both sites is not recorded");
+        } else if (kind.equals("control") && what.equals(Release.OWN_OPT_IN)) {
+            own.add(exchangeOf(line));
+        } else if (kind.equals("control") && what.equals(Release.PEERS_OPT_IN)) {
+            peers.add(exchangeOf(line));
+        }
+        return Optional.empty();
+    }
+
+    private static List<String> exchangeOf(JsonNode line) {
+        return EXCHANGE.stream().map(field -> line.path(field).asText()).toList();
+    }
+}

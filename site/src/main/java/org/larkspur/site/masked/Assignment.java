@@ -1,0 +1,59 @@
+package org.larkspur.site.masked;
+
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.id.Stamp;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.masked.Masks;
+import org.larkspur.protocol.masked.Shape;
+import org.larkspur.site.boundary.Purpose;
+
+/**
+ * What a coordinator asks of this site in one try at one product.
+ *
+ * @param stamp the step's own, which its reply must carry
+ * @param purpose the same in the name of the job that asked, for the boundary log
+ * @param side its left operand, times its weight and on its cohort's rows, is what will be masked
+ */
+public record Assignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment.Moments side) {
+    /** @throws IllegalArgumentException if the step is not one side of a masked product */
+    public static Assignment of(Purpose step, Wire.Deal deal, Work work) {
+        if (work.fragments().size() != 1
+                || !(work.fragments().getFirst() instanceof Fragment.Moments side)
+                || !side.right().equals(RowExpr.ONE)
+                || RowExpr.inputsFirst(side.roots()).stream()
+                        .anyMatch(node -> node.op() instanceof RowOp.Keep || node.op() instanceof RowOp.Recall)
+                || deal.getSeed().size() != Masks.SEED_BYTES
+                || deal.getFirstRow() < 0
+                || deal.getRows() < 0
+                || !Shape.fits(side.resultRows(), deal.getPeerCols())) {
+            throw new IllegalArgumentException("not one side of a masked product");
+        }
+        Stamp stamp = step.stamp();
+        Stamp logged = new Stamp(
+                new AttemptId(new JobId(deal.getJob()), stamp.attempt().number()), stamp.step(), stamp.tryNumber());
+        return new Assignment(stamp, new Purpose(step.analyst(), logged, step.version()), deal, side);
+    }
+
+    public SiteId peer() {
+        return new SiteId(deal.getPeer());
+    }
+
+    boolean calls() {
+        return deal.getCalls();
+    }
+
+    /** With the column of ones. */
+    int cols() {
+        return side.resultRows();
+    }
+
+    Shape shape() {
+        return new Shape(deal.getRows(), calls() ? cols() : deal.getPeerCols(), calls() ? deal.getPeerCols() : cols());
+    }
+}

@@ -1,0 +1,141 @@
+package org.larkspur.site.masked;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.kernels.ring.RingProduct;
+import org.larkspur.protocol.masked.Courtesy;
+import org.larkspur.protocol.masked.Masks;
+import org.larkspur.protocol.masked.Shape;
+import org.larkspur.site.boundary.Logged;
+
+/**
+ * The heart of the dealer-assisted product (Du and Atallah, 2001). The caller has X and sends X + R. The host has Z and
+ * sends Z + S. The host adds up t(X + R) Z, the caller -t(R) (Z + S), and the dealer, who knows both masks, t(R) S.
+ * Together that is t(X) Z. Sending and receiving are independent passes, each holding one block at a time.
+ */
+final class BlockStream {
+    private final Assignment assignment;
+    private final Shape shape;
+    private final Operand operand;
+    private final double[] scales;
+    private final Supplier<Masks> masks;
+    private final Conversation peer;
+    private final Courtesy courtesy;
+
+    /** @param masks starts the site's stream of masks from its beginning */
+    BlockStream(
+            Assignment assignment,
+            Operand operand,
+            int[] exponents,
+            Supplier<Masks> masks,
+            Conversation peer,
+            Courtesy courtesy) {
+        this.assignment = assignment;
+        this.shape = assignment.shape();
+        this.operand = operand;
+        this.scales = Arrays.stream(exponents)
+                .mapToDouble(exponent -> Math.scalb(1.0, exponent))
+                .toArray();
+        this.masks = masks;
+        this.peer = peer;
+        this.courtesy = courtesy;
+    }
+
+    /**
+     * This site's term of the sum. No thread reads a row once this has returned or thrown.
+     *
+     * @param hangUp ends the line, so that the failure of either pass ends the other
+     */
+    RingMatrix run(Runnable hangUp) throws IOException, InterruptedException {
+        CompletableFuture<Void> sent = new CompletableFuture<>();
+        Thread sender = Thread.ofPlatform().name("masked-send").daemon().start(() -> {
+            try {
+                send();
+                sent.complete(null);
+            } catch (IOException | InterruptedException | RuntimeException | Error e) {
+                sent.completeExceptionally(e);
+                hangUp.run();
+            }
+        });
+        try {
+            RingMatrix term = assignment.calls() ? receiveAsCaller() : receiveAsHost();
+            sent.get();
+            return term;
+        } catch (IOException | ExecutionException e) {
+            if (sent.isCompletedExceptionally() && sent.exceptionNow() instanceof RuntimeException cause) {
+                throw cause;
+            }
+            throw new IOException("the stream broke: " + e.getMessage(), e);
+        } finally {
+            if (sent.state() != Future.State.SUCCESS) {
+                hangUp.run();
+                sender.interrupt();
+                sent.exceptionally(_ -> null).join();
+            }
+        }
+    }
+
+    private void send() throws IOException, InterruptedException {
+        Masks stream = masks.get();
+        RingMatrix block = shape.newBlock(operand.cols());
+        RingMatrix mask = shape.newBlock(operand.cols());
+        Deque<CompletableFuture<Logged>> recorded = new ArrayDeque<>();
+        try (Operand.Reader reader = operand.read()) {
+            for (long first = 0; first < shape.rows(); first += block.rows()) {
+                block.reshape(shape.blockRowsFrom(first));
+                mask.reshape(block.rows());
+                courtesy.work(() -> {
+                    reader.encode(scales, block);
+                    stream.fill(mask);
+                    block.add(mask);
+                    recorded.add(peer.record(block));
+                });
+                if (recorded.size() > 1) {
+                    peer.send(recorded.remove());
+                }
+            }
+        }
+        while (!recorded.isEmpty()) {
+            peer.send(recorded.remove());
+        }
+    }
+
+    private RingMatrix receiveAsCaller() throws IOException, InterruptedException {
+        RingMatrix term = receive(masks.get()::fill);
+        term.negate();
+        return term;
+    }
+
+    private RingMatrix receiveAsHost() throws IOException, InterruptedException {
+        try (Operand.Reader reader = operand.read()) {
+            return receive(block -> reader.encode(scales, block));
+        }
+    }
+
+    /** @param factor fills a block with what the peer's is multiplied by */
+    private RingMatrix receive(Consumer<RingMatrix> factor) throws IOException, InterruptedException {
+        RingMatrix sum = shape.newProduct();
+        RingMatrix own = shape.newBlock(operand.cols());
+        RingMatrix theirs = shape.newBlock(assignment.deal().getPeerCols());
+        byte[] bytes = new byte[theirs.bytes()];
+        for (long first = 0; first < shape.rows(); first += own.rows()) {
+            own.reshape(shape.blockRowsFrom(first));
+            theirs.reshape(own.rows());
+            peer.hear(bytes, theirs.bytes());
+            courtesy.work(() -> {
+                theirs.read(bytes);
+                factor.accept(own);
+                RingProduct.addCross(assignment.calls() ? own : theirs, assignment.calls() ? theirs : own, sum);
+            });
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,253 @@
+package org.larkspur.site.masked;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.protocol.PeerWire;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.masked.Masks;
+import org.larkspur.protocol.masked.Shape;
+import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.boundary.Release;
+import org.larkspur.site.gate.Rules;
+import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.scan.Declined;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.RowCursor;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/**
+ * One try at one masked product, as this site sees it. No row is masked until both sites have opted in, their keys have
+ * matched, and every cell of the product is certified.
+ */
+final class Exchange {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    /** The peer is silent while it surveys its rows, and may be yielding to other jobs as it does. */
+    private static final double SURVEY_SECONDS_PER_CELL = 5e-7;
+
+    private final Premises here;
+    private final Assignment assignment;
+    private final Snapshot snapshot;
+    private final Shape shape;
+    private final Rules ownRules;
+    private volatile Optional<PeerLine> line = Optional.empty();
+    private volatile Duration patience;
+
+    Exchange(Premises here, Assignment assignment, Snapshot snapshot) {
+        this.here = here;
+        this.assignment = assignment;
+        this.snapshot = snapshot;
+        this.shape = assignment.shape();
+        this.ownRules = new Rules(here.policy().current().threshold());
+        double cells = (double) shape.rows() * (shape.callerCols() + shape.hostCols());
+        this.patience = PATIENCE.plusSeconds((long) (cells * SURVEY_SECONDS_PER_CELL));
+    }
+
+    /**
+     * @param gate what the gate says of the side's column sums, as if a job had asked for them
+     * @throws Declined if this site refuses
+     * @throws IOException if the peer is lost, or has refused
+     */
+    Share run(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
+        try {
+            return assignment.calls() ? call(gate) : host(gate);
+        } finally {
+            hangUp();
+        }
+    }
+
+    boolean stalled() {
+        return line.filter(open -> open.silence().compareTo(patience) > 0).isPresent();
+    }
+
+    void hangUp() {
+        line.ifPresent(PeerLine::close);
+    }
+
+    private Share call(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
+        Holding own = base().holding();
+        if (assignment.deal().getFirstRow() != 0 || shape.rows() != own.rows()) {
+            throw Declined.because(Refusal.MALFORMED);
+        }
+        Conversation peer = converse(here.switchboard().dial(assignment.peer()));
+        peer.tell(
+                Release.OWN_OPT_IN,
+                optIn().setKeysHigh(own.keys().high())
+                        .setKeysLow(own.keys().low())
+                        .build());
+        return multiply(peer, peer.hear(PeerWire.OptIn.getDefaultInstance()), gate);
+    }
+
+    /** Equal digests mean equal sets of keys. Both sites hold their rows in key order, so row meets row. */
+    private Share host(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
+        Switchboard.Call call = here.switchboard().await(assignment.peer(), optIn().getStamp());
+        Conversation peer = converse(call.line());
+        long first = assignment.deal().getFirstRow();
+        KeyDigest theirs =
+                new KeyDigest(call.optIn().getKeysHigh(), call.optIn().getKeysLow());
+        if (call.optIn().getRows() != shape.rows()
+                || shape.rows() > base().rows() - first
+                || !theirs.equals(
+                        here.store().keysOf(snapshot.version(), base().holding().dataset(), first, shape.rows()))) {
+            throw Declined.because(Refusal.DIFFERENT_KEYS);
+        }
+        peer.tell(Release.OWN_OPT_IN, optIn().build());
+        return multiply(peer, call.optIn(), gate);
+    }
+
+    private Share multiply(Conversation peer, PeerWire.OptIn theirs, CompletableFuture<Verdict> gate)
+            throws IOException, InterruptedException {
+        Rules rules = agreedRules(theirs);
+        Masks pad = agreePad(peer);
+        MomentTable sums = sumsOf(gate);
+        Operand operand =
+                new Operand(this::range, assignment.side(), sums.leftPivot().values());
+        Survey pivoted = Survey.of(operand, shape, rules, here.courtesy());
+        Survey raw = operand.pivoted() ? Survey.of(operand.raw(), shape, rules, here.courtesy()) : pivoted;
+        if (Arrays.stream(sums.cells().values()).anyMatch(Double::isNaN)) {
+            throw Declined.because(Refusal.UNCERTIFIED_CELL);
+        }
+        OptionalLong minRows = shape.rows() == 0 ? OptionalLong.empty() : OptionalLong.of(rules.threshold());
+        certify(peer, List.of(raw, pivoted), minRows);
+        patience = PATIENCE;
+        int[] exponents = pivoted.exponents();
+        RingMatrix term =
+                new BlockStream(assignment, operand, exponents, this::masks, peer, here.courtesy()).run(this::hangUp);
+        peer.tell("finished", Wire.Nothing.getDefaultInstance());
+        peer.hear(Wire.Nothing.getDefaultInstance());
+        Wire.Share.Builder share = Wire.Share.newBuilder().setCells(padded(term, pad));
+        Arrays.stream(operand.pivots()).forEach(share::addPivots);
+        Arrays.stream(exponents).forEach(share::addExponents);
+        long cells = (long) term.rows() * term.cols() + share.getPivotsCount() + share.getExponentsCount();
+        return new Share(share.build(), cells, minRows);
+    }
+
+    /** The stricter of the two policies binds both. */
+    private Rules agreedRules(PeerWire.OptIn theirs) {
+        PeerWire.OptIn.Builder terms =
+                theirs.toBuilder().clearKeysHigh().clearKeysLow().setThreshold(ownRules.threshold());
+        if (!terms.build().equals(optIn().build())) {
+            throw Declined.because(Refusal.MALFORMED);
+        }
+        return new Rules(Math.max(ownRules.threshold(), theirs.getThreshold()));
+    }
+
+    private Masks agreePad(Conversation peer) throws IOException, InterruptedException {
+        ByteString mine = Masks.freshSeed();
+        peer.tell(
+                Release.PEERS_OPT_IN,
+                PeerWire.Acceptance.newBuilder().setPadSeed(mine).build());
+        ByteString theirs = peer.hear(PeerWire.Acceptance.getDefaultInstance()).getPadSeed();
+        return assignment.calls() ? Masks.agreed(mine, theirs) : Masks.agreed(theirs, mine);
+    }
+
+    /** As in any table of moments, a cell is judged both by its raw terms and by those about the pivots. */
+    private void certify(Conversation peer, List<Survey> surveys, OptionalLong minRows)
+            throws IOException, InterruptedException {
+        for (Survey survey : surveys) {
+            peer.show(PeerWire.Outline.newBuilder().addAllRows(survey.outline()).build(), minRows);
+            List<Long> outline =
+                    peer.hear(PeerWire.Outline.getDefaultInstance()).getRowsList();
+            if (outline.size() != assignment.deal().getPeerCols() * Staircase.OUTLINE_STEPS
+                    || outline.stream().anyMatch(rows -> rows < 0 || rows > shape.rows())) {
+                throw Declined.because(Refusal.MALFORMED);
+            }
+            BitSet cells = survey.certify(outline, assignment.calls());
+            peer.tell(
+                    "certified",
+                    PeerWire.Certified.newBuilder()
+                            .setCells(ByteString.copyFrom(cells.toByteArray()))
+                            .build());
+            cells.or(BitSet.valueOf(peer.hear(PeerWire.Certified.getDefaultInstance())
+                    .getCells()
+                    .toByteArray()));
+            if (cells.nextClearBit(0) < shape.callerCols() * shape.hostCols()) {
+                throw Declined.because(Refusal.UNCERTIFIED_CELL);
+            }
+        }
+    }
+
+    /** The dealer knows the masks, so a bare term would tell it t(R) Z. The caller adds a pad and the host takes it off. */
+    private ByteString padded(RingMatrix term, Masks pad) {
+        RingMatrix share = shape.newProduct();
+        pad.fill(share);
+        if (!assignment.calls()) {
+            share.negate();
+        }
+        share.add(term);
+        return ByteString.copyFrom(share.toBytes());
+    }
+
+    private static MomentTable sumsOf(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
+        try {
+            return switch (gate.get().answer()) {
+                case MomentTable sums -> sums;
+                case Refusal refusal -> throw Declined.because(refusal);
+                case Cells _, Answer.Forgotten _ -> throw Declined.because(Refusal.MALFORMED);
+            };
+        } catch (ExecutionException | CancellationException e) {
+            throw new IOException("the step was cancelled", e);
+        }
+    }
+
+    private Conversation converse(PeerLine opened) {
+        line = Optional.of(opened);
+        return new Conversation(opened, here.log(), here.policy(), assignment);
+    }
+
+    private PeerWire.OptIn.Builder optIn() {
+        return PeerWire.OptIn.newBuilder()
+                .setStamp(Identifiers.encode(assignment.stamp()))
+                .setThreshold(ownRules.threshold())
+                .setRows(shape.rows())
+                .setCallerCols(shape.callerCols())
+                .setHostCols(shape.hostCols());
+    }
+
+    private Masks masks() {
+        return Masks.dealt(
+                assignment.deal(),
+                here.site(),
+                snapshot.version(),
+                assignment.side().lineage());
+    }
+
+    private RowCursor range(List<RowExpr> roots) {
+        Purpose purpose = assignment.purpose();
+        Request request = here.evaluator().request(purpose.stamp().attempt(), purpose.analyst(), snapshot, ownRules);
+        return here.evaluator()
+                .cursor(
+                        request,
+                        base().holding().dataset(),
+                        roots,
+                        assignment.deal().getFirstRow(),
+                        shape.rows());
+    }
+
+    private Table base() {
+        Table base = snapshot.tables().get(assignment.side().cohort().base());
+        if (base == null) {
+            throw Declined.because(Refusal.MALFORMED);
+        }
+        return base;
+    }
+}

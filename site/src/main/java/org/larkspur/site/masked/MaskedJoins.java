@@ -1,0 +1,180 @@
+package org.larkspur.site.masked;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.larkspur.algebra.catalog.MaskedTerms;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.protocol.masked.Courtesy;
+import org.larkspur.protocol.masked.Shape;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.memory.Allowance;
+import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.scan.Declined;
+import org.larkspur.site.scan.Evaluator;
+import org.larkspur.site.scan.Tile;
+import org.larkspur.site.store.Pin;
+import org.larkspur.site.store.SiteStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the masked products that coordinators assign to this site, as far as its policy and its memory allow. */
+public final class MaskedJoins implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MaskedJoins.class);
+    private static final Duration ROUNDS = Duration.ofMillis(250);
+
+    /** For work buffers. Nothing here grows with the rows. */
+    private static final long BUFFER_BYTES = 256L << 20;
+
+    /** Two blocks wait for the log, two are being masked, and three are being multiplied. */
+    private static final int BLOCKS_HELD = 7;
+
+    private static final int PRODUCTS_HELD = 4;
+
+    private final Premises here;
+    private final Allowance buffers = new Allowance(BUFFER_BYTES);
+    private volatile boolean closed;
+
+    /**
+     * @param partners where peers listen; this site does too if it is among them
+     * @param cores how many it may keep busy while no other job runs
+     */
+    public MaskedJoins(
+            Credentials credentials,
+            Map<SiteId, InetSocketAddress> partners,
+            SiteStore store,
+            Evaluator evaluator,
+            PolicyFile policy,
+            BoundaryLog log,
+            int cores)
+            throws IOException {
+        SiteId site = new SiteId(credentials.identity().name());
+        Switchboard switchboard = new Switchboard(
+                site,
+                credentials.sslContext(),
+                partners,
+                peer -> policy.current().exchangesWith(peer));
+        Courtesy courtesy = new Courtesy(cores, () -> evaluator.gauges().riders() > 0);
+        this.here = new Premises(site, store, evaluator, policy, log, switchboard, courtesy);
+    }
+
+    /** What the site announces. Empty unless its policy opts in. */
+    public Optional<MaskedTerms> terms() {
+        SitePolicy policy = here.policy().current();
+        return policy.maskedJoinsWith().isEmpty()
+                ? Optional.empty()
+                : Optional.of(new MaskedTerms(
+                        policy.maskedJoinsWith(), here.switchboard().listens(), policy.threshold()));
+    }
+
+    public boolean exchangesWith(SiteId peer) {
+        return !peer.equals(here.site()) && here.policy().current().exchangesWith(peer);
+    }
+
+    /** Why a product that was built earlier may not be used now, if it may not. */
+    public Optional<Refusal> objectionTo(Wire.Reuse reuse) {
+        SitePolicy policy = here.policy().current();
+        try {
+            if (!exchangesWith(new SiteId(reuse.getPeer()))) {
+                return Optional.of(Refusal.NOT_OPTED_IN);
+            }
+            return reuse.getThreshold() >= policy.threshold()
+                            && reuse.getDatasetsList().stream()
+                                    .map(DatasetName::new)
+                                    .allMatch(policy::admits)
+                    ? Optional.empty()
+                    : Optional.of(Refusal.NOT_ADMITTED);
+        } catch (IllegalArgumentException malformed) {
+            return Optional.of(Refusal.MALFORMED);
+        }
+    }
+
+    /**
+     * Does not block. The future fails with {@link Declined} for a refusal, and is cancelled if the site has no room.
+     *
+     * @param gate the verdict on the assignment's side
+     * @param wanted whether anyone still waits for this try
+     */
+    public CompletableFuture<Share> multiply(
+            Assignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted) {
+        long bytes = Math.min(BUFFER_BYTES, buffersOf(assignment));
+        if (!buffers.tryTake(bytes)) {
+            return CompletableFuture.failedFuture(new CancellationException());
+        }
+        CompletableFuture<Share> share = new CompletableFuture<>();
+        Thread.ofPlatform().name("masked").daemon().start(() -> {
+            try {
+                share.complete(run(assignment, gate, wanted));
+            } catch (IOException | InterruptedException e) {
+                LOG.info("The masked product with {} broke off: {}", assignment.peer(), e.toString());
+                share.completeExceptionally(Declined.because(Refusal.PEER_LOST));
+            } catch (RuntimeException | Error e) {
+                share.completeExceptionally(e);
+            } finally {
+                buffers.giveBack(bytes);
+            }
+        });
+        return share;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        here.switchboard().close();
+    }
+
+    private Share run(Assignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted)
+            throws IOException, InterruptedException {
+        try (Pin pin = here.store()
+                .pin(assignment.purpose().version())
+                .orElseThrow(() -> Declined.because(Refusal.VERSION_GONE))) {
+            Exchange exchange = new Exchange(here, assignment, pin.snapshot());
+            Thread worker = Thread.currentThread();
+            Thread watch = Thread.ofVirtual().name("masked-watch").start(() -> watch(exchange, worker, wanted));
+            try {
+                return exchange.run(gate);
+            } finally {
+                watch.interrupt();
+            }
+        }
+    }
+
+    /** A thread that waits on a socket sees nothing else, so another looks out for it. */
+    private void watch(Exchange exchange, Thread worker, BooleanSupplier wanted) {
+        try {
+            while (true) {
+                Thread.sleep(ROUNDS);
+                if (closed || !wanted.getAsBoolean() || !here.store().intact() || exchange.stalled()) {
+                    exchange.hangUp();
+                    worker.interrupt();
+                }
+            }
+        } catch (InterruptedException over) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Each of the two passes has a tile of rows for every node of the operand. */
+    private static long buffersOf(Assignment assignment) {
+        long columns = RowExpr.inputsFirst(assignment.side().roots()).stream()
+                .mapToLong(RowExpr::cols)
+                .sum();
+        Shape shape = assignment.shape();
+        long cells =
+                (long) BLOCKS_HELD * Shape.BLOCK_CELLS + (long) PRODUCTS_HELD * shape.callerCols() * shape.hostCols();
+        return 2 * columns * Tile.ROWS * Double.BYTES + cells * RingMatrix.CELL_BYTES;
+    }
+}

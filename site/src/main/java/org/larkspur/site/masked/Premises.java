@@ -1,0 +1,18 @@
+package org.larkspur.site.masked;
+
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.masked.Courtesy;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.scan.Evaluator;
+import org.larkspur.site.store.SiteStore;
+
+/** The parts of a site that its exchanges use. */
+record Premises(
+        SiteId site,
+        SiteStore store,
+        Evaluator evaluator,
+        PolicyFile policy,
+        BoundaryLog log,
+        Switchboard switchboard,
+        Courtesy courtesy) {}

@@ -1,0 +1,73 @@
+package org.larkspur.site.scan;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.store.Table;
+
+/**
+ * Evaluates expressions on a range of rows in key order, at its reader's own pace. The shared scan cannot serve a reader
+ * that waits for a network, since it waits for no one. For the thread that made it.
+ */
+public final class RowCursor implements AutoCloseable {
+    private final List<RowExpr> roots;
+    private final RowProgram program;
+    private final RowProgram.Frame frame;
+    private final ScanMeter meter;
+    private final TileCache cache = new TileCache();
+    private final Tile tile = new Tile(cache);
+    private final long[] bits = new long[Tile.WORDS];
+    private final long end;
+    private long next;
+
+    RowCursor(Request request, DatasetName base, List<RowExpr> roots, long firstRow, long rows, ScanMeter meter) {
+        Objects.checkFromIndexSize(firstRow, rows, request.table(base).rows());
+        this.roots = roots;
+        this.program = RowProgram.compile(request, Cohort.allOf(base), roots);
+        this.frame = program.newFrame();
+        this.meter = meter;
+        this.next = firstRow;
+        this.end = firstRow + rows;
+    }
+
+    /** Moves on to the next few rows, and returns how many they are: none at the end. */
+    public int advance() {
+        if (next == end) {
+            return 0;
+        }
+        int inBlock = (int) (next % Table.BLOCK_ROWS);
+        int count = (int) Math.min(end - next, Tile.ROWS - inBlock % Tile.ROWS);
+        if (inBlock == 0) {
+            cache.endBlock(meter);
+        }
+        cache.startBlock((int) (next / Table.BLOCK_ROWS), false);
+        cache.startTile(inBlock, count);
+        Arrays.setAll(bits, word -> Tile.allOf(word, count));
+        tile.select(bits, inBlock);
+        frame.run(tile);
+        next += count;
+        return count;
+    }
+
+    /** A root's values on those rows, row-major. Read them only. */
+    public double[] values(int root) {
+        return frame.values(root);
+    }
+
+    /** What rule 5 says of the filters inside the expressions. Ask once, after the last row. */
+    public Optional<Refusal> refusal() {
+        frame.finish();
+        return program.refusal(roots);
+    }
+
+    @Override
+    public void close() {
+        cache.endBlock(meter);
+        cache.close();
+    }
+}
