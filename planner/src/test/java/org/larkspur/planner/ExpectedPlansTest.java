@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -18,6 +19,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
@@ -70,8 +72,9 @@ class ExpectedPlansTest {
                 assumed.memoryBytes(),
                 (int) take(settings, "riders", 0));
         Conditions conditions = new Steady(rates, take(settings, "shared", 0) > 0);
+        Catalog catalog = standIn(take(settings, "opt-in", 0) > 0);
         try {
-            return new Planner(Script.compile(script), Map.of(), standIn(), conditions)
+            return new Planner(Script.compile(script), Map.of(), catalog, conditions)
                     .explain(Forcing.parse(settings))
                     .text();
         } catch (LarkspurException refusal) {
@@ -95,7 +98,7 @@ class ExpectedPlansTest {
         return Optional.ofNullable(settings.remove(name)).map(Double::valueOf).orElse(otherwise);
     }
 
-    private static Catalog standIn() {
+    private static Catalog standIn(boolean optedIn) {
         List<Holding> holdings = new ArrayList<>();
         for (int i = 0; i < SHARES.length; i++) {
             String lender = "lender-%02d".formatted(i + 1);
@@ -103,7 +106,12 @@ class ExpectedPlansTest {
             holdings.add(holding(lender, "labels", 1, ROWS * SHARES[i] / 100));
         }
         holdings.add(holding("partner-1", "bureau", 40, ROWS));
-        return new Catalog(holdings);
+        Map<SiteId, MaskedTerms> optIns = new HashMap<>();
+        if (optedIn) {
+            holdings.forEach(
+                    holding -> optIns.put(holding.site(), new MaskedTerms(Set.of("*"), holding.rows() == ROWS, 50)));
+        }
+        return new Catalog(holdings, optIns);
     }
 
     private static Holding holding(String site, String dataset, int cols, long rows) {

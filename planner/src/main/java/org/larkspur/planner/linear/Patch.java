@@ -3,8 +3,10 @@ package org.larkspur.planner.linear;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
@@ -19,6 +21,7 @@ public final class Patch {
     private final int block;
     private final Side wide;
     private final boolean firstIsWide;
+    private final Optional<Matrix> afterwards;
     private final Fragment.Cross fragment;
 
     Patch(int block, TableKey key, Line[] first, Line[] second) {
@@ -26,7 +29,12 @@ public final class Patch {
         this.firstIsWide = first.length >= second.length;
         this.wide = firstIsWide ? Side.of(key.left(), first) : Side.of(key.right(), second);
         Side narrow = firstIsWide ? Side.of(key.right(), second) : Side.of(key.left(), first);
-        RowExpr lines = narrow.columns.times(narrow.factor);
+        // Plain columns are asked for as columns. A product with a factor would hide from the gate which cells they
+        // are.
+        this.afterwards = Stream.of(firstIsWide ? second : first).allMatch(line -> line.index().length <= 1)
+                ? Optional.of(narrow.factor)
+                : Optional.empty();
+        RowExpr lines = afterwards.isPresent() ? narrow.columns : narrow.columns.times(narrow.factor);
         this.fragment = new Fragment.Cross(
                 key.cohort(),
                 wide.columns,
@@ -43,7 +51,9 @@ public final class Patch {
 
     /** Each first line times each second line, given the fragment's value. */
     Matrix cells(Matrix value) {
-        Matrix cells = Products.times(wide.factor.transpose(), value);
+        Matrix cells = Products.times(
+                wide.factor.transpose(),
+                afterwards.map(factor -> Products.times(value, factor)).orElse(value));
         return firstIsWide ? cells : cells.transpose();
     }
 

@@ -21,7 +21,7 @@ final class OptIns {
             List<String> exchange = exchangeOf(line);
             return own.contains(exchange) && peers.contains(exchange)
                     ? Optional.empty()
-                    : Optional.of("masked rows left, and the opt-in of both sites is not recorded");
+                    : Optional.of("masked rows left, and no opt-in is recorded for one of the two sites");
         } else if (kind.equals("control") && what.equals(Release.OWN_OPT_IN)) {
             own.add(exchangeOf(line));
         } else if (kind.equals("control") && what.equals(Release.PEERS_OPT_IN)) {
