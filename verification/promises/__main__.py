@@ -1,0 +1,62 @@
+"""python3 -m verification.promises [SCENARIO ...]"""
+
+import os
+
+# NumPy's threads spin while they wait, which would take the cores from the clusters. It reads this when it is loaded.
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+import argparse
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from pathlib import Path
+
+from ..harness.command import ROOT
+from .book import Book
+from .scenarios import PARTS, SCENARIOS
+from .sizes import SIZES
+from .trial import Trial
+
+
+def parse() -> argparse.Namespace:
+    known = SCENARIOS | PARTS
+    parser = argparse.ArgumentParser(
+        prog="python3 -m verification.promises",
+        description="Fails nodes under load, and checks what clients saw against each promise. Exits 1 on a violation.",
+        epilog="scenarios:\n" + "\n".join(f"  {name:19}{scenario.play.__doc__}" for name, scenario in known.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("scenarios", nargs="*", default=list(SCENARIOS), metavar="SCENARIO", help="default: all")
+    parser.add_argument("--size", choices=SIZES, default="full")
+    parser.add_argument("--seed", type=int, default=1, help="of the data, the jobs and the random faults")
+    parser.add_argument("--faults", type=int, default=100, help="how many the random scenario draws")
+    parser.add_argument("--clusters", type=int, help="how many run side by side; default: what the cores allow")
+    parser.add_argument("--dir", type=Path, default=ROOT / "target" / "promises", help="for the data and the records")
+    options = parser.parse_args()
+    if unknown := set(options.scenarios) - set(known):
+        parser.error(f"no such scenario: {', '.join(sorted(unknown))}")
+    return options
+
+
+def main() -> int:
+    options, started = parse(), time.monotonic()
+    size, folder = SIZES[options.size], options.dir.resolve()
+    book = Book.prepare(folder / "data", size, options.seed)
+    trials = [Trial(name, book, options.seed, options.faults, folder / name) for name in options.scenarios]
+    failed = []
+    with ProcessPoolExecutor(options.clusters or max(1, len(os.sched_getaffinity(0)) // size.cores)) as clusters:
+        running = {clusters.submit(trial.run): trial for trial in trials}
+        for future in as_completed(running):
+            trial, findings = running[future], future.result()
+            failed += [trial.name] * bool(findings.violations)
+            verdict = f"FAILED, see {trial.folder}" if findings.violations else "passed"
+            print(f"{trial.name}: {verdict}", *findings.lines(), sep="\n  ", flush=True)
+    minutes = (time.monotonic() - started) / 60
+    print(
+        f"{len(trials) - len(failed)} of {len(trials)} scenarios passed in {minutes:.1f} min, with seed {options.seed}"
+    )
+    return 1 if failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

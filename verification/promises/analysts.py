@@ -1,0 +1,144 @@
+"""The clients. Each follows its job to the end, and others ask again about jobs that were acknowledged earlier."""
+
+import http.client
+import json
+import threading
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from random import Random
+from typing import Callable, Iterator
+
+from ..harness.api import ENDED, Api
+from ..harness.cluster import ANALYSTS, Cluster
+from .record import Exchange, Order, Record
+from .work import Work
+
+POLL_SECONDS = 10
+REVISITORS = 4
+REVISIT_GAP_SECONDS = 0.4
+RECENT_ORDERS = 30
+
+
+class _RecordingApi(Api):
+    """Writes down every request, even one that is redirected or never answered."""
+
+    def __init__(self, order: Order, *connection):
+        super().__init__(*connection)
+        self._order = order
+
+    def _send(self, method, path, payload):
+        sent, status, reply = time.time(), None, None
+        try:
+            response, text = super()._send(method, path, payload)
+            status, reply = response.status, json.loads(text) if text else {}
+            return response, text
+        except json.JSONDecodeError as error:
+            raise http.client.HTTPException(error)
+        finally:
+            request = json.loads(payload) if payload else None
+            exchange = Exchange(self._address, method, path, request, sent, time.time(), status, reply)
+            self._order.exchanges.append(exchange)
+
+
+class Analysts:
+    def __init__(self, cluster: Cluster, record: Record, seed: int):
+        self._cluster, self._record = cluster, record
+        self._description = cluster.description
+        self._random = Random(seed)
+        self._lock = threading.Lock()
+        self._followers: list[threading.Thread] = []
+        self._background: list[threading.Thread] = []
+        self._closing, self._abandoned = threading.Event(), threading.Event()
+
+    def place(self, work: Work, twice=False) -> Order:
+        """With `twice`, two connections send the same request_id at once."""
+        with self._lock:
+            order = Order(work, len(self._record.orders) % ANALYSTS + 1, uuid.uuid4().hex)
+            self._record.orders.append(order)
+            self._followers += [_spawn(self._follow, order) for _ in range(1 + twice)]
+        return order
+
+    def keep_coming(self, works: Iterator[Work], per_second: float) -> None:
+        """Jobs arrive until `finish`, whether or not the earlier ones have ended."""
+
+        def arrive():
+            while not self._closing.wait(1 / per_second):
+                self.place(next(works), twice=self._random.random() < 0.25)
+
+        def revisit():
+            while not self._closing.wait(REVISIT_GAP_SECONDS):
+                accepted = [order for order in self._record.orders if order.job_id]
+                if accepted:
+                    self._revisit(self._random.choice(self._random.choice([accepted, accepted[-RECENT_ORDERS:]])))
+
+        self._background += [_spawn(arrive), *(_spawn(revisit) for _ in range(REVISITORS))]
+
+    def in_flight(self) -> list[Order]:
+        return [order for order in self._record.orders if order.job_id and not order.ending]
+
+    def look(self, order: Order) -> dict:
+        """The job as it stands, or nothing if it cannot be seen."""
+        with self._connect(order) as api:
+            return api.request("GET", f"/v1/jobs/{order.job_id}").body if order.job_id else {}
+
+    def cancel(self, order: Order) -> None:
+        with self._connect(order) as api:
+            api.request("DELETE", f"/v1/jobs/{order.job_id}")
+
+    def finish(self, patience: float) -> None:
+        """Waits for every job, then asks about each once more, and lists each analyst's jobs."""
+        self._closing.set()
+        deadline = time.monotonic() + patience
+        for threads in (self._background, self._followers):
+            for thread in threads:
+                thread.join(max(0, deadline - time.monotonic()))
+        self.abandon()
+        with ThreadPoolExecutor(8) as clients:
+            list(clients.map(self._list, {order.analyst for order in self._record.orders}))
+            list(clients.map(self._revisit, [order for order in self._record.orders if order.job_id]))
+
+    def abandon(self) -> None:
+        self._closing.set()
+        self._abandoned.set()
+
+    def _follow(self, order: Order) -> None:
+        with self._connect(order) as api:
+            while not self._abandoned.is_set():
+                with suppress(TimeoutError):
+                    if order.job_id or self._submit(api, order):
+                        if not self._read(api, order, f"?wait={POLL_SECONDS}"):
+                            continue
+                    return
+
+    def _revisit(self, order: Order) -> None:
+        with self._connect(order) as api, suppress(TimeoutError):
+            self._read(api, order, "")
+            self._submit(api, order)
+
+    def _submit(self, api: Api, order: Order) -> bool:
+        return api.submit(*order.work.submission(), request_id=order.request_id).status == 202
+
+    def _read(self, api: Api, order: Order, query: str) -> bool:
+        """Whether there is nothing more to wait for."""
+        reply = api.request("GET", f"/v1/jobs/{order.job_id}{query}")
+        for name in reply.body.get("outputs") or []:
+            api.request("GET", f"/v1/jobs/{order.job_id}/outputs/{name}")
+        return reply.status != 200 or reply.body["state"] in ENDED
+
+    def _list(self, analyst: int) -> None:
+        with self._cluster.analyst(analyst) as api:
+            self._record.listings[analyst] = api.request("GET", "/v1/jobs?limit=10000").body["jobs"]
+
+    def _connect(self, order: Order) -> Api:
+        """Starts at any coordinator, so that deposed and lagging ones are asked too."""
+        addresses = self._random.sample(self._description["api"], len(self._description["api"]))
+        token = self._description["tokens"][f"analyst-{order.analyst:03d}"]
+        return _RecordingApi(order, addresses, self._cluster.trust, token)
+
+
+def _spawn(task: Callable, *args) -> threading.Thread:
+    thread = threading.Thread(target=task, args=args, daemon=True)
+    thread.start()
+    return thread

@@ -1,0 +1,131 @@
+"""NumPy's answer to a job, on exactly the editions that the job says it used."""
+
+import hashlib
+import os
+import pickle
+from collections import defaultdict
+from concurrent.futures import Executor, ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from ..benchmark.cohorts import Cohort
+from ..benchmark.jobs import DENSE_COLUMNS, Design, Logistic, Pca, Ridge
+from .book import Book, Editions
+from .work import Model, Work
+
+BLOCK_ROWS = 512
+ROWS_A_TASK = 16 * BLOCK_ROWS
+
+Question = tuple[Work, Editions]
+
+_ARITHMETIC = b"".join((Path(__file__).parent / name).read_bytes() for name in ("answers.py", "work.py"))
+
+
+def answers(book: Book, questions: set[Question]) -> dict[Question, dict[str, np.ndarray]]:
+    """Answers are kept beside the data, since every scenario runs the same burst."""
+    stacks = defaultdict(list)
+    singles = []
+    for work, editions in questions:
+        if not _file(book, (work, editions)).exists():
+            if isinstance(work, Model):
+                stacks[work.job.design.cohort, editions].append(work)
+            else:
+                singles.append((work, editions))
+
+    def alone(question: Question) -> None:
+        work, editions = question
+        _keep(book, question, work.answer({name: book.parts(name, editions) for name in work.datasets}))
+
+    def together(key: tuple[Cohort, Editions]) -> None:
+        for model, answer in _Rows(book, *key).fit(stacks[key], cores).items():
+            _keep(book, (model, key[1]), answer)
+
+    with ThreadPoolExecutor(book.size.cores) as cores, ThreadPoolExecutor(3) as cohorts:
+        list(cores.map(alone, singles))
+        list(cohorts.map(together, stacks))
+    return {question: pickle.loads(_file(book, question).read_bytes()) for question in questions}
+
+
+def _file(book: Book, question: Question) -> Path:
+    return book.folder / "answers" / hashlib.sha256(_ARITHMETIC + repr(question).encode()).hexdigest()[:32]
+
+
+def _keep(book: Book, question: Question, answer: dict) -> None:
+    file = _file(book, question)
+    file.parent.mkdir(exist_ok=True)
+    draft = file.with_suffix(f".{os.getpid()}")
+    draft.write_bytes(pickle.dumps(answer))
+    draft.replace(file)
+
+
+class _Rows:
+    """A cohort's dense columns, pooled, with a column of ones. Each job's design is this matrix times a small one."""
+
+    def __init__(self, book: Book, cohort: Cohort, editions: Editions):
+        masks = [cohort.mask(part) for part in book.parts("loans", editions)]
+
+        def pooled(dataset: str, columns) -> np.ndarray:
+            return np.concatenate([part[mask, columns] for part, mask in zip(book.parts(dataset, editions), masks)])
+
+        self.x = pooled("loans", slice(DENSE_COLUMNS + 1))
+        self.x[:, -1] = 1
+        self.margins, self.defaults = pooled("margins", 0), pooled("defaults", 0)
+        self.n = len(self.x)
+        self.gram = self.x.T @ self.x
+        self.means = self.gram[-1] / self.n
+        self.covariance = (self.gram - self.n * np.outer(self.means, self.means)) / (self.n - 1)
+
+    def fit(self, models: list[Model], cores: Executor) -> dict[Model, dict]:
+        fitted = {model: self._ridge(model.job) for model in models if isinstance(model.job, Ridge)}
+        fitted |= {model: self._pca(model.job) for model in models if isinstance(model.job, Pca)}
+        stack = [model for model in models if isinstance(model.job, Logistic)]
+        return fitted | dict(zip(stack, self._logistic([model.job for model in stack], cores) if stack else []))
+
+    def _transform(self, design: Design) -> np.ndarray:
+        identity = np.eye(DENSE_COLUMNS + 1)
+        matrix = identity[:, design.columns]
+        if design.standardized:
+            matrix[-1] = -self.means[design.columns]
+            matrix /= np.sqrt(np.diag(self.covariance)[design.columns])
+        return np.hstack([matrix, identity[:, -1:]]) if design.intercept else matrix
+
+    def _ridge(self, job: Ridge) -> dict:
+        t = self._transform(job.design)
+        system = t.T @ self.gram @ t + job.reg * self.n * np.eye(t.shape[1])
+        return {"beta": np.linalg.solve(system, t.T @ (self.margins @ self.x))}
+
+    def _pca(self, job: Pca) -> dict:
+        t = self._transform(job.design)
+        values, vectors = np.linalg.eigh(t.T @ self.covariance @ t)
+        return {"variances": values[::-1][: job.k], "components": vectors[:, ::-1][:, : job.k]}
+
+    def _logistic(self, jobs: list[Logistic], cores: Executor) -> list[dict]:
+        """All in step, so that they share each pass."""
+        transforms = [self._transform(job.design) for job in jobs]
+        betas = [np.zeros(t.shape[1]) for t in transforms]
+        velocities, losses = list(betas), []
+        monitored = [job.monitored for job in jobs]
+        for i in range(1, jobs[0].iterations + 1):
+            points = [beta + job.nesterov * job.momentum * v for job, beta, v in zip(jobs, betas, velocities)]
+            weights = np.array([t @ point for t, point in zip(transforms, points)])
+            tasks = range(0, self.n, ROWS_A_TASK)
+            sums = sum(cores.map(lambda start: self._gradients_and_losses(weights, monitored, start), tasks)) / self.n
+            losses.append(sums[:, -1])
+            for j, job in enumerate(jobs):
+                gradient = sums[j, :-1] @ transforms[j] + job.reg * points[j]
+                velocities[j] = job.momentum * velocities[j] - job.step / (1 + job.decay * i) * gradient
+                betas[j] = betas[j] + velocities[j]
+        return [
+            {"beta": beta} | ({"losses": loss} if job.monitored else {})
+            for job, beta, loss in zip(jobs, betas, np.array(losses).T)
+        ]
+
+    def _gradients_and_losses(self, weights: np.ndarray, monitored: list[bool], start: int) -> np.ndarray:
+        sums = np.zeros((len(weights), DENSE_COLUMNS + 2))
+        for first in range(start, min(start + ROWS_A_TASK, self.n), BLOCK_ROWS):
+            x, y = self.x[first : first + BLOCK_ROWS], self.defaults[first : first + BLOCK_ROWS]
+            z = weights @ x.T
+            sums[:, :-1] += (1 / (1 + np.exp(-z)) - y) @ x
+            sums[monitored, -1] += (np.log1p(np.exp(z[monitored])) - y * z[monitored]).sum(axis=1)
+        return sums

@@ -1,0 +1,1 @@
+"""One small checker for each promise. They read a finished record, and touch no cluster."""

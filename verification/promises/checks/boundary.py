@@ -1,0 +1,127 @@
+"""Promises 2 and 3, as the boundary logs tell them: whole logs, enough rows behind each release, and stamps that agree."""
+
+import hashlib
+import json
+from collections import Counter, defaultdict
+from typing import Iterator
+
+from ..record import Order, Record
+from ..work import sites_of
+from .findings import Findings
+
+THRESHOLD = 50
+BYTES_A_CELL_AT_MOST = 32
+BYTES_OF_ENVELOPE = 4096
+
+
+def check(record: Record, findings: Findings) -> None:
+    orders = {order.job_id: order for order in record.orders}
+    stamps, counts = _Stamps(findings), Counter()
+    for site in record.logs:
+        for line in _whole_log(record, site, findings):
+            counts[line["kind"]] += 1
+            _check_release(record, site, line, orders.get(line["job"]), findings)
+            if line["job"] is not None and line["step"] is not None:
+                stamps.add(site, line)
+    for order in record.orders:
+        if order.completed:
+            stamps.check_result(order, sites_of(order.work, record.book))
+            _check_rows_behind_result(record, order, findings)
+    for site, complaint in record.failed_audits.items():
+        findings.violate("whole-log", f"the audit of {site} says: {complaint}")
+    findings.figures.append(
+        f"{counts.total()} lines in {len(record.logs)} logs, with {sum(map(len, record.witnessed.values()))} anchors; "
+        f"the rows behind {counts['aggregate']} aggregates were recounted"
+    )
+
+
+def _whole_log(record: Record, site: str, findings: Findings) -> Iterator[dict]:
+    """Follows the chain without the engine's help, and looks for every line that was seen or anchored earlier."""
+    previous, count, missing = "0" * 64, 0, set(record.witnessed[site])
+    for file in sorted(record.logs[site].glob("*.jsonl")):
+        with open(file, "rb") as lines:
+            for text in lines:
+                try:
+                    line = json.loads(text)
+                except ValueError:
+                    findings.violate("whole-log", f"{site} has no JSON after line {count}")
+                    return
+                count += 1
+                if (line["seq"], line["prev"]) != (count, previous):
+                    findings.violate("whole-log", f"the chain of {site} breaks at line {count}")
+                    return
+                previous = hashlib.sha256(text.rstrip(b"\n")).hexdigest()
+                missing.discard((count, previous))
+                yield line
+    if lost := sorted(seq for seq, _ in missing if seq):
+        findings.violate("whole-log", f"{site} has lost or changed the lines {lost}")
+
+
+def _check_release(record: Record, site: str, line: dict, order: Order | None, findings: Findings) -> None:
+    where = f"line {line['seq']} of {site}"
+    if line["kind"] == "control":
+        if line["cells"]:
+            findings.violate("fifty-rows", f"{where} is a control message with cells")
+    elif line["kind"] != "aggregate":
+        findings.violate("fifty-rows", f"{where} is of the kind {line['kind']}, which no site has allowed")
+    elif (
+        order is None
+        or line["analyst"] != f"analyst-{order.analyst:03d}"
+        or site not in sites_of(order.work, record.book)
+    ):
+        findings.violate("fifty-rows", f"{where} answers nothing that {line['analyst']} was told had been accepted")
+    elif (edition := record.edition(site, line["version"])) is None:
+        findings.violate("pinned-version", f"{where} rests on a version that was never published")
+    else:
+        rows, claimed = order.work.rows(record.book, site, edition), line["min_rows"]
+        if 0 < rows < THRESHOLD and line["cells"]:
+            findings.violate("fifty-rows", f"{where} released {line['cells']} cells for {order}, on {rows} rows")
+        elif not (THRESHOLD <= claimed <= rows if claimed is not None else rows == 0 or not line["cells"]):
+            findings.violate("fifty-rows", f"{where} claims {claimed} rows for {order}, and the files have {rows}")
+        if line["bytes"] > BYTES_OF_ENVELOPE + BYTES_A_CELL_AT_MOST * line["cells"]:
+            findings.violate("fifty-rows", f"{where} has {line['bytes']} bytes for {line['cells']} cells")
+
+
+def _check_rows_behind_result(record: Record, order: Order, findings: Findings) -> None:
+    for site, edition in record.editions(order):
+        if edition is not None and 0 < (rows := order.work.rows(record.book, site, edition)) < THRESHOLD:
+            findings.violate("fifty-rows", f"{order} completed, though it rests on {rows} rows of {site}")
+
+
+class _Stamps:
+    def __init__(self, findings: Findings):
+        self._findings = findings
+        self._tries = defaultdict(lambda: defaultdict(lambda: defaultdict(set)))  # by attempt, step and site
+        self._versions = defaultdict(set)  # by attempt and site
+        self._receivers = {}  # by attempt
+        self._furthest = {}  # attempt and step, by job and site
+
+    def add(self, site: str, line: dict) -> None:
+        job, attempt, step = line["job"], line["attempt"], line["step"]
+        if self._receivers.setdefault((job, attempt), line["to"]) != line["to"]:
+            self._findings.violate("one-attempt", f"attempt {attempt} of job {job} went to two coordinators")
+        furthest = self._furthest.get((job, site), (0, 0))
+        if line["kind"] == "aggregate" and (attempt, step) < furthest:
+            claim = "fenced" if attempt < furthest[0] else "carries-on"
+            self._findings.violate(claim, f"line {line['seq']} of {site} goes back from {furthest} to {attempt, step}")
+        self._furthest[job, site] = max(furthest, (attempt, step))
+        self._tries[job, attempt][step][site].add(line["try"])
+        if step > 0 and line["version"] is not None:
+            self._versions[job, attempt, site].add(line["version"])
+
+    def check_result(self, order: Order, sites: set[str]) -> None:
+        """Every step of the attempt that counted needs one try that all of its sites answered."""
+        job, attempt = order.job_id, order.result["attempt"]
+        steps = self._tries[job, attempt]
+        for site in sites:
+            if not any(site in answers for answers in steps.values()):
+                self._findings.violate("whole-log", f"{site} has no line for attempt {attempt} of {order}")
+            if others := self._versions[job, attempt, site] - {order.result["versions"].get(site)}:
+                self._findings.violate("pinned-version", f"{site} also answered {order} from {sorted(others)}")
+        for step, answers in steps.items():
+            if step > 0 and len(order.work.datasets) == 1 and set(answers) != sites:
+                self._findings.violate(
+                    "one-attempt", f"{sorted(sites - set(answers))} never logged step {step} of {order}"
+                )
+            elif step > 0 and not set.intersection(*answers.values()):
+                self._findings.violate("one-attempt", f"no try of step {step} of {order} was answered by all its sites")

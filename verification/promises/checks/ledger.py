@@ -1,0 +1,77 @@
+"""Promise 4: what was acknowledged stays, and every accepted job ends, in failure only for a reason."""
+
+from collections import Counter
+
+from ..record import Order, Record
+from ..work import Probe
+from .findings import Findings
+
+LASTING = ("state", "attempt", "versions", "outputs", "printed", "error")
+LAWFUL_STATUSES = (None, 200, 202, 307, 503)
+
+
+def check(record: Record, findings: Findings) -> None:
+    for order in record.orders:
+        _check_acceptance(record, order, findings)
+        _check_permanence(order, findings)
+        _check_end(record, order, findings)
+    ends = Counter(order.code or order.result.get("state", "never ended") for order in record.orders)
+    exchanges = sum(len(order.exchanges) for order in record.orders)
+    findings.figures.append(
+        f"{len(record.orders)} jobs in {exchanges} requests: {', '.join(f'{n} {end}' for end, n in ends.most_common())}"
+    )
+
+
+def _check_acceptance(record: Record, order: Order, findings: Findings) -> None:
+    listed = [job["id"] for job in record.listings.get(order.analyst, []) if job["request_id"] == order.request_id]
+    ids = {exchange.reply["id"] for exchange in order.acceptances} | set(listed)
+    if len(ids) > 1:
+        findings.violate("one-job-a-request", f"request {order.request_id} made the jobs {sorted(ids)}")
+    if order.job_id and order.analyst in record.listings and order.job_id not in listed:
+        findings.violate("durable", f"{order} was accepted, and is not among its analyst's jobs")
+    for exchange in order.exchanges:
+        if exchange.status not in LAWFUL_STATUSES:
+            claim = "durable" if exchange.status in (404, 409) else "explained-failure"
+            findings.violate(claim, f"{exchange.method} {exchange.path} gave {exchange.status} {exchange.reply}")
+
+
+def _check_permanence(order: Order, findings: Findings) -> None:
+    ending = order.ending
+    if not ending:
+        return
+    for view in order.views:
+        binding = view.sent > ending.received or view.reply["state"] in ("COMPLETED", "FAILED")
+        if changed := binding and [key for key in LASTING if view.reply.get(key) != ending.reply.get(key)]:
+            findings.violate("durable", f"{order} was {ending.reply['state']}, and then its {changed} changed")
+    for name in ending.reply["outputs"]:
+        readings = order.readings(name)
+        if any(reading.reply != readings[0].reply for reading in readings):
+            findings.violate("durable", f"the output {name} of {order} changed")
+
+
+def _check_end(record: Record, order: Order, findings: Findings) -> None:
+    if not order.ending:
+        last = order.views[-1].reply if order.views else {}
+        findings.violate("every-job-ends", f"{order} is still {last.get('state')}: {last.get('waiting_for')}")
+    elif not order.completed and not _may_fail(record, order):
+        findings.violate("explained-failure", f"{order} failed with {order.result.get('error')}")
+    elif order.result["attempt"] > 1 and not _met_coordinator_fault(record, order):
+        findings.violate("first-attempt", f"{order} took {order.result['attempt']} attempts, with no leader harmed")
+
+
+def _may_fail(record: Record, order: Order) -> bool:
+    """Whether SITE_UNREACHABLE was due is for the check of promise 5 to say."""
+    return (
+        order.code == "SITE_UNREACHABLE"
+        or (order.code == "CANCELLED" and order.cancelled)
+        or (order.code == "TOO_FEW_ROWS" and isinstance(order.work, Probe))
+    )
+
+
+def _met_coordinator_fault(record: Record, order: Order) -> bool:
+    return any(
+        fault.node.startswith("coordinator")
+        and fault.ordered < order.ending.received
+        and order.placed < fault.recovered
+        for fault in record.faults
+    )

@@ -1,0 +1,70 @@
+"""Promises 1 and 2: an answer is NumPy's, on the one version of each site's data that the job reports."""
+
+import math
+
+import numpy as np
+
+from ...harness.error import TOLERANCE, worst_error
+from ..answers import answers
+from ..record import Order, Record
+from ..work import Model
+from .findings import Findings
+
+CLEARLY_DIFFERENT = 1e-6
+
+
+def check(record: Record, findings: Findings) -> None:
+    completed = [order for order in record.orders if order.completed and _pinned_well(record, order, findings)]
+    expected = answers(record.book, {(order.work, record.editions(order)) for order in completed})
+    errors = {order: worst_error(_outputs(order), expected[order.work, record.editions(order)]) for order in completed}
+    for order, error in errors.items():
+        if not error <= TOLERANCE:
+            findings.violate("right-answer", f"{order} is off by {error:.1e} on the versions that it reports")
+    mixes = len({record.editions(order) for order in completed})
+    findings.figures.append(
+        f"{len(errors)} answers on {mixes} sets of versions; the worst is off by {max(errors.values(), default=0):.1e}"
+    )
+    _check_that_a_mix_would_show(record, completed, findings)
+
+
+def _pinned_well(record: Record, order: Order, findings: Findings) -> bool:
+    """Each version must have been the site's current one at some time while the job ran."""
+    for site, edition in record.editions(order):
+        version = order.result["versions"].get(site)
+        if edition is None:
+            findings.violate("pinned-version", f"{order} reports {version}, which {site} never published")
+            return False
+        history = [each for each in record.publications if each.site == site]
+        replaced = [each.served for each in history[1:]] + [math.inf]
+        if not any(
+            each.version == version and each.ordered <= order.ending.received and order.placed <= until
+            for each, until in zip(history, replaced)
+        ):
+            findings.violate("pinned-version", f"{order} used {version}, which was not current at {site}")
+    return True
+
+
+def _check_that_a_mix_would_show(record: Record, completed: list[Order], findings: Findings) -> None:
+    """Takes jobs that ran across a publication, and compares NumPy's answers before and after it."""
+    pairs, across = set(), set()
+    for publication in record.publications:
+        for order in completed:
+            editions = dict(record.editions(order))
+            if editions.get(publication.site, publication.edition) != publication.edition:
+                if order.placed < publication.served < order.ending.received:
+                    across.add(order)
+                if not isinstance(order.work, Model) and len(pairs) < 10:
+                    other = tuple((editions | {publication.site: publication.edition}).items())
+                    pairs.add(((order.work, record.editions(order)), (order.work, other)))
+    known = answers(record.book, {question for pair in pairs for question in pair})
+    gap = min((worst_error(known[one], known[other]) for one, other in pairs), default=0)
+    if gap < CLEARLY_DIFFERENT:
+        findings.violate("inconclusive", f"another version moves some answer by only {gap:.1e}")
+    findings.figures.append(
+        f"{len(across)} jobs kept a version that was replaced as they ran; another moves an answer by {gap:.0e} or more"
+    )
+
+
+def _outputs(order: Order) -> dict[str, np.ndarray]:
+    replies = {name: readings[0].reply for name in order.result["outputs"] if (readings := order.readings(name))}
+    return {name: np.reshape(reply["values"], (reply["rows"], reply["cols"])) for name, reply in replies.items()}

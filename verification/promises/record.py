@@ -1,0 +1,139 @@
+"""All that a trial saw from outside. Times are seconds since 1970, on the clock that the nodes use too."""
+
+import json
+import math
+from collections import defaultdict
+from dataclasses import asdict, dataclass, field
+from datetime import datetime
+from pathlib import Path
+
+from ..harness.api import ENDED
+from .book import Book, Editions
+from .work import Work, sites_of
+
+
+@dataclass(frozen=True)
+class Exchange:
+    """One HTTP request. With no reply, the status is None."""
+
+    coordinator: str
+    method: str
+    path: str
+    request: dict | None
+    sent: float
+    received: float
+    status: int | None
+    reply: dict | None
+
+
+@dataclass(eq=False)
+class Order:
+    """One request_id, and every exchange about it."""
+
+    work: Work
+    analyst: int
+    request_id: str
+    exchanges: list[Exchange] = field(default_factory=list)
+
+    def __str__(self) -> str:
+        return f"job {self.job_id} ({type(self.work).__name__} on {', '.join(self.work.datasets)})"
+
+    @property
+    def placed(self) -> float:
+        return min(exchange.sent for exchange in self.exchanges)
+
+    @property
+    def acceptances(self) -> list[Exchange]:
+        return [exchange for exchange in self.exchanges if exchange.status == 202]
+
+    @property
+    def job_id(self) -> str | None:
+        return next((exchange.reply["id"] for exchange in self.acceptances), None)
+
+    @property
+    def views(self) -> list[Exchange]:
+        return [exchange for exchange in self.exchanges if exchange.status == 200 and "state" in exchange.reply]
+
+    @property
+    def ending(self) -> Exchange | None:
+        """The first word of the job's end."""
+        return next((view for view in self.views if view.reply["state"] in ENDED), None)
+
+    @property
+    def result(self) -> dict:
+        return self.ending.reply if self.ending else {}
+
+    @property
+    def completed(self) -> bool:
+        return self.result.get("state") == "COMPLETED"
+
+    @property
+    def code(self) -> str | None:
+        return (self.result.get("error") or {}).get("code")
+
+    @property
+    def cancelled(self) -> bool:
+        return any(exchange.method == "DELETE" for exchange in self.exchanges)
+
+    def readings(self, output: str) -> list[Exchange]:
+        return [each for each in self.exchanges if each.status == 200 and each.path.endswith(f"/outputs/{output}")]
+
+
+@dataclass
+class Fault:
+    """A command takes time, so a fault starts somewhere between `ordered` and `struck`."""
+
+    kind: str  # kill, pause or cut
+    node: str
+    ordered: float
+    struck: float
+    jobs_in_flight: int
+    disk: str = "kept"  # or empty, old or corrupt
+    lifted: float = math.inf
+    recovered: float = math.inf
+    intermediates_when_lifted: float | None = None
+
+
+@dataclass(frozen=True)
+class Publication:
+    site: str
+    edition: int
+    version: str
+    ordered: float
+    served: float
+
+
+@dataclass
+class Record:
+    book: Book
+    budget: int  # of each site's row memory, in bytes
+    orders: list[Order] = field(default_factory=list)
+    listings: dict[int, list[dict]] = field(default_factory=dict)  # each analyst's jobs, at the end
+    faults: list[Fault] = field(default_factory=list)
+    publications: list[Publication] = field(default_factory=list)
+    logs: dict[str, Path] = field(default_factory=dict)
+    witnessed: dict[str, set[tuple[int, str]]] = field(default_factory=lambda: defaultdict(set))  # seq and hash
+    failed_audits: dict[str, str] = field(default_factory=dict)
+    highest: dict[tuple[str, str], float] = field(default_factory=dict)  # by site and gauge
+    last: dict[tuple[str, str], float] = field(default_factory=dict)
+    deaths: set[str] = field(default_factory=set)  # of nodes that nobody killed
+
+    def edition(self, site: str, version: str) -> int | None:
+        return next((each.edition for each in self.publications if (each.site, each.version) == (site, version)), None)
+
+    def editions(self, order: Order) -> Editions:
+        versions = order.result.get("versions", {})
+        return tuple((site, self.edition(site, versions.get(site))) for site in sorted(sites_of(order.work, self.book)))
+
+    def save(self, file: Path) -> None:
+        """One JSON object a line, in order of time."""
+        events = [(fault.ordered, {"fault": asdict(fault)}) for fault in self.faults]
+        events += [(each.ordered, {"publication": asdict(each)}) for each in self.publications]
+        for order in self.orders:
+            who = {"analyst": order.analyst, "request_id": order.request_id}
+            events += [(exchange.sent, who | vars(exchange)) for exchange in order.exchanges]
+        file.write_text("".join(json.dumps(event) + "\n" for _, event in sorted(events, key=lambda pair: pair[0])))
+
+
+def instant(text: str) -> float:
+    return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()

@@ -1,0 +1,155 @@
+"""Does the harm, undoes it, and writes down when."""
+
+import hashlib
+import json
+import math
+import os
+import re
+import shutil
+import signal
+import time
+from pathlib import Path
+from random import Random
+
+from ..harness.cluster import Cluster, eventually
+from .analysts import Analysts
+from .book import LATER_EDITIONS
+from .record import Fault, Publication, Record, instant
+from .watch import INTERMEDIATES, Watch, process_status
+
+RECOVERY_SECONDS = 120
+UNSYNCED_SECONDS = 2
+
+
+class Saboteur:
+    def __init__(self, cluster: Cluster, record: Record, analysts: Analysts, watch: Watch):
+        self._cluster, self._record, self._analysts, self._watch = cluster, record, analysts, watch
+        with cluster.analyst() as api:
+            sites = api.request("GET", "/v1/sites").body["sites"]
+        record.publications += [Publication(site["name"], 0, site["version"], 0, 0) for site in sites]
+
+    def publish(self, site: str) -> None:
+        earlier = sum(each.site == site for each in self._record.publications)
+        edition, ordered = LATER_EDITIONS[(earlier - 1) % len(LATER_EDITIONS)], time.time()
+        said = self._cluster.command("publish", site, self._record.book.sources(edition) / site).stdout
+        version = re.search(r"version (\w+)", said)[1]
+        self._record.publications.append(Publication(site, edition, version, ordered, time.time()))
+
+    def back_up(self, node: str) -> None:
+        """Copies its disk as a crash would leave it. The node may later come back on that copy."""
+        pid = self._cluster.nodes[node]["pid"]
+        shutil.rmtree(self._backup(node), ignore_errors=True)
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            eventually(lambda: _stands_still(pid), 60, f"{node} to stop")
+            shutil.copytree(self._disk(node), self._backup(node))
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
+    def strike(self, kind: str, node: str) -> Fault:
+        pid, in_flight, ordered = self._cluster.nodes[node]["pid"], len(self._analysts.in_flight()), time.time()
+        if kind == "cut":
+            self._cluster.command("cut", node)
+        elif kind == "pause":
+            os.kill(pid, signal.SIGSTOP)
+        else:
+            self._watch.killed.add(pid)
+            os.kill(pid, signal.SIGKILL)
+        fault = Fault(kind, node, ordered, time.time(), in_flight)
+        self._record.faults.append(fault)
+        return fault
+
+    def lift(self, fault: Fault, disk="kept") -> None:
+        """A node that was killed comes back on its own disk, or on an empty, old or corrupt one."""
+        pid = self._cluster.nodes[fault.node]["pid"]
+        if fault.kind == "cut" and fault.node in self._cluster.sites:
+            gauges = eventually(lambda: self._watch.gauges(fault.node), 60, f"the metrics of {fault.node}")
+            fault.intermediates_when_lifted = gauges[INTERMEDIATES]
+        fault.disk, fault.lifted = disk, time.time()
+        if fault.kind == "cut":
+            self._cluster.command("heal", fault.node)
+        elif fault.kind == "pause":
+            os.kill(pid, signal.SIGCONT)
+        else:
+            eventually(lambda: _has_ended(pid), 60, f"{fault.node} to die")
+            if fault.node in self._cluster.sites:
+                self._witness_log(fault.node, fault.ordered - UNSYNCED_SECONDS)
+            self._change_disk(fault.node, disk)
+            self._cluster.command("start", fault.node)
+
+    def leader(self) -> str:
+        def only_leader():
+            leaders = [node for node in self._unharmed() if self._watch.health(node).get("role") == "leader"]
+            return leaders[0] if len(leaders) == 1 else None
+
+        return eventually(only_leader, RECOVERY_SECONDS, "a leader")
+
+    def await_recovery(self) -> None:
+        """Until every site, and each coordinator whose fault has been lifted, is back at work with no help."""
+        returning = [fault for fault in self._record.faults if fault.lifted < fault.recovered == math.inf]
+
+        def recovered():
+            healths = [self._watch.health(node) for node in self._unharmed()]
+            leaders = [health for health in healths if health.get("role") == "leader"]
+            return (
+                len(leaders) == 1
+                and all(health.get("role") in ("leader", "follower") for health in healths)
+                and leaders[0]["ready"]
+                and all(self._cluster.is_ready(each.node) for each in returning if each.node in self._cluster.sites)
+            )
+
+        eventually(recovered, RECOVERY_SECONDS, f"{', '.join(fault.node for fault in returning)} to rejoin")
+        for fault in returning:
+            fault.recovered = time.time()
+
+    def _unharmed(self) -> list[str]:
+        harmed = {fault.node for fault in self._record.faults if fault.lifted == math.inf}
+        return [node for node in self._watch.coordinators if node not in harmed]
+
+    def _witness_log(self, site: str, settled: float) -> None:
+        """Notes a line that must outlive the disk. Those of the last moments may never have been synced, or sent."""
+        for file in sorted(Path(self._cluster.nodes[site]["boundary_log"]).glob("*.jsonl"), reverse=True):
+            for text in reversed(file.read_bytes().split(b"\n")[:-1]):
+                if instant((line := json.loads(text))["time"]) < settled:
+                    self._record.witnessed[site].add((line["seq"], hashlib.sha256(text).hexdigest()))
+                    return
+
+    def _change_disk(self, node: str, disk: str) -> None:
+        folder = self._disk(node)
+        if disk == "corrupt":
+            for file in sorted(folder.rglob("*")):
+                if file.is_file() and file.stat().st_size:
+                    _rot(file)
+        elif disk != "kept":
+            shutil.rmtree(folder)
+            if disk == "old":
+                shutil.copytree(self._backup(node), folder)
+            else:
+                folder.mkdir()
+
+    def _disk(self, node: str) -> Path:
+        return Path(self._cluster.nodes[node]["dir"])
+
+    def _backup(self, node: str) -> Path:
+        return self._cluster.folder.parent / "backups" / node
+
+
+def _stands_still(pid: int) -> bool:
+    return all("\nState:\tT" in process_status(int(task)) for task in os.listdir(f"/proc/{pid}/task"))
+
+
+def _has_ended(pid: int) -> bool:
+    status = process_status(pid)
+    return not status or ("\nState:\tZ" in status and "\nThreads:\t1\n" in status)
+
+
+def _rot(file: Path) -> None:
+    """Changes a few bytes, and neither the size nor the time."""
+    before = file.stat()
+    with open(file, "r+b") as content:
+        for offset in {Random(place).randrange(before.st_size) for place in range(5)}:
+            content.seek(offset)
+            byte = content.read(1)[0]
+            content.seek(offset)
+            content.write(bytes([byte ^ 0x10]))
+    os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))

@@ -1,0 +1,217 @@
+"""The scenarios. Short jobs arrive throughout each, and each publishes new data while jobs run."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from random import Random
+from typing import Callable
+
+from .book import Book
+from .record import Fault
+from .stage import ITERATIONS, Inconclusive, Stage
+from .watch import INTERMEDIATES
+
+MIB = 2**20
+PAUSE_SECONDS = 30
+OUTAGE_SECONDS = 150
+LEADER_CHANGE_SECONDS = 60
+MINORITY_SECONDS = 20
+
+
+def site_paused(stage: Stage) -> None:
+    """The largest lender is paused for 30 s."""
+    carriers = stage.burst()
+    stage.await_round_trips(carriers, 10)
+    stage.saboteur.publish(stage.book.publishers[0])
+    _hold(stage, stage.saboteur.strike("pause", stage.book.size.lenders[0]), PAUSE_SECONDS)
+
+
+def site_killed(stage: Stage) -> None:
+    """The largest lender is killed at iteration 180, while it holds carried vectors."""
+    carriers, site = stage.burst(), stage.book.size.lenders[0]
+    stage.await_round_trips(carriers, 10)
+    with ThreadPoolExecutor() as meanwhile:
+        published = meanwhile.submit(stage.saboteur.publish, stage.book.publishers[0])
+        stage.await_round_trips(carriers, 180)
+        if stage.watch.gauges(site).get(INTERMEDIATES) == 0:
+            raise Inconclusive(f"{site} holds no vector")
+        _hold(stage, stage.saboteur.strike("kill", site), 0)
+        published.result()
+
+
+def site_disks(stage: Stage) -> None:
+    """A lender publishes and is killed, three times. It comes back on an old, an empty and a corrupt disk."""
+    site = stage.book.publishers[0]
+    stage.await_round_trips(stage.burst(), 10)
+    stage.saboteur.back_up(site)
+    for disk in ("old", "empty", "corrupt"):
+        stage.await_round_trips(stage.carriers(2, ITERATIONS), 10)
+        stage.saboteur.publish(site)
+        _hold(stage, stage.saboteur.strike("kill", site), 0, disk)
+        stage.await_fresh_results()
+
+
+def leader_lost(stage: Stage) -> None:
+    """The leader is killed, the next is cut off for 30 s, and the next is paused for 30 s."""
+    stage.await_round_trips(stage.burst(), 10)
+    stage.saboteur.publish(stage.book.publishers[0])
+    for kind, seconds in (("kill", 5), ("cut", PAUSE_SECONDS), ("pause", PAUSE_SECONDS)):
+        stage.await_round_trips(stage.carriers(2, ITERATIONS), 10)
+        fault = stage.saboteur.strike(kind, stage.saboteur.leader())
+        stage.saboteur.leader()
+        _hold(stage, fault, seconds)
+
+
+def coordinator_disks(stage: Stage) -> None:
+    """All coordinators are killed at once. Then one comes back on an empty, and on an old disk, as another dies."""
+    saboteur = stage.saboteur
+    stage.await_round_trips(stage.burst(), 10)
+    saboteur.publish(stage.book.publishers[0])
+    for node in stage.watch.coordinators:
+        saboteur.back_up(node)
+    stage.await_fresh_results()
+    _lift_all(stage, [(saboteur.strike("kill", node), "kept") for node in stage.watch.coordinators])
+    for disk in ("empty", "old"):
+        _tempt_to_forget(stage, disk)
+    # Having caught up, a node must also count again: the two that are left have to carry on by themselves.
+    follower = next(node for node in stage.watch.coordinators if node != saboteur.leader())
+    _hold(stage, saboteur.strike("kill", follower), 0, "empty")
+    fault = saboteur.strike("kill", next(node for node in _leader_first(stage) if node != follower))
+    stage.await_fresh_results()
+    _hold(stage, fault, 0)
+
+
+def outages(stage: Stage) -> None:
+    """A partner is cut off for 150 s, and then a lender. Each time the leader is killed at 60 s."""
+    for site in (stage.book.publishers[-1], stage.book.publishers[1]):
+        _outage(stage, site)
+
+
+def lender_outage(stage: Stage) -> None:
+    """The second half of `outages`."""
+    _outage(stage, stage.book.publishers[1])
+
+
+def memory(stage: Stage) -> None:
+    """Each job of a burst carries a vector, far beyond the budget. Some are cancelled, and the leader is killed."""
+    carriers, random = stage.carriers(_carriers_beyond_budget(stage.book), 60), Random(stage.seed)
+
+    def cancel_some():
+        running = [order for order in carriers[1:] if order.job_id and not order.ending]
+        for order in random.sample(running, len(running) // 10):
+            stage.analysts.cancel(order)
+
+    stage.await_round_trips(carriers, 10)
+    cancel_some()
+    fault = stage.saboteur.strike("kill", stage.saboteur.leader())
+    cancel_some()
+    _hold(stage, fault, 0)
+    stage.saboteur.publish(stage.book.publishers[0])
+
+
+def random_faults(stage: Stage) -> None:
+    """Rounds of up to five faults at once, drawn from the seed."""
+    saboteur, random = stage.saboteur, Random(stage.seed)
+    stage.await_round_trips(stage.burst(), 10)
+    for node in (*stage.book.size.sites, *stage.watch.coordinators):
+        saboteur.back_up(node)
+    struck = 0
+    while struck < stage.random_faults:
+        if random.random() < 0.3:
+            saboteur.publish(random.choice(stage.book.publishers))
+        harms = [
+            (site, *_harm(random, "corrupt")) for site in random.sample(stage.book.size.sites, random.randint(1, 3))
+        ]
+        if random.random() < 0.6:
+            # Only one of the coordinators may lose its disk, or a majority could forget what it had promised.
+            chosen = random.sample(range(3), random.choice([1, 1, 2]))
+            first, *others = (_leader_first(stage)[rank] for rank in chosen)
+            harms += [(first, *_harm(random, "kept")), *((node, _harm(random, "kept")[0], "kept") for node in others)]
+        faults = []
+        for node, kind, disk in random.sample(harms, len(harms)):
+            faults.append((saboteur.strike(kind, node), disk))
+            time.sleep(random.uniform(0, 0.5))
+        time.sleep(random.choice([0, 1, 3, 10]))
+        _lift_all(stage, faults)
+        stage.await_fresh_results()
+        struck += len(faults)
+
+
+def _harm(random: Random, fourth_disk: str) -> tuple[str, str]:
+    kind = random.choice(["kill", "kill", "pause", "cut"])
+    return kind, random.choice(["kept", "empty", "old", fourth_disk]) if kind == "kill" else "kept"
+
+
+def _outage(stage: Stage, site: str) -> None:
+    stage.await_round_trips(stage.burst(), 10)
+    stage.saboteur.publish(site)
+    # Something must be under way at the site itself, so that it has vectors to give up.
+    stage.await_round_trips([stage.analysts.place(stage.carrier_at(site))], 5)
+    fault = stage.saboteur.strike("cut", site)
+    _sleep_until(fault.struck + LEADER_CHANGE_SECONDS)
+    stage.saboteur.lift(stage.saboteur.strike("kill", stage.saboteur.leader()))
+    _hold(stage, fault, OUTAGE_SECONDS)
+    stage.await_fresh_results()
+
+
+def _tempt_to_forget(stage: Stage, disk: str) -> None:
+    """Two coordinators alone know some results. One loses them and the other dies: the rest must not go on without."""
+    saboteur = stage.saboteur
+    leader, forgetful, lagging = _leader_first(stage)
+    lag = saboteur.strike("cut", lagging)
+    stage.await_fresh_results()
+    loss, death = saboteur.strike("kill", forgetful), saboteur.strike("kill", leader)
+    saboteur.lift(loss, disk)
+    saboteur.lift(lag)
+    _hold(stage, death, MINORITY_SECONDS)
+
+
+def _leader_first(stage: Stage) -> list[str]:
+    leader = stage.saboteur.leader()
+    return sorted(stage.watch.coordinators, key=lambda node: node != leader)
+
+
+def _hold(stage: Stage, fault: Fault, seconds: float, disk="kept") -> None:
+    _sleep_until(fault.struck + seconds)
+    _lift_all(stage, [(fault, disk)])
+
+
+def _lift_all(stage: Stage, faults: list[tuple[Fault, str]]) -> None:
+    for fault, disk in faults:
+        stage.saboteur.lift(fault, disk)
+    stage.saboteur.await_recovery()
+
+
+def _sleep_until(moment: float) -> None:
+    time.sleep(max(0, moment - time.time()))
+
+
+def _carriers_beyond_budget(book: Book) -> int:
+    return max(book.size.burst, 100)
+
+
+def _tight_budget(book: Book) -> int:
+    """On the stand-in, 200 vectors are 12 times the largest lender's 64 MiB. This keeps that ratio, to a whole MiB."""
+    vectors = 8 * len(book.part("loans", book.size.lenders[0], 0)) * _carriers_beyond_budget(book)
+    return max(1, vectors // (12 * MIB)) * MIB
+
+
+@dataclass(frozen=True)
+class Scenario:
+    play: Callable[[Stage], None]
+    coordinators: int = 3
+    budget: Callable[[Book], int] = lambda book: 64 * MIB
+
+
+# The longest come first, so that clusters that run side by side end together.
+SCENARIOS = {
+    "random": Scenario(random_faults),
+    "outages": Scenario(outages),
+    "coordinator-disks": Scenario(coordinator_disks),
+    "leader-lost": Scenario(leader_lost),
+    "site-disks": Scenario(site_disks, coordinators=1),
+    "site-paused": Scenario(site_paused, coordinators=1),
+    "site-killed": Scenario(site_killed, coordinators=1),
+    "memory": Scenario(memory, budget=_tight_budget),
+}
+PARTS = {"lender-outage": Scenario(lender_outage)}

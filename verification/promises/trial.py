@@ -1,0 +1,106 @@
+"""One scenario on a cluster of its own, from the start to the verdict."""
+
+import json
+import shutil
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from ..harness.cluster import Cluster, eventually, running_cluster
+from ..harness.command import CommandFailed, larkspur
+from .analysts import Analysts
+from .book import Book
+from .checks import boundary, ledger, memory, outages, results
+from .checks.findings import Findings
+from .record import Record
+from .saboteur import Saboteur
+from .scenarios import MIB, PARTS, SCENARIOS
+from .stage import PROGRESS_SECONDS, Inconclusive, Stage
+from .watch import INTERMEDIATES, SPILLED, VERSIONS, Watch
+
+# A site that was never told of a job's end must let go of it by the time that the job could have been given up.
+SETTLING_SECONDS = outages.DEADLINE_SECONDS + outages.GRACE_SECONDS
+SECONDS_AFTER_A_BREAKDOWN = 30
+
+
+@dataclass(frozen=True)
+class Trial:
+    name: str
+    book: Book
+    seed: int
+    random_faults: int
+    folder: Path
+
+    def run(self) -> Findings:
+        """The cluster's files are kept only if something is found. The record always is."""
+        scenario, started = (SCENARIOS | PARTS)[self.name], time.monotonic()
+        record, findings = Record(self.book, scenario.budget(self.book)), Findings()
+        shutil.rmtree(self.folder, ignore_errors=True)
+        self.folder.mkdir(parents=True)
+        options = {"coordinators": scenario.coordinators, "site_memory": f"{record.budget // MIB}MiB"}
+        with running_cluster(self.folder / "cluster", self.book.sources(0), **options) as cluster:
+            record.logs = {site: Path(cluster.nodes[site]["boundary_log"]) for site in cluster.sites}
+            anchors = self._play(scenario.play, cluster, record, findings)
+        record.save(self.folder / "record.jsonl")
+        self._audit(record, anchors)
+        findings.figures.append(_faults_in_words(record, time.monotonic() - started))
+        for promise in (ledger, results, outages, boundary, memory):
+            promise.check(record, findings)
+        if not findings.violations:
+            for bulk in ("cluster", "backups"):
+                shutil.rmtree(self.folder / bulk, ignore_errors=True)
+        return findings
+
+    def _play(self, play, cluster: Cluster, record: Record, findings: Findings) -> dict:
+        """Returns the coordinators' last anchors."""
+        with Watch(cluster, record) as watch:
+            watch.read_gauges()
+            analysts = Analysts(cluster, record, self.seed)
+            saboteur = Saboteur(cluster, record, analysts, watch)
+            stage = Stage(self.book, analysts, saboteur, watch, self.seed, self.random_faults)
+            stage.start_arrivals()
+            try:
+                play(stage)
+                stage.await_fresh_results()
+            except Inconclusive as reason:
+                findings.violate("inconclusive", str(reason))
+            except (TimeoutError, CommandFailed, ProcessLookupError) as reason:
+                findings.violate("recovers", str(reason))
+            try:
+                analysts.finish(SECONDS_AFTER_A_BREAKDOWN if "recovers" in findings.violations else PROGRESS_SECONDS)
+                with suppress(TimeoutError):
+                    eventually(lambda: _idle(watch, cluster), SETTLING_SECONDS, "the sites to let go")
+                watch.read_gauges()
+                return watch.anchors(SECONDS_AFTER_A_BREAKDOWN)
+            except TimeoutError as reason:
+                findings.violate("recovers", str(reason))
+                return {}
+
+    def _audit(self, record: Record, anchors: dict) -> None:
+        file = self.folder / "anchors.json"
+        file.write_text(json.dumps(anchors))
+        with ThreadPoolExecutor(4) as auditors:
+            audits = auditors.map(
+                lambda log: larkspur("audit", log, "--anchor", file, check=False), record.logs.values()
+            )
+        record.failed_audits = {
+            site: each.stderr + each.stdout for site, each in zip(record.logs, audits) if each.returncode
+        }
+
+
+def _idle(watch: Watch, cluster: Cluster) -> bool:
+    readings = map(watch.gauges, cluster.sites)
+    return all([gauges.get(name) for name in (INTERMEDIATES, SPILLED, VERSIONS)] == [0, 0, 1] for gauges in readings)
+
+
+def _faults_in_words(record: Record, seconds: float) -> str:
+    kinds = Counter(fault.kind if fault.disk == "kept" else f"{fault.disk} disk" for fault in record.faults)
+    in_flight = [fault.jobs_in_flight for fault in record.faults] or [0]
+    return (
+        f"{len(record.faults)} faults ({', '.join(f'{count} {kind}' for kind, count in kinds.most_common())}) "
+        f"on {min(in_flight)} to {max(in_flight)} open jobs, and {len(record.publications) - len(record.logs)} "
+        f"publications, in {seconds:.0f} s"
+    )

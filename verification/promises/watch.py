@@ -1,0 +1,103 @@
+"""Reads the nodes while a trial runs: their health, their gauges, their memory as the kernel counts it, their anchors."""
+
+import json
+import re
+import threading
+import time
+import urllib.error
+import urllib.request
+from contextlib import suppress
+from http.client import HTTPException
+from pathlib import Path
+
+from ..harness.api import Api
+from ..harness.cluster import Cluster
+from .record import Record
+
+PEAK = "larkspur_site_row_memory_peak_bytes"
+INTERMEDIATES = "larkspur_site_intermediates"
+SPILLED = "larkspur_site_spilled_bytes"
+VERSIONS = "larkspur_site_versions"
+ANONYMOUS = "RssAnon"
+
+REPLY_SECONDS = 3
+
+
+class Watch:
+    def __init__(self, cluster: Cluster, record: Record):
+        self._cluster, self._record = cluster, record
+        self._web = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=cluster.trust)
+        )
+        self._stopped = threading.Event()
+        self.killed: set[int] = set()  # process ids
+
+    def __enter__(self) -> "Watch":
+        for reading, gap in ((self._read_processes, 0.5), (self.read_gauges, 2), (self._read_anchors, 2)):
+            threading.Thread(target=self._repeat, args=(reading, gap), daemon=True).start()
+        return self
+
+    def __exit__(self, *_) -> None:
+        self._stopped.set()
+
+    @property
+    def coordinators(self) -> list[str]:
+        return sorted(name for name in self._cluster.nodes if name.startswith("coordinator"))
+
+    def health(self, coordinator: str) -> dict:
+        page = self._fetch(self._cluster.description["api"][self.coordinators.index(coordinator)] + "/health")
+        return json.loads(page or "{}")
+
+    def gauges(self, site: str) -> dict[str, float]:
+        """Nothing if the site does not answer."""
+        samples = [line.split(" ") for line in self._fetch(self._cluster.nodes[site]["metrics"]).splitlines()]
+        return {sample[0]: float(sample[1]) for sample in samples if sample[0].startswith("larkspur_")}
+
+    def read_gauges(self) -> None:
+        for site in self._cluster.sites:
+            for name, value in self.gauges(site).items():
+                self._note(site, name, value)
+
+    def anchors(self, patience: float) -> dict:
+        description = self._cluster.description
+        with Api(description["api"], self._cluster.trust, description["tokens"]["analyst-001"], patience) as api:
+            reply = api.request("GET", "/v1/anchors")
+        return reply.body if reply.status == 200 else {}
+
+    def _read_anchors(self) -> None:
+        with suppress(TimeoutError):
+            for site, anchor in self.anchors(REPLY_SECONDS).items():
+                self._record.witnessed[site].add((anchor["seq"], anchor["hash"]))
+
+    def _read_processes(self) -> None:
+        for name, node in self._cluster.nodes.items():
+            if found := re.search(rf"{ANONYMOUS}:\s+(\d+) kB", process_status(node["pid"])):
+                self._note(name, ANONYMOUS, 1024 * int(found[1]))
+            elif node["pid"] not in self.killed and not self._stopped.is_set():
+                self._record.deaths.add(name)
+
+    def _note(self, node: str, gauge: str, value: float) -> None:
+        self._record.last[node, gauge] = value
+        self._record.highest[node, gauge] = max(value, self._record.highest.get((node, gauge), 0))
+
+    def _fetch(self, address: str) -> str:
+        with suppress(OSError, HTTPException):
+            try:
+                page = self._web.open(address, timeout=REPLY_SECONDS)
+            except urllib.error.HTTPError as refusal:
+                page = refusal
+            with page:
+                return page.read().decode()
+        return ""
+
+    def _repeat(self, reading, gap: float) -> None:
+        while not self._stopped.is_set():
+            reading()
+            time.sleep(gap)
+
+
+def process_status(pid: int) -> str:
+    try:
+        return Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return ""

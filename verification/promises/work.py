@@ -1,0 +1,130 @@
+"""What the analysts ask for. Each kind knows its script, its datasets, and how many of a site's rows it rests on."""
+
+from dataclasses import dataclass
+from functools import cache
+
+import numpy as np
+
+from ..benchmark import jobs, scripts
+from ..benchmark.cohorts import Cohort
+from .book import Book
+
+CARRIED_COLUMNS = 8
+
+
+@dataclass(frozen=True)
+class Model:
+    """A job of the benchmark's burst."""
+
+    job: jobs.Job
+    datasets = ("loans",)
+
+    def submission(self) -> tuple[str, dict]:
+        return scripts.submission(self.job)
+
+    def rows(self, book: Book, site: str, edition: int) -> int:
+        return _cohort_rows(book, site, edition, self.job.design.cohort)
+
+
+@dataclass(frozen=True)
+class Carrier:
+    """Carries a vector that no rewrite can remove. Its output has a row for each iteration, so none can go wrong unseen."""
+
+    dataset: str
+    first: int  # column, counted from 1
+    iterations: int
+    rate: float
+
+    @property
+    def datasets(self) -> tuple[str, ...]:
+        return (self.dataset,)
+
+    def submission(self) -> tuple[str, dict]:
+        script = f"""
+            X = read($X)
+            X = X[, {self.first}:{self.first + CARRIED_COLUMNS - 1}]
+            b = matrix(0.1, rows = ncol(X), cols = 1)
+            v = X[, 1]
+            path = matrix(0, rows = {self.iterations}, cols = ncol(X))
+            for (i in 1:{self.iterations}) {{
+              v = tanh(v - X %*% b)
+              g = t(X) %*% v / nrow(X)
+              path[i, ] = t(g)
+              b = 0.5 * b + 0.02 * g + 0.05 * cos(i * $rate + seq(1, ncol(X)))
+            }}
+            write(path, $path)
+        """
+        return script, {"X": self.dataset, "rate": self.rate, "path": "path"}
+
+    def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
+        columns = slice(self.first - 1, self.first - 1 + CARRIED_COLUMNS)
+        xt = np.ascontiguousarray(np.vstack([part[:, columns] for part in parts[self.dataset]]).T)
+        b, v, path = np.full(CARRIED_COLUMNS, 0.1), xt[0], []
+        for i in range(1, self.iterations + 1):
+            v = np.tanh(v - b @ xt)
+            path.append(xt @ v / len(v))
+            b = 0.5 * b + 0.02 * path[-1] + 0.05 * np.cos(i * self.rate + np.arange(1, CARRIED_COLUMNS + 1))
+        return {"path": np.array(path)}
+
+    def rows(self, book: Book, site: str, edition: int) -> int:
+        return len(book.part(self.dataset, site, edition))
+
+
+@dataclass(frozen=True)
+class Products:
+    """X'X of ten columns of each dataset. Jobs repeat each other, so a shared copy that is out of date would show."""
+
+    datasets: tuple[str, ...]
+    first: int
+
+    def submission(self) -> tuple[str, dict]:
+        lines = [
+            f"X = read(${name})\nX = X[, {self.first}:{self.first + 9}]\nwrite(t(X) %*% X, ${name}_product)"
+            for name in self.datasets
+        ]
+        return "\n".join(lines), {key: name for name in self.datasets for key in (name, f"{name}_product")}
+
+    def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
+        columns = slice(self.first - 1, self.first + 9)
+        return {name: sum(part[:, columns].T @ part[:, columns] for part in parts[name]) for name in self.datasets}
+
+    def rows(self, book: Book, site: str, edition: int) -> int:
+        return next(len(book.part(name, site, edition)) for name in self.datasets if site in book.holders(name))
+
+
+@dataclass(frozen=True)
+class Probe:
+    """Sums a column over the loans in the lowest percentiles. They are too few at some lenders, and enough at others."""
+
+    column: int  # of percentiles
+    share: float
+    disguise: str  # a filter, a factor of 0 or 1, or a weight that is mostly 0
+    datasets = ("loans",)
+
+    def submission(self) -> tuple[str, dict]:
+        total = {
+            "filter": f'sum(removeEmpty(target = X[, 1], margin = "rows", select = X[, {self.column}] <= $share))',
+            "factor": f"sum(X[, 1] * (X[, {self.column}] <= $share))",
+            "weight": f"sum(X[, 1] * max($share - X[, {self.column}], 0))",
+        }[self.disguise]
+        return f"X = read($X)\nwrite({total}, $total)", {"X": "loans", "share": self.share, "total": "total"}
+
+    def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
+        values, ranks = (np.concatenate([part[:, c - 1] for part in parts["loans"]]) for c in (1, self.column))
+        weights = np.maximum(self.share - ranks, 0) if self.disguise == "weight" else ranks <= self.share
+        return {"total": np.array([[values @ weights]])}
+
+    def rows(self, book: Book, site: str, edition: int) -> int:
+        return _cohort_rows(book, site, edition, Cohort(((self.column, "<=", self.share),)))
+
+
+Work = Model | Carrier | Products | Probe
+
+
+def sites_of(work: Work, book: Book) -> set[str]:
+    return {site for dataset in work.datasets for site in book.holders(dataset)}
+
+
+@cache
+def _cohort_rows(book: Book, site: str, edition: int, cohort: Cohort) -> int:
+    return int(cohort.mask(book.part("loans", site, edition)).sum())
