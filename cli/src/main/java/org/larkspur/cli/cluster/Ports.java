@@ -76,14 +76,17 @@ record Ports(int first, List<String> coordinators, List<String> sites, List<Stri
     Ports orFreeOnes() {
         Ports candidate = this;
         for (int tries = 0; tries < TRIES; tries++) {
-            if (candidate.first >= LOWEST
-                    && IntStream.rangeClosed(candidate.first, candidate.last()).allMatch(Ports::isFree)) {
+            if (candidate.first >= LOWEST && candidate.areFree()) {
                 return candidate;
             }
             int start = ThreadLocalRandom.current().nextInt(LOWEST, FIRST_EPHEMERAL - (last() - first));
             candidate = new Ports(start, coordinators, sites, hosts);
         }
         throw new CommandFailure("found no " + (last() - first + 1) + " free ports in a row");
+    }
+
+    boolean areFree() {
+        return IntStream.rangeClosed(first, last()).allMatch(Ports::isFree);
     }
 
     static boolean isFree(int port) {

@@ -24,6 +24,7 @@ public final class Startup {
     private static final Duration SILENCE_LIMIT = Duration.ofMinutes(5);
 
     private static final Duration IMPORT_LIMIT = Duration.ofDays(7);
+    private static final int PORT_TRIES = 3;
 
     private final RunFolder folder;
     private final PrintWriter progress;
@@ -48,7 +49,7 @@ public final class Startup {
             Files.createFile(folder.unfinished());
             progress.println("Preparing the sites' data and keys ...");
             Layout layout = founding.furnish(folder, conditions);
-            launch(layout.with(conditions, layout.ports().orFreeOnes().first()));
+            launchOnFreePorts(layout);
             Files.delete(folder.unfinished());
         } catch (CommandFailure failure) {
             throw new CommandFailure(failure.exit(), withOriginalPaths(failure.getMessage(), founding.origin()));
@@ -99,6 +100,21 @@ public final class Startup {
             }
         } else if (Files.exists(folder.nodes()) || Files.exists(folder.shaper().root())) {
             throw new CommandFailure(folder.root() + " is in use already; choose another --dir");
+        }
+    }
+
+    /** Ports that were free a moment ago may go to another cluster that is starting too. */
+    private void launchOnFreePorts(Layout layout) throws IOException, InterruptedException {
+        for (int tries = 1; ; tries++) {
+            Ports ports = layout.ports().orFreeOnes();
+            try {
+                launch(layout.with(layout.conditions(), ports.first()));
+                return;
+            } catch (CommandFailure failure) {
+                if (tries == PORT_TRIES || ports.areFree()) {
+                    throw failure;
+                }
+            }
         }
     }
 
