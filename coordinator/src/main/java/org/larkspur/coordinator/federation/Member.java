@@ -164,7 +164,9 @@ final class Member {
 
     synchronized void renew(long term, List<Wire.Attempt> leases) {
         if (session.isPresent()) {
-            beat(Lane.MAIN, Wire.Beat.newBuilder().setTerm(term).addAllLeases(leases));
+            beat(
+                    Lane.MAIN,
+                    Wire.Beat.newBuilder().setTerm(term).addAllLeases(leases).setNamesAll(true));
         }
         beat(Lane.BULK, Wire.Beat.newBuilder());
     }

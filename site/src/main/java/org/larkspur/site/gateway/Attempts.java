@@ -132,8 +132,12 @@ final class Attempts {
                 lease, lease.verdictsOn(question).orElseGet(() -> evaluate(attempt, lease, question, request)));
     }
 
-    synchronized void renew(long term, List<AttemptId> running) {
+    /** @param areAll no other attempt can come back for a version that it pinned before this site restarted */
+    synchronized void renew(long term, List<AttemptId> running, boolean areAll) {
         if (leads(term)) {
+            if (areAll && leases.keySet().containsAll(running)) {
+                store.endGrace();
+            }
             running.stream().map(leases::get).filter(Objects::nonNull).forEach(lease -> lease.renew(clock.nanos()));
         }
     }

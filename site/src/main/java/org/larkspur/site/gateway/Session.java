@@ -107,7 +107,8 @@ final class Session {
         }
         attempts.renew(
                 beat.getTerm(),
-                beat.getLeasesList().stream().map(Identifiers::decode).toList());
+                beat.getLeasesList().stream().map(Identifiers::decode).toList(),
+                beat.getNamesAll());
         announce();
         outbox.post(Dispatch.heartbeat(coordinator, beat.getSentAt(), attempts.fence(), site.logHead(), site.gauges()));
     }

@@ -100,6 +100,11 @@ public final class SiteStore implements AutoCloseable {
                 archive.fingerprints(part.table()), firstRow, rows, new KeyTally(settings.keyDigestSecret()));
     }
 
+    /** A restart forgets the pins, so old versions are kept for a while. This says that all the pins are back. */
+    public void endGrace() {
+        versions.endGrace();
+    }
+
     public int versionsHeld() {
         return versions.publications().size();
     }

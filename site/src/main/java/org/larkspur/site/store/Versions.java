@@ -14,7 +14,7 @@ final class Versions {
     private static final class Served {
         private final Publication publication;
         private final Snapshot snapshot;
-        private final long keptUntilNanos;
+        private long keptUntilNanos;
         private int pins;
 
         Served(Publication publication, Snapshot snapshot, Duration grace) {
@@ -44,6 +44,11 @@ final class Versions {
 
     synchronized Optional<Pin> pin(DataVersion version) {
         return Optional.ofNullable(served.get(version)).map(this::pin);
+    }
+
+    synchronized void endGrace() {
+        long now = System.nanoTime();
+        served.values().forEach(version -> version.keptUntilNanos = now);
     }
 
     /** @return whether any version was retired */

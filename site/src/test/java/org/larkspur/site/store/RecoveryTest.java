@@ -46,6 +46,20 @@ class RecoveryTest {
     }
 
     @Test
+    void onceAllPinsAreBackOnlyThePinnedVersionsStay() throws Exception {
+        publishSecond();
+        try (SiteStore store = open(LONG_GRACE)) {
+            try (Pin _ = store.pin(first).orElseThrow()) {
+                store.endGrace();
+                store.upkeep(0);
+                assertThat(store.versionsHeld()).isEqualTo(2);
+            }
+            store.upkeep(0);
+            assertThat(store.pin(first)).isEmpty();
+        }
+    }
+
+    @Test
     void anEmptyDiskComesBackWithTheNewestVersionAndThePinnedOne() throws Exception {
         DataVersion second = publishSecond();
         Leftovers.delete(disks.state(), Set.of());
