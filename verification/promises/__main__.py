@@ -8,11 +8,13 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 import argparse
 import sys
 import time
+import traceback
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from ..harness.command import ROOT
 from .book import Book
+from .checks.findings import Findings
 from .scenarios import PARTS, SCENARIOS
 from .sizes import SIZES
 from .trial import Trial
@@ -32,20 +34,30 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--faults", type=int, default=100, help="how many the random scenario draws")
     parser.add_argument("--clusters", type=int, help="how many run side by side; default: what the cores allow")
     parser.add_argument("--dir", type=Path, default=ROOT / "target" / "promises", help="for the data and the records")
+    parser.add_argument("--data", type=Path, help="where to keep the data instead, for later runs to share")
     options = parser.parse_args()
     if unknown := set(options.scenarios) - set(known):
         parser.error(f"no such scenario: {', '.join(sorted(unknown))}")
     return options
 
 
+def verdict_of(trial: Trial) -> Findings:
+    """A trial that breaks down fails, and takes no other's findings with it."""
+    try:
+        return trial.run()
+    except Exception:
+        traceback.print_exc()
+        return Findings({"inconclusive": [traceback.format_exc(limit=0)]})
+
+
 def main() -> int:
     options, started = parse(), time.monotonic()
     size, folder = SIZES[options.size], options.dir.resolve()
-    book = Book.prepare(folder / "data", size, options.seed)
+    book = Book.prepare(options.data or folder / "data", size, options.seed)
     trials = [Trial(name, book, options.seed, options.faults, folder / name) for name in options.scenarios]
     failed = []
     with ProcessPoolExecutor(options.clusters or max(1, len(os.sched_getaffinity(0)) // size.cores)) as clusters:
-        running = {clusters.submit(trial.run): trial for trial in trials}
+        running = {clusters.submit(verdict_of, trial): trial for trial in trials}
         for future in as_completed(running):
             trial, findings = running[future], future.result()
             failed += [trial.name] * bool(findings.violations)

@@ -84,6 +84,13 @@ class Saboteur:
 
         return eventually(only_leader, RECOVERY_SECONDS, "a leader")
 
+    def await_site(self, site: str) -> None:
+        def heard():
+            health = self._watch.health(self.leader())
+            return health and site not in health.get("missing_sites", [])
+
+        eventually(heard, RECOVERY_SECONDS, f"{site} to rejoin")
+
     def await_recovery(self) -> None:
         """Until every site, and each coordinator whose fault has been lifted, is back at work with no help."""
         returning = [fault for fault in self._record.faults if fault.lifted < fault.recovered == math.inf]

@@ -51,6 +51,21 @@ def site_disks(stage: Stage) -> None:
         stage.await_fresh_results()
 
 
+def late_replies(stage: Stage) -> None:
+    """A lender is paused while two others restart, so it wakes to answer tries that have been given up. Three times."""
+    saboteur, (slow, *others) = stage.saboteur, stage.book.size.lenders[:3]
+    stage.await_round_trips(stage.burst(), 10)
+    saboteur.publish(stage.book.publishers[0])
+    for _ in range(3):
+        stage.await_round_trips(stage.carriers(10, 40), 5)
+        deaths = [saboteur.strike("kill", site) for site in others]
+        pause = saboteur.strike("pause", slow)
+        for death in deaths:
+            saboteur.lift(death)
+            saboteur.await_site(death.node)
+        _hold(stage, pause, 0)
+
+
 def leader_lost(stage: Stage) -> None:
     """The leader is killed, the next is cut off for 30 s, and the next is paused for 30 s."""
     stage.await_round_trips(stage.burst(), 10)
@@ -210,6 +225,7 @@ SCENARIOS = {
     "coordinator-disks": Scenario(coordinator_disks),
     "leader-lost": Scenario(leader_lost),
     "site-disks": Scenario(site_disks, coordinators=1),
+    "late-replies": Scenario(late_replies, coordinators=1),
     "site-paused": Scenario(site_paused, coordinators=1),
     "site-killed": Scenario(site_killed, coordinators=1),
     "memory": Scenario(memory, budget=_tight_budget),
