@@ -10,37 +10,14 @@ import pytest
 
 from ..harness.cluster import eventually, running_cluster
 from ..harness.data import key_of, write_csv, write_split
+from ..joined.scripts import LOGISTIC, PCA, cg
 from . import expect, references
 
 LENDERS = {"north": 2600, "south": 1500, "west": 900}
 ROWS = sum(LENDERS.values())
 READ = 'X = read("loans"); y = read("margins"); w = read("exposures"); Z = read("bureau"); U = read("telco")\n'
 
-CG = """
-beta = matrix(0, rows = ncol(A), cols = 1)
-r = {transposed} y); p = r; rr = sum(r * r); target = rr * 1e-28; i = 0
-while (i < 200 & rr > target) {{
-  q = {transposed} ({fitted})) + p
-  alpha = rr / sum(p * q); beta = beta + alpha * p; r = r - alpha * q
-  previous = rr; rr = sum(r * r); p = r + (rr / previous) * p; i = i + 1
-}}
-write(beta, "beta")
-"""
-PLAIN_CG = CG.format(transposed="(t(A) %*%", fitted="A %*% p")
-WEIGHTED_CG = CG.format(transposed="t(A) %*% (w *", fitted="A %*% p")
-BLOCK_CG = CG.format(transposed="(t(A) %*%", fitted="X[, 1:6] %*% p[1:6, ] + Z %*% p[7:10, ]")
-PCA = """
-C = A - colMeans(A)
-[values, vectors] = eigen(t(C) %*% C / (nrow(A) - 1))
-d = ncol(A)
-write(rev(values[(d - 1):d, ]), "variances")
-write(t(rev(t(vectors[, (d - 1):d]))), "components")
-"""
-LOGISTIC = """
-b = matrix(0, rows = ncol(A), cols = 1)
-for (i in 1:5) { b = b - t(A) %*% (1 / (1 + exp(-A %*% b)) - (y > 0)) / nrow(A) }
-write(b, "beta")
-"""
+BLOCK_CG = cg(fitted="X[, 1:6] %*% p[1:6, ] + Z %*% p[7:10, ]")
 
 
 def make_tables() -> dict[str, np.ndarray]:
@@ -118,7 +95,7 @@ def opted_out(cluster, site: str):
 
 
 def test_a_product_is_built_once_at_the_price_that_was_explained(joined):
-    script = READ + "A = cbind(X[, 1:6], Z)" + PLAIN_CG
+    script = READ + "A = cbind(X[, 1:6], Z)" + cg()
     beta = references.ridge(np.hstack([DENSE, Z]), Y, 1)
     price, before = explain(joined, script).body["estimate"], joined.links()
 
@@ -150,7 +127,7 @@ def test_centring_keeps_the_digits_of_a_large_mean(joined):
 
 
 def test_a_lenders_weights_apply_to_a_partners_columns(joined):
-    outcome = joined.run(READ + "A = cbind(X[, 1:6], Z)" + WEIGHTED_CG, {})
+    outcome = joined.run(READ + "A = cbind(X[, 1:6], Z)" + cg(weighted=True), {})
     expect.matches(outcome, beta=references.ridge(np.hstack([DENSE, Z]), Y, 1, W))
 
 
@@ -160,7 +137,7 @@ def test_a_lenders_filter_applies_to_a_partners_rows(joined):
 
 
 def test_a_rare_pair_among_the_lenders_columns_does_not_stop_cg(joined):
-    outcome = joined.run(READ + "A = cbind(X, Z)" + PLAIN_CG, {})
+    outcome = joined.run(READ + "A = cbind(X, Z)" + cg(), {})
     expect.matches(outcome, beta=references.ridge(np.hstack([X, Z]), Y, 1))
     expect.fails(joined.run(READ + "A = cbind(X, Z)" + PCA, {}), "TOO_FEW_ROWS")
 
@@ -195,7 +172,7 @@ def test_logistic_regression_is_refused_with_its_price(joined):
 
 
 def test_one_sites_refusal_to_opt_in_stops_even_a_stored_product(joined):
-    script = READ + "A = cbind(X[, 1:6], Z)" + PLAIN_CG
+    script = READ + "A = cbind(X[, 1:6], Z)" + cg()
     expect.completes(joined.run(script, {}))
     sent = len(masked_lines(joined))
     with opted_out(joined, "south"):
