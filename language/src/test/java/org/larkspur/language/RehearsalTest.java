@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.language.SmallConsortium.ARGS;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.rows.RowExpr;
 
 class RehearsalTest {
     private static final Catalog FULL_SIZE = SmallConsortium.catalog(1_050_000_000);
@@ -57,7 +59,16 @@ class RehearsalTest {
     void itTellsWhereOperatorsCameFrom() {
         Rehearsal rehearsal = rehearse("for (j in 1:4) {\n" + STEP + "}");
         List<List<Demand>> trips = SmallConsortium.rehearse(rehearsal).trips();
-        assertThat(rehearsal.centralOperators()).contains(new Rehearsal.CentralOperator(3, "-", 6, 1, 4));
+        Rehearsal.Origin update = new Rehearsal.Origin(3, "-", 6, 1);
+        assertThat(rehearsal.centralOperators())
+                .as("the loop's counter is left out")
+                .noneMatch(operator -> operator.origin().line() == 2)
+                .anyMatch(operator -> operator.origin().equals(update)
+                        && operator.count() == 4
+                        && operator.inputs().contains(update));
+        assertThat(RowExpr.inputsFirst(trips.getLast().getFirst().fragment().operands()))
+                .map(rehearsal::broadcastBy)
+                .containsOnlyOnce(Optional.of(update));
         assertThat(trips)
                 .extracting(trip -> trip.getFirst().fragment().lineage())
                 .doesNotHaveDuplicates();

@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.UnaryOp;
@@ -39,6 +41,11 @@ final class OperatorListing {
     private final SiteGroups groups;
     private final Map<Key, Explanation.Operator> listed = new LinkedHashMap<>();
 
+    /** In a loop an operator may read one that is listed later, so central inputs are linked up last. */
+    private final Map<Integer, Set<Rehearsal.Origin>> reads = new HashMap<>();
+
+    private final Map<Rehearsal.Origin, Set<Integer>> makers = new HashMap<>();
+
     OperatorListing(DryRun dryRun, Plan plan, SiteGroups groups) {
         this.dryRun = dryRun;
         this.plan = plan;
@@ -48,16 +55,39 @@ final class OperatorListing {
     List<Explanation.Operator> operators() {
         dryRun.specimens().forEach(this::listAggregate);
         for (Rehearsal.CentralOperator central : dryRun.rehearsal().centralOperators()) {
-            add(
-                    new Key(central.line(), central.name(), central.rows() + " x " + central.cols(), CENTRAL),
-                    List.of(),
-                    Set.of(),
-                    central.count());
+            Rehearsal.Origin origin = central.origin();
+            Key key = new Key(origin.line(), origin.name(), origin.rows() + " x " + origin.cols(), CENTRAL);
+            int id = add(key, List.of(), Set.of(), central.count());
+            entry(makers, origin).add(id);
+            entry(reads, id).addAll(central.inputs());
         }
         return listed.values().stream()
                 .sorted(Comparator.comparingInt(Explanation.Operator::line))
                 .limit(MOST_OPERATORS)
+                .map(this::withCentralInputs)
                 .toList();
+    }
+
+    private Explanation.Operator withCentralInputs(Explanation.Operator operator) {
+        Set<Integer> inputs = new LinkedHashSet<>(operator.inputs());
+        entry(reads, operator.id()).forEach(origin -> inputs.addAll(entry(makers, origin)));
+        return new Explanation.Operator(
+                operator.id(),
+                operator.line(),
+                operator.name(),
+                operator.shape(),
+                operator.place(),
+                List.copyOf(inputs),
+                operator.sites(),
+                operator.times());
+    }
+
+    private void noteBroadcasts(int reader, List<RowExpr> nodes) {
+        nodes.forEach(node -> dryRun.rehearsal().broadcastBy(node).ifPresent(entry(reads, reader)::add));
+    }
+
+    private static <K, V> Set<V> entry(Map<K, Set<V>> sets, K key) {
+        return sets.computeIfAbsent(key, _ -> new LinkedHashSet<>());
     }
 
     private void listAggregate(Lowering.Lowered lowered) {
@@ -74,16 +104,17 @@ final class OperatorListing {
         Set<DatasetName> datasets = RowExpr.datasetsOf(written.roots());
         List<Integer> inputs =
                 place == GramPlace.SCAN ? listRows(written.roots(), origin.line(), times) : listTables(lowered, place);
-        if (place == GramPlace.CENTRE) {
-            add(new Key(origin.line(), nameOf(written) + " from X'X", shape, CENTRAL), inputs, Set.of(), times);
-        } else {
-            int partial = add(new Key(origin.line(), nameOf(written), shape, PUSH_DOWN), inputs, datasets, times);
-            add(
-                    new Key(origin.line(), "partials of " + nameOf(written), shape, COMBINE),
-                    List.of(partial),
-                    datasets,
-                    times);
+        String name = nameOf(written);
+        int id = place == GramPlace.CENTRE
+                ? add(new Key(origin.line(), name + " from X'X", shape, CENTRAL), inputs, Set.of(), times)
+                : add(new Key(origin.line(), name, shape, PUSH_DOWN), inputs, datasets, times);
+        noteBroadcasts(
+                id, place == GramPlace.SCAN ? constantsAmong(written.roots()) : RowExpr.inputsFirst(written.roots()));
+        if (place != GramPlace.CENTRE) {
+            id = add(new Key(origin.line(), "partials of " + name, shape, COMBINE), List.of(id), datasets, times);
         }
+        entry(makers, Rehearsal.Origin.ofAggregate(origin.line(), origin.rows(), origin.cols()))
+                .add(id);
     }
 
     private List<Integer> listTables(Lowering.Lowered lowered, GramPlace place) {
@@ -122,7 +153,10 @@ final class OperatorListing {
             int line = lineOf(node, usedAt);
             boolean kept = dryRun.keepsValueOf(line, plan.residence()) && isLastOnItsLine(node, line, roots);
             Key key = new Key(line, nameOf(node.op()), "n x " + node.cols(), kept ? KEEP_REMOTE : PUSH_DOWN);
-            ids.put(node, add(key, idsOf(node.inputs(), ids), node.datasets(), times));
+            int id = add(key, idsOf(node.inputs(), ids), node.datasets(), times);
+            ids.put(node, id);
+            noteBroadcasts(id, List.of(node));
+            noteBroadcasts(id, constantsAmong(node.inputs()));
         }
         return idsOf(roots, ids);
     }
@@ -139,6 +173,12 @@ final class OperatorListing {
     private int lineOf(RowExpr node, int otherwise) {
         int line = dryRun.rehearsal().lineOf(node);
         return line == LarkspurException.NO_LINE ? otherwise : line;
+    }
+
+    private static List<RowExpr> constantsAmong(List<RowExpr> nodes) {
+        return nodes.stream()
+                .filter(node -> node.op() instanceof RowOp.Constant)
+                .toList();
     }
 
     private static List<Integer> idsOf(List<RowExpr> nodes, Map<RowExpr, Integer> ids) {
@@ -162,7 +202,12 @@ final class OperatorListing {
                         key.name,
                         key.shape,
                         key.place,
-                        known == null ? inputs : known.inputs(),
+                        known == null
+                                ? inputs
+                                : Stream.concat(known.inputs().stream(), inputs.stream())
+                                        .filter(input -> input != id)
+                                        .distinct()
+                                        .toList(),
                         known == null ? sites : known.sites(),
                         known == null ? times : Math.max(times, known.times())));
         return id;

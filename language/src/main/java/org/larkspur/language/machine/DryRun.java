@@ -148,6 +148,11 @@ public final class DryRun extends Run implements Rehearsal {
     }
 
     @Override
+    public Optional<Origin> broadcastBy(RowExpr expr) {
+        return trace.broadcastBy(expr);
+    }
+
+    @Override
     public int lineOf(RowExpr expr) {
         return trace.lineOf(expr);
     }

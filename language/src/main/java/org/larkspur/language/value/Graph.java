@@ -14,6 +14,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rounding;
 
 /** One run's operator DAG. A node whose inputs are known is computed at once; any other waits for a {@link Sweep}. */
@@ -46,9 +47,6 @@ public final class Graph {
             String name, Central.Type type, long rows, long cols, Supplier<Matrix> recipe, Central... inputs) {
         requireRoom(rows, cols);
         meter.work(rows * cols);
-        if (rehearsal.isPresent()) {
-            rehearsal.get().central(line, name, rows, cols);
-        }
         Lazy<?>[] nodes = new Lazy<?>[inputs.length];
         long read = 0;
         for (int i = 0; i < inputs.length; i++) {
@@ -56,6 +54,9 @@ public final class Graph {
             read += inputs[i].isKnown() ? inputs[i].size() : 0;
         }
         Lazy<Matrix> cells = derive(recipe, nodes);
+        if (rehearsal.isPresent()) {
+            rehearsal.get().central(name, rows, cols, cells, nodes);
+        }
         if (cells.isPending()) {
             backlog.addCells(read);
         }
@@ -68,13 +69,16 @@ public final class Graph {
 
     /** One of the several results of a decomposition. */
     public <T> Central part(String name, int rows, int cols, Lazy<T> whole, Function<T, Matrix> part) {
-        rehearsal.ifPresent(trace -> trace.central(line, name, rows, cols));
-        return new Central(Central.Type.MATRIX, rows, cols, derive(() -> part.apply(whole.get()), whole));
+        Lazy<Matrix> cells = derive(() -> part.apply(whole.get()), whole);
+        rehearsal.ifPresent(trace -> trace.central(name, rows, cols, cells, whole));
+        return new Central(Central.Type.MATRIX, rows, cols, cells);
     }
 
     /** Anything else that is computed from the contents of its inputs. */
     public <T> Lazy<T> derive(Supplier<T> recipe, Lazy<?>... inputs) {
-        return add(new Lazy<>(Lazy.Kind.COMPUTED, line, recipe, inputs));
+        Lazy<T> node = new Lazy<>(Lazy.Kind.COMPUTED, line, recipe, inputs);
+        node.origin = inputs.length == 0 ? null : inputs[0].origin;
+        return add(node);
     }
 
     /** A recipe for the sites. It reads central inputs through {@link #broadcast}. */
@@ -86,6 +90,9 @@ public final class Graph {
     Central aggregate(int rows, int cols, Lazy<Fragment> fragment) {
         requireRoom(rows, cols);
         Lazy<Matrix> node = new Lazy<>(Lazy.Kind.AGGREGATE, line, null, new Lazy<?>[] {fragment});
+        if (rehearsal.isPresent()) {
+            node.origin = Rehearsal.Origin.ofAggregate(line, rows, cols);
+        }
         if (fragment.isKnown()) {
             Lineage lineage = fragment.get().lineage();
             node.question = memo.find(lineage).orElseGet(() -> {
@@ -135,11 +142,11 @@ public final class Graph {
             node.settle(Lazy.State.UNKNOWN);
         } else {
             node.value = node.recipe.get();
+            if (rehearsal.isPresent() && node.value instanceof RowExpr expr) {
+                rehearsal.get().recipe(expr, node.line, node.inputs);
+            }
             node.settle(Lazy.State.KNOWN);
             meter.allocate(Footprint.of(node.value));
-            if (rehearsal.isPresent() && node.value instanceof RowExpr expr) {
-                rehearsal.get().recipe(expr, node.line);
-            }
         }
     }
 

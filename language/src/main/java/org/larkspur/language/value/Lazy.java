@@ -2,6 +2,7 @@ package org.larkspur.language.value;
 
 import java.util.function.Supplier;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.language.Rehearsal;
 
 /** A node of the operator DAG. Once it is settled it lets go of its inputs, so a long loop leaves no chain behind. */
 public final class Lazy<T> {
@@ -35,6 +36,9 @@ public final class Lazy<T> {
 
     /** An aggregate's question, from when its fragment is known until it is answered. */
     Question question;
+
+    /** Only in a rehearsal, and only for a central value that a plan lists. */
+    Rehearsal.Origin origin;
 
     /** How many round trips away it is, as of the last sweep. */
     int trips;

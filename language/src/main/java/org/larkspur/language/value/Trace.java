@@ -1,27 +1,52 @@
 package org.larkspur.language.value;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.language.Rehearsal;
+import org.larkspur.language.Rehearsal.CentralOperator;
+import org.larkspur.language.Rehearsal.Origin;
 
 /** What a rehearsal notes down for {@code explain}. */
 public final class Trace {
-    private final Map<Rehearsal.CentralOperator, long[]> counts = new LinkedHashMap<>();
-    private final Map<RowExpr, Integer> lines = new HashMap<>();
-    private boolean guessed;
-
-    void central(int line, String name, long rows, long cols) {
-        counts.computeIfAbsent(new Rehearsal.CentralOperator(line, name, rows, cols, 0), _ -> new long[1])[0]++;
+    private static final class Uses {
+        final Set<Origin> inputs = new LinkedHashSet<>();
+        long count;
     }
 
-    void recipe(RowExpr expr, int line) {
+    private final Map<Origin, Uses> operators = new LinkedHashMap<>();
+    private final Map<RowExpr, Integer> lines = new HashMap<>();
+    private final Map<RowExpr, Origin> broadcasts = new HashMap<>();
+    private boolean guessed;
+
+    void central(String name, long rows, long cols, Lazy<?> result, Lazy<?>... inputs) {
+        if (rows * cols == 1 && result.isKnown()) {
+            result.origin = null;
+            return;
+        }
+        result.origin = new Origin(result.line, name, rows, cols);
+        Uses uses = operators.computeIfAbsent(result.origin, _ -> new Uses());
+        uses.count++;
+        for (Lazy<?> input : inputs) {
+            if (input.origin != null) {
+                uses.inputs.add(input.origin);
+            }
+        }
+    }
+
+    void recipe(RowExpr expr, int line, Lazy<?>... inputs) {
         lines.putIfAbsent(expr, line);
         expr.inputs().forEach(input -> lines.putIfAbsent(input, line));
+        for (Lazy<?> input : inputs) {
+            if (input.origin != null) {
+                broadcasts.putIfAbsent(expr, input.origin);
+            }
+        }
     }
 
     /** From here on, the real run may differ. */
@@ -33,11 +58,15 @@ public final class Trace {
         return guessed;
     }
 
-    public List<Rehearsal.CentralOperator> centralOperators() {
-        List<Rehearsal.CentralOperator> operators = new ArrayList<>();
-        counts.forEach((seen, count) -> operators.add(
-                new Rehearsal.CentralOperator(seen.line(), seen.name(), seen.rows(), seen.cols(), count[0])));
-        return operators;
+    public List<CentralOperator> centralOperators() {
+        return operators.entrySet().stream()
+                .map(entry -> new CentralOperator(
+                        entry.getKey(), entry.getValue().count, List.copyOf(entry.getValue().inputs)))
+                .toList();
+    }
+
+    public Optional<Origin> broadcastBy(RowExpr expr) {
+        return Optional.ofNullable(broadcasts.get(expr));
     }
 
     public int lineOf(RowExpr expr) {
