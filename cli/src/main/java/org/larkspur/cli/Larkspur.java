@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.cli.analyst.AnchorCommand;
 import org.larkspur.cli.analyst.CancelCommand;
+import org.larkspur.cli.analyst.ConsoleCommand;
 import org.larkspur.cli.analyst.DatasetsCommand;
 import org.larkspur.cli.analyst.ExplainCommand;
 import org.larkspur.cli.analyst.FetchCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.ScopeType;
             JobsCommand.class,
             FetchCommand.class,
             CancelCommand.class,
+            ConsoleCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
             SiteCommand.class,

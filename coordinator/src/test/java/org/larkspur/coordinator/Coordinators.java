@@ -64,6 +64,7 @@ public final class Coordinators implements AutoCloseable {
             Duration.ZERO,
             Optional.of(new DataVersion("v1")),
             SiteRates.ASSUMED,
+            4,
             5,
             6,
             Optional.of(new Anchor(41, "ab".repeat(32))));
@@ -118,7 +119,7 @@ public final class Coordinators implements AutoCloseable {
 
     public void forgetTheLender() {
         lenderHealth = new SiteHealth(
-                LENDER, false, Duration.ZERO, Optional.empty(), SiteRates.ASSUMED, 0, 0, Optional.empty());
+                LENDER, false, Duration.ZERO, Optional.empty(), SiteRates.ASSUMED, 0, 0, 0, Optional.empty());
     }
 
     public Node leader() {

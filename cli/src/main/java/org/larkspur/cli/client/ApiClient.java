@@ -76,6 +76,16 @@ public final class ApiClient {
         return call("GET", path, "");
     }
 
+    /** The coordinator that answers just now. */
+    public URI leader() throws IOException, InterruptedException {
+        get("/v1/jobs?limit=0");
+        return coordinators.get(current);
+    }
+
+    public String token() {
+        return token;
+    }
+
     private JsonNode call(String method, String path, String body) throws IOException, InterruptedException {
         long giveUpAt = System.nanoTime() + patience.toNanos();
         while (true) {

@@ -44,6 +44,9 @@ public final class ApiServer implements AutoCloseable {
                             "larkspur.api.requests", "status", Integer.toString(http.statusCode()))
                     .record(Duration.ofNanos((long) (millis * 1e6))));
             route(settings.routes, door, new JobRoutes(jobs, sites), new ConsortiumRoutes(ledger, jobs, sites));
+            ConsoleRoutes console = new ConsoleRoutes(ledger);
+            settings.routes.get("/", console::page);
+            settings.routes.get("/console/{file}", console::file);
             settings.routes.get(
                     "/metrics",
                     http -> http.contentType("text/plain; version=0.0.4").result(meters.scrape()));

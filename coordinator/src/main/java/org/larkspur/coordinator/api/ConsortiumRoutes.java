@@ -30,6 +30,7 @@ final class ConsortiumRoutes {
             double silentSeconds,
             String version,
             SiteRates rates,
+            long memoryUsedBytes,
             long bytesFromSite,
             long bytesToSite,
             Anchor anchor) {}
@@ -107,6 +108,7 @@ final class ConsortiumRoutes {
                         site.silence().toMillis() / 1000.0,
                         site.version().map(DataVersion::name).orElse(null),
                         site.rates(),
+                        site.memoryUsedBytes(),
                         site.bytesFrom(),
                         site.bytesTo(),
                         site.anchor().orElse(null)))

@@ -18,6 +18,7 @@ final class Measurements {
 
     private final Deque<Sample> recent = new ArrayDeque<>();
     private volatile SiteRates rates = SiteRates.ASSUMED;
+    private volatile long memoryUsedBytes;
 
     synchronized void record(Wire.Heartbeat heartbeat, long roundTripNanos) {
         if (recent.size() == SAMPLES) {
@@ -32,10 +33,15 @@ final class Measurements {
                 sane(Sample::flopsPerSecond).max().orElse(rates.flopsPerSecond()),
                 heartbeat.getMemoryBytes() > 0 ? heartbeat.getMemoryBytes() : rates.memoryBytes(),
                 Math.max(0, heartbeat.getRiders()));
+        memoryUsedBytes = Math.max(0, heartbeat.getMemoryUsedBytes());
     }
 
     SiteRates rates() {
         return rates;
+    }
+
+    long memoryUsedBytes() {
+        return memoryUsedBytes;
     }
 
     private DoubleStream sane(ToDoubleFunction<Sample> figure) {

@@ -84,6 +84,7 @@ final class Member {
                 silence.length(),
                 announcement.map(Announcement::version),
                 rates(),
+                measurements.memoryUsedBytes(),
                 bytesFrom.sum(),
                 bytesTo.sum(),
                 anchor);

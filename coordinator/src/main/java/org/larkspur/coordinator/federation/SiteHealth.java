@@ -20,6 +20,7 @@ public record SiteHealth(
         Duration silence,
         Optional<DataVersion> version,
         SiteRates rates,
+        long memoryUsedBytes,
         long bytesFrom,
         long bytesTo,
         Optional<Anchor> anchor) {}

@@ -164,6 +164,32 @@ paths:
         "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
+  /:
+    get:
+      summary: The web console
+      security: []
+      responses:
+        "200":
+          description: A page that asks for your token.
+          content:
+            text/html: {}
+        "307": {$ref: "#/components/responses/Redirect"}
+
+  /console/{file}:
+    parameters:
+      - {name: file, in: path, required: true, schema: {type: string}}
+    get:
+      summary: A part of the web console
+      security: []
+      responses:
+        "200":
+          description: The file.
+          content:
+            text/css: {}
+            text/javascript: {}
+            image/svg+xml: {}
+        default: {$ref: "#/components/responses/Error"}
+
   /health:
     get:
       summary: Whether jobs can run here
@@ -433,6 +459,7 @@ components:
             flops_per_second: {type: number}
             memory_bytes: {type: integer}
             riders: {type: integer, description: How many jobs share its scan.}
+        memory_used_bytes: {type: integer, description: "Of `rates.memory_bytes`, the budget for all that grows with rows."}
         bytes_from_site: {type: integer}
         bytes_to_site: {type: integer}
         anchor: {$ref: "#/components/schemas/Anchor"}

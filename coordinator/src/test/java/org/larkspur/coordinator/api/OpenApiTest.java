@@ -199,7 +199,10 @@ class OpenApiTest {
 
     private static Reply call(Analyst analyst, String operation, String id) {
         String[] parts = operation.split(" ", 2);
-        String path = parts[1].replace("{id}", id).replace("{name}", "drawn").replace("{site}", "lender-01");
+        String path = parts[1].replace("{id}", id)
+                .replace("{name}", "drawn")
+                .replace("{site}", "lender-01")
+                .replace("{file}", "main.js");
         return analyst.send(parts[0], path, (parts[0].equals("POST") ? VALID : "").getBytes(StandardCharsets.UTF_8));
     }
 

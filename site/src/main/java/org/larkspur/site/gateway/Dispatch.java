@@ -62,6 +62,7 @@ final class Dispatch {
                 .setScanBytesPerSecond(gauges.scanBytesPerSecond())
                 .setFlopsPerSecond(gauges.flopsPerSecond())
                 .setMemoryBytes(gauges.rowMemoryBudgetBytes())
+                .setMemoryUsedBytes(gauges.rowMemoryBytes())
                 .setRiders(gauges.riders());
         Wire.FromSite message =
                 Wire.FromSite.newBuilder().setHeartbeat(heartbeat).build();

@@ -1,0 +1,63 @@
+// The catalog, and the federation map as a picture.
+
+import { call } from "./api.js";
+import { fill, html, panel } from "./dom.js";
+import { count, plural } from "./format.js";
+
+const SMALLEST_LABELLED_SHARE = 0.028;
+
+export function dataView(region) {
+  return async () => {
+    const { datasets } = await call("/datasets");
+    fill(
+      region,
+      html("h1", "Data"),
+      html("p.lede", "Which site holds which rows and columns. Datasets side by side describe the same borrowers."),
+      familiesOf(datasets).map(federationMap),
+      panel("Columns", "A script counts them from 1.", datasets.map(columns)),
+    );
+    return false;
+  };
+}
+
+/** Datasets with the same keys, those that are split the most ways first. */
+function familiesOf(datasets) {
+  const ordered = datasets.toSorted(
+    (one, other) => other.federation_map.length - one.federation_map.length || other.columns.length - one.columns.length,
+  );
+  return [...Map.groupBy(ordered, ({ name, same_keys_as }) => [name, ...same_keys_as].sort()[0]).values()];
+}
+
+function federationMap(family) {
+  const ranges = Math.max(...family.map((dataset) => dataset.federation_map.length));
+  const height = `${Math.min(560, 40 + 48 * ranges)}px`;
+  const strip = (dataset) =>
+    html(
+      "div.strip",
+      { style: { flexGrow: Math.sqrt(dataset.columns.length) } },
+      html("strong", dataset.name),
+      html("span.note", plural(dataset.columns.length, "column")),
+      html("div.ranges", { style: { height } }, dataset.federation_map.map((range) => block(range, dataset))),
+    );
+  return panel(plural(family[0].rows, "borrower"), "Heights are to scale.", html("div.map.scroll", family.map(strip)));
+}
+
+function block({ site, first_row, rows, version }, dataset) {
+  const share = rows / dataset.rows;
+  const title = `${site}: rows ${count(first_row + 1)} to ${count(first_row + rows)} of ${dataset.name}, version ${version}`;
+  return html(
+    dataset.federation_map.length > 1 ? "div.range" : "div.range.whole",
+    { title, style: { height: `${100 * share}%` } },
+    share >= SMALLEST_LABELLED_SHARE && [html("span", site), html("span.rows", plural(rows, "row"))],
+  );
+}
+
+function columns(dataset) {
+  const holders = dataset.federation_map.map((range) => range.site);
+  const where = holders.length > 3 ? plural(holders.length, "site") : holders.join(", ");
+  return html(
+    "details.columns",
+    html("summary", html("strong", dataset.name), html("span.note", `${count(dataset.rows)} × ${dataset.columns.length}, at ${where}`)),
+    html("ol", dataset.columns.map((name) => html("li", html("code", name)))),
+  );
+}

@@ -1,0 +1,137 @@
+// Draws a plan: the sites on the left, the coordinator on the right, and what crosses the WAN between them.
+
+import { html, svg } from "./dom.js";
+import { count, plural, shape } from "./format.js";
+import { CENTRE, SITES, WAN, stepsOf } from "./steps.js";
+
+const WIDTH = 1100;
+const TOP = 52;
+const ROW = 66;
+const HEIGHT = 48;
+const LANE = {
+  [SITES]: { x: 52, width: 366 },
+  [WAN]: { x: 478, width: 144 },
+  [CENTRE]: { x: 682, width: 366 },
+};
+
+export function planGraph(operators, script) {
+  const { steps, edges, rows } = stepsOf(operators);
+  const lines = script.split("\n");
+  const height = TOP + rows * ROW;
+  const sites = new Set(operators.flatMap((operator) => operator.sites));
+  const drawn = edges.map((edge) => ({ ...edge, element: arrow(edge) }));
+
+  function trace(step) {
+    figure.classList.toggle("tracing", Boolean(step));
+    drawn.forEach(({ from, to, element }) => element.classList.toggle("traced", from === step || to === step));
+  }
+
+  function box(step) {
+    const { x, width } = LANE[step.lane];
+    const [on, off] = [() => trace(step), () => trace(null)];
+    const content = step.lane === WAN ? crossing(step) : statement(step, lines[step.line - 1] ?? "");
+    content.tabIndex = 0;
+    content.title = step.operators.map(describe).join("\n");
+    const events = { pointerenter: on, pointerleave: off, focusin: on, focusout: off };
+    return svg("foreignObject", { x, y: top(step), width, height: HEIGHT, ...events }, content);
+  }
+
+  const figure = svg(
+    "svg.plan",
+    { viewBox: `0 0 ${WIDTH} ${height}`, role: "group", "aria-label": "The plan" },
+    svg("defs", ["local", "aggregate", "broadcast"].map(arrowhead)),
+    svg("rect.wan", { x: LANE[WAN].x - 18, width: LANE[WAN].width + 36, height, rx: 10 }),
+    caption(SITES, sites.size ? `At ${plural(sites.size, "site")}` : "At the sites"),
+    caption(WAN, "Across the WAN"),
+    caption(CENTRE, "At the coordinator"),
+    drawn.map(({ element }) => element),
+    steps.map(box),
+  );
+  return [html("div.scroll", figure), legend()];
+}
+
+function statement({ line, lane, operators }, text) {
+  const kept = operators.some(({ place }) => place === "keep-remote");
+  const names = [...new Set(operators.map(({ name }) => name))];
+  return html(
+    `div.step.${lane === CENTRE ? "central" : kept ? "keep-remote" : "push-down"}`,
+    html("div", html("span.line-number", line), html("code", text.trim())),
+    html("div", html("span.operators", names.map((name) => html("code", name))), html("span.note", repeats(operators))),
+  );
+}
+
+function crossing({ operators }) {
+  const shapes = operators.map((operator) => shape(operator.shape));
+  const more = shapes.length > 2 ? ` + ${shapes.length - 1} more` : shapes[1] ? `, ${shapes[1]}` : "";
+  return html("div.step.combine", html("strong", shapes[0] + more), html("span.note", repeats(operators)));
+}
+
+function repeats(operators) {
+  const times = Math.max(...operators.map((operator) => operator.times));
+  return times > 1 ? `${count(times)} times` : "once";
+}
+
+function describe(operator) {
+  const sites = operator.sites.length ? ` at ${operator.sites.join(", ")}` : "";
+  return `${operator.name}: ${shape(operator.shape)}, ${operator.place}, ${repeats([operator])}${sites}`;
+}
+
+function arrow({ from, to }) {
+  const kind = from.lane === to.lane ? "local" : to.lane === SITES ? "broadcast" : "aggregate";
+  const d = from.lane === to.lane ? within(from, to) : across(from, to, kind === "broadcast");
+  return svg(`path.edge.${kind}`, { d, "marker-end": `url(#${kind})` });
+}
+
+/** Straight down to the next step, or else round the lane's outer side, wider for a longer way. */
+function within(from, to) {
+  const { x, width } = LANE[from.lane];
+  if (to.row === from.row + 1) return `M ${x + width / 2} ${top(from) + HEIGHT} V ${top(to)}`;
+  const [side, outward] = from.lane === SITES ? [x, -1] : [x + width, 1];
+  const bulge = side + outward * Math.min(62, 20 + 7 * Math.abs(to.row - from.row));
+  const [start, end] = [middle(from) + 7, middle(to) - 7];
+  return `M ${side} ${start} C ${bulge} ${start} ${bulge} ${end} ${side} ${end}`;
+}
+
+/** What goes back to the sites passes between the rows, so that it never hides behind an aggregate. */
+function across(from, to, back) {
+  const [source, target] = [LANE[from.lane], LANE[to.lane]];
+  if (!back) return `M ${source.x + source.width} ${middle(from)} ${bend(source.x + source.width, middle(from), target.x, middle(to))}`;
+  const start = middle(from) - 14;
+  const gap = top(to) - (ROW - HEIGHT) / 2;
+  const [right, left] = [LANE[WAN].x + LANE[WAN].width, LANE[WAN].x];
+  const toGap = from.lane === CENTRE ? `${bend(source.x, start, right, gap)} H ${left}` : "";
+  return `M ${source.x} ${start} ${toGap} ${bend(left, toGap ? gap : start, target.x + target.width, middle(to) - 14)}`;
+}
+
+function bend(x0, y0, x1, y1) {
+  const half = (x0 + x1) / 2;
+  return `C ${half} ${y0} ${half} ${y1} ${x1} ${y1}`;
+}
+
+function top(step) {
+  return TOP + step.row * ROW;
+}
+
+function middle(step) {
+  return top(step) + HEIGHT / 2;
+}
+
+function arrowhead(kind) {
+  const size = { viewBox: "0 0 8 8", markerWidth: 8, markerHeight: 8, markerUnits: "userSpaceOnUse" };
+  return svg(`marker.${kind}`, { id: kind, refX: 7.5, refY: 4, orient: "auto", ...size }, svg("path", { d: "M0 .5 8 4 0 7.5z" }));
+}
+
+function caption(lane, text) {
+  return svg("text.caption", { x: LANE[lane].x + LANE[lane].width / 2, y: 26 }, text);
+}
+
+function legend() {
+  const entries = [
+    ["push-down", "pushed down into a pass"],
+    ["keep-remote", "kept at the sites"],
+    ["combine", "each site's aggregate, combined"],
+    ["central", "central"],
+    ["broadcast", "sent to the sites"],
+  ];
+  return html("p.legend", entries.map(([kind, text]) => html("span", html(`i.${kind}`), text)));
+}

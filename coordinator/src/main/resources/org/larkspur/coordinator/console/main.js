@@ -1,0 +1,93 @@
+// Picks the view for the address, and keeps it fresh.
+// A view takes its region of the page and returns a function that refreshes it, which returns whether to go on.
+
+import { Refusal, session } from "./api.js";
+import { dataView } from "./data.js";
+import { html } from "./dom.js";
+import { jobView } from "./job.js";
+import { jobsView } from "./jobs.js";
+import { sitesView } from "./sites.js";
+
+const REFRESH_MILLIS = 1000;
+
+const main = document.querySelector("main");
+const nav = document.querySelector("nav");
+const trouble = document.querySelector("#trouble");
+
+async function show() {
+  trouble.hidden = true;
+  nav.hidden = !session.token();
+  if (!session.token()) return signIn();
+
+  const [, section = "jobs", id] = location.hash.split("/");
+  nav.querySelectorAll("a").forEach((link) => (link.ariaCurrent = link.hash === `#/${section}` ? "page" : null));
+  const view = section === "sites" ? sitesView : section === "data" ? dataView : id ? jobView : jobsView;
+  const region = html("div");
+  main.replaceChildren(region);
+  const refresh = view(region, id);
+  while (region.isConnected && (document.hidden || (await attempt(refresh, region)))) {
+    await new Promise((resume) => setTimeout(resume, REFRESH_MILLIS));
+  }
+}
+
+async function attempt(refresh, region) {
+  try {
+    const again = await refresh();
+    trouble.hidden = true;
+    return again;
+  } catch (failure) {
+    if (!(failure instanceof Refusal)) console.error(failure);
+    return region.isConnected && recover(failure, region);
+  }
+}
+
+function recover(failure, region) {
+  switch (failure.code) {
+    case "UNAUTHORIZED":
+      signOut("That token is unknown, or has been revoked.");
+      return false;
+    case "NOT_FOUND":
+      region.replaceChildren(html("p.empty", "You have no such job."));
+      return false;
+    case "MOVED":
+      // The page itself is redirected to the leader.
+      location.reload();
+      return false;
+    default:
+      trouble.textContent = `What you see may be out of date: ${failure.message}. Trying again.`;
+      trouble.hidden = false;
+      return true;
+  }
+}
+
+function signIn(problem) {
+  const token = html("input", { id: "token", type: "password", required: "", pattern: "\\s*[!-~]+\\s*" });
+  const submit = (event) => {
+    event.preventDefault();
+    session.begin(token.value.trim());
+    show();
+  };
+  main.replaceChildren(
+    html(
+      "form.panel.sign-in",
+      { submit },
+      html("h1", "Sign in"),
+      html("label", { for: "token" }, "Your analyst token"),
+      token,
+      problem && html("p.problem", { role: "alert" }, problem),
+      html("button.primary", "Sign in"),
+      html("p.note", "For a local cluster, ", html("code", "larkspur console"), " prints one."),
+    ),
+  );
+  token.focus();
+}
+
+function signOut(problem) {
+  session.end();
+  nav.hidden = true;
+  signIn(problem);
+}
+
+document.querySelector("#sign-out").addEventListener("click", () => signOut());
+addEventListener("hashchange", show);
+show();

@@ -1,0 +1,61 @@
+// A completed job's outputs: a corner of each to look at, and the whole to download.
+
+import { call, jobPath } from "./api.js";
+import { html, panel, table } from "./dom.js";
+import { cell, count } from "./format.js";
+
+const SHOWN_AT_ONCE = 4;
+const ROWS = 12;
+const COLUMNS = 8;
+
+export function outputsPanel(job) {
+  const outputs = job.outputs.map((name, number) => output(job, name, number < SHOWN_AT_ONCE));
+  return panel("Result", "", html("div.outputs", outputs));
+}
+
+function output(job, name, shown) {
+  const content = html("div");
+  const load = async () => {
+    if (content.hasChildNodes()) return;
+    const path = `${jobPath(job.id)}/outputs/${encodeURIComponent(name)}`;
+    content.replaceChildren(
+      await call(path).then(
+        (matrix) => preview(name, matrix),
+        (failure) => html("p.problem", `It could not be fetched: ${failure.message}.`),
+      ),
+    );
+  };
+  const error = `relative error about ${job.estimated_error[name].toExponential(1)}`;
+  const details = html("details", { toggle: load }, html("summary", html("code", name), html("span.note", error)), content);
+  details.open = shown;
+  return details;
+}
+
+function preview(name, matrix) {
+  const columns = upTo(Math.min(matrix.cols, COLUMNS));
+  const rows = upTo(Math.min(matrix.rows, ROWS)).map((row) => [
+    html("span.note", row + 1),
+    ...columns.map((column) => html("code", cell(matrix.values[row * matrix.cols + column]))),
+  ]);
+  const partial = matrix.rows > ROWS || matrix.cols > COLUMNS;
+  return html(
+    "div",
+    table([">", ...columns.map((column) => `>${column + 1}`)], rows),
+    html(
+      "p.download",
+      html("button", { click: () => download(name, matrix) }, "Download CSV"),
+      html("span.note", `${partial ? "Part of " : ""}${count(matrix.rows)} × ${count(matrix.cols)}`),
+    ),
+  );
+}
+
+function download(name, { rows, cols, values }) {
+  const lines = upTo(rows).map((row) => `${values.slice(row * cols, (row + 1) * cols).join(",")}\n`);
+  const href = URL.createObjectURL(new Blob(lines, { type: "text/csv" }));
+  html("a", { href, download: `${name}.csv` }).click();
+  URL.revokeObjectURL(href);
+}
+
+function upTo(length) {
+  return Array.from({ length }, (_, index) => index);
+}

@@ -1,0 +1,32 @@
+// Folds a plan's operators into steps: one for each line of the script and each side of the WAN.
+
+export const SITES = 0;
+export const WAN = 1;
+export const CENTRE = 2;
+
+const LANES = { "push-down": SITES, "keep-remote": SITES, combine: WAN, central: CENTRE };
+
+/** Steps in the script's order, each with its `row` in the picture, and the edges between them. */
+export function stepsOf(operators) {
+  const steps = new Map();
+  const stepOf = new Map();
+  for (const operator of operators) {
+    const lane = LANES[operator.place];
+    const key = `${operator.line} ${lane}`;
+    if (!steps.has(key)) steps.set(key, { key, line: operator.line, lane, operators: [] });
+    steps.get(key).operators.push(operator);
+    stepOf.set(operator.id, steps.get(key));
+  }
+
+  const edges = new Map();
+  for (const operator of operators) {
+    const to = stepOf.get(operator.id);
+    for (const from of operator.inputs.map((id) => stepOf.get(id))) {
+      if (from && from !== to) edges.set(`${from.key} ${to.key}`, { from, to });
+    }
+  }
+
+  const lines = [...new Set(operators.map(({ line }) => line))].sort((one, other) => one - other);
+  steps.forEach((step) => (step.row = lines.indexOf(step.line)));
+  return { steps: [...steps.values()], edges: [...edges.values()], rows: lines.length };
+}
