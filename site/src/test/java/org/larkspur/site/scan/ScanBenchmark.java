@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import java.util.SplittableRandom;
 import static org.larkspur.site.scan.Lender.*;
 
 import java.io.IOException;
@@ -25,7 +26,7 @@ import org.larkspur.site.gate.Cleared;
 import org.larkspur.site.store.Snapshot;
 
 /**
- * One lender in a burst: logistic jobs with their own columns, on cohorts of Zipf popularity, each sending its next
+ * One lender in a burst: logistic jobs with their own columns, on cohorts of Zipf popularity (or one each), each sending its next
  * step as soon as the last is answered. Arguments: rows, threads, jobs, cohorts, rounds.
  */
 public final class ScanBenchmark {
@@ -40,9 +41,11 @@ public final class ScanBenchmark {
     private final DoubleAdder flops = new DoubleAdder();
     private final Semaphore steps = new Semaphore(0);
     private final int rows;
+    private final int threads;
 
     private ScanBenchmark(int rows, int threads) throws IOException {
         this.rows = rows;
+        this.threads = threads;
         Matrix defaults = table(rows, 1, (_, _) -> random.nextDouble() < 0.05 ? 1 : 0);
         snapshot = MemoryTable.snapshot("v", Map.of(LOANS, table(rows, COLS, (_, col) -> cell(col)), LABELS, defaults));
         evaluator = new Evaluator(threads, 64 << 20, Files.createTempDirectory("spill"));
@@ -62,9 +65,9 @@ public final class ScanBenchmark {
 
     private void run(int jobs, int cohorts, int rounds) throws InterruptedException {
         for (int job = 0; job < jobs; job++) {
-            start(job, zipf(cohorts, (job + 0.5) / jobs), cohorts);
+            start(job, cohorts >= jobs ? job + 1 : zipf(cohorts, (job + 0.5) / jobs), cohorts);
         }
-        int perRound = jobs * Math.ceilDiv(ROWS_PER_ROUND, rows);
+        int perRound = jobs * Math.ceilDiv(ROWS_PER_ROUND * threads, rows);
         for (int round = 0; round < rounds; round++) {
             double passes = evaluator.gauges().passes();
             double start = processorSeconds();
@@ -98,22 +101,23 @@ public final class ScanBenchmark {
 
     private void start(int job, int rank, int cohorts) {
         RowExpr loans = RowExpr.source(LOANS, COLS);
-        double share = Math.pow(0.1, Math.log(rank) / Math.log(Math.max(2, cohorts)));
+        double share = 1 - 0.9 * (rank - 1) / Math.max(1, cohorts - 1);
         Cohort cohort = rank == 1 ? EVERYONE : where(zip(loans.select(DENSE + rank % SEGMENTS), BinaryOp.LESS, share));
-        RowExpr features =
-                loans.select(random.ints(0, COLS).distinct().limit(330).sorted().toArray());
-        if (job % 2 == 0) {
-            RowExpr centred = features.zip(BinaryOp.SUBTRACT, RowExpr.constant(Matrix.filled(1, 330, 0.01)));
+        int width = random.nextInt(300, DENSE + 1);
+        int first = random.nextInt(DENSE - width + 1);
+        RowExpr features = loans.select(IntStream.range(first, first + width).toArray());
+        if (job % 3 == 0) {
+            RowExpr centred = features.zip(BinaryOp.SUBTRACT, RowExpr.constant(Matrix.filled(1, width, 0.01)));
             features = RowExpr.concat(List.of(zip(centred, BinaryOp.DIVIDE, 1.1), RowExpr.ONE));
         }
-        step(job, cohort, features, share, new Random(job));
+        step(job, cohort, features, share, new SplittableRandom(job));
     }
 
     /** The flops are counted as a pooled run would count them: 4 for each cell of the cohort's rows. */
-    private void step(int job, Cohort cohort, RowExpr features, double share, Random own) {
+    private void step(int job, Cohort cohort, RowExpr features, double share, SplittableRandom own) {
         RowExpr labels = RowExpr.source(LABELS, 1);
         RowExpr scores =
-                zip(features.times(table(features.cols(), 1, (_, _) -> own.nextGaussian() / 30)), BinaryOp.SUBTRACT, 3);
+                zip(features.times(table(features.cols(), 1, (_, _) -> own.nextDouble(-0.05, 0.05))), BinaryOp.SUBTRACT, 3);
         RowExpr chances =
                 RowExpr.ONE.zip(BinaryOp.DIVIDE, zip(scores.map(UnaryOp.NEGATE).map(UnaryOp.EXP), BinaryOp.ADD, 1));
         List<Fragment> fragments = new ArrayList<>();
