@@ -15,44 +15,42 @@ public final class ColumnProducts {
     /** The columns in a strip. A panel's stride is a multiple of it. */
     static final int STRIP = 5 * LANES;
 
+    private static final long STRIP_BYTES = (long) STRIP * Double.BYTES;
+
     /** A tall stack goes over a strip several times, so it takes only as many rows as stay in the first cache. */
     private static final int ROWS_IN_FIRST_CACHE = 64;
 
     private ColumnProducts() {}
 
-    /** Adds row {@code rows[i]} times {@code weights[j][i]} to {@code sums[j]}, which has the panel's stride. */
-    public static void accumulate(
-            RowPanel panel, int[] rows, int count, double[][] weights, double[][] sums, int height) {
-        int batch = height > 4 ? ROWS_IN_FIRST_CACHE : count;
+    /** Adds row {@code rows[i]}, times the i-th of each vector's weights, to its results, which are one a column. */
+    public static void accumulate(RowPanel panel, int[] rows, int count, VectorStack stack) {
+        int height = stack.height();
+        int end = stack.to(0, height);
+        int strips = Math.ceilDiv(end - stack.from(0, height), STRIP);
+        int start = Math.max(0, end - strips * STRIP);
+        int batch = height > VectorStack.TALLEST_BLOCK ? ROWS_IN_FIRST_CACHE : count;
         for (int from = 0; from < count; from += batch) {
             int to = Math.min(count, from + batch);
-            for (int col = 0; col < panel.cols(); col += STRIP) {
-                for (int j = 0; j < height; j += 4) {
-                    // A block that is one vector short loads its last sums twice, and so stores the same values twice.
-                    int last = Math.min(j + 3, height - 1);
-                    if (last - j >= 2) {
-                        stripByFour(panel, rows, from, to, col, weights, sums, j, last);
-                    } else {
-                        stripByTwo(panel, rows, from, to, col, weights, sums, j, last);
+            for (int col = start; col < end; col += STRIP) {
+                for (int j = 0; j < height; j += stack.blockAt(j)) {
+                    switch (stack.blockAt(j)) {
+                        case 1 -> stripByOne(panel, rows, from, to, col, stack, j);
+                        case 2 -> stripByTwo(panel, rows, from, to, col, stack, j);
+                        case 3 -> stripByThree(panel, rows, from, to, col, stack, j);
+                        default -> stripByFour(panel, rows, from, to, col, stack, j);
                     }
                 }
             }
         }
     }
 
-    private static void stripByFour(
-            RowPanel panel,
-            int[] rows,
-            int from,
-            int to,
-            int col,
-            double[][] weights,
-            double[][] sums,
-            int j,
-            int last) {
+    private static void stripByFour(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack, int j) {
         MemorySegment cells = panel.cells();
-        double[] a = weights[j], b = weights[j + 1], c = weights[j + 2], d = weights[last];
-        double[] aSums = sums[j], bSums = sums[j + 1], cSums = sums[j + 2], dSums = sums[last];
+        double[] a = stack.weights[j], b = stack.weights[j + 1], c = stack.weights[j + 2], d = stack.weights[j + 3];
+        double[] aSums = stack.results[j],
+                bSums = stack.results[j + 1],
+                cSums = stack.results[j + 2],
+                dSums = stack.results[j + 3];
         int col1 = col + LANES, col2 = col + 2 * LANES, col3 = col + 3 * LANES, col4 = col + 4 * LANES;
         DoubleVector a0 = DoubleVector.fromArray(SPECIES, aSums, col);
         DoubleVector a1 = DoubleVector.fromArray(SPECIES, aSums, col1);
@@ -75,12 +73,12 @@ public final class ColumnProducts {
         DoubleVector d3 = DoubleVector.fromArray(SPECIES, dSums, col3);
         DoubleVector d4 = DoubleVector.fromArray(SPECIES, dSums, col4);
         for (int i = from; i < to; i++) {
-            long row = panel.offsetOf(rows[i]);
-            DoubleVector x0 = load(cells, row, col);
-            DoubleVector x1 = load(cells, row, col1);
-            DoubleVector x2 = load(cells, row, col2);
-            DoubleVector x3 = load(cells, row, col3);
-            DoubleVector x4 = load(cells, row, col4);
+            MemorySegment strip = cells.asSlice(panel.offsetOf(rows[i]) + (long) col * Double.BYTES, STRIP_BYTES);
+            DoubleVector x0 = load(strip, 0);
+            DoubleVector x1 = load(strip, LANES);
+            DoubleVector x2 = load(strip, 2 * LANES);
+            DoubleVector x3 = load(strip, 3 * LANES);
+            DoubleVector x4 = load(strip, 4 * LANES);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);
@@ -128,19 +126,73 @@ public final class ColumnProducts {
         d4.intoArray(dSums, col4);
     }
 
-    private static void stripByTwo(
-            RowPanel panel,
-            int[] rows,
-            int from,
-            int to,
-            int col,
-            double[][] weights,
-            double[][] sums,
-            int j,
-            int last) {
+    private static void stripByThree(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack, int j) {
         MemorySegment cells = panel.cells();
-        double[] a = weights[j], b = weights[last];
-        double[] aSums = sums[j], bSums = sums[last];
+        double[] a = stack.weights[j], b = stack.weights[j + 1], c = stack.weights[j + 2];
+        double[] aSums = stack.results[j], bSums = stack.results[j + 1], cSums = stack.results[j + 2];
+        int col1 = col + LANES, col2 = col + 2 * LANES, col3 = col + 3 * LANES, col4 = col + 4 * LANES;
+        DoubleVector a0 = DoubleVector.fromArray(SPECIES, aSums, col);
+        DoubleVector a1 = DoubleVector.fromArray(SPECIES, aSums, col1);
+        DoubleVector a2 = DoubleVector.fromArray(SPECIES, aSums, col2);
+        DoubleVector a3 = DoubleVector.fromArray(SPECIES, aSums, col3);
+        DoubleVector a4 = DoubleVector.fromArray(SPECIES, aSums, col4);
+        DoubleVector b0 = DoubleVector.fromArray(SPECIES, bSums, col);
+        DoubleVector b1 = DoubleVector.fromArray(SPECIES, bSums, col1);
+        DoubleVector b2 = DoubleVector.fromArray(SPECIES, bSums, col2);
+        DoubleVector b3 = DoubleVector.fromArray(SPECIES, bSums, col3);
+        DoubleVector b4 = DoubleVector.fromArray(SPECIES, bSums, col4);
+        DoubleVector c0 = DoubleVector.fromArray(SPECIES, cSums, col);
+        DoubleVector c1 = DoubleVector.fromArray(SPECIES, cSums, col1);
+        DoubleVector c2 = DoubleVector.fromArray(SPECIES, cSums, col2);
+        DoubleVector c3 = DoubleVector.fromArray(SPECIES, cSums, col3);
+        DoubleVector c4 = DoubleVector.fromArray(SPECIES, cSums, col4);
+        for (int i = from; i < to; i++) {
+            MemorySegment strip = cells.asSlice(panel.offsetOf(rows[i]) + (long) col * Double.BYTES, STRIP_BYTES);
+            DoubleVector x0 = load(strip, 0);
+            DoubleVector x1 = load(strip, LANES);
+            DoubleVector x2 = load(strip, 2 * LANES);
+            DoubleVector x3 = load(strip, 3 * LANES);
+            DoubleVector x4 = load(strip, 4 * LANES);
+            DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
+            a0 = x0.fma(w, a0);
+            a1 = x1.fma(w, a1);
+            a2 = x2.fma(w, a2);
+            a3 = x3.fma(w, a3);
+            a4 = x4.fma(w, a4);
+            w = DoubleVector.broadcast(SPECIES, b[i]);
+            b0 = x0.fma(w, b0);
+            b1 = x1.fma(w, b1);
+            b2 = x2.fma(w, b2);
+            b3 = x3.fma(w, b3);
+            b4 = x4.fma(w, b4);
+            w = DoubleVector.broadcast(SPECIES, c[i]);
+            c0 = x0.fma(w, c0);
+            c1 = x1.fma(w, c1);
+            c2 = x2.fma(w, c2);
+            c3 = x3.fma(w, c3);
+            c4 = x4.fma(w, c4);
+        }
+        a0.intoArray(aSums, col);
+        a1.intoArray(aSums, col1);
+        a2.intoArray(aSums, col2);
+        a3.intoArray(aSums, col3);
+        a4.intoArray(aSums, col4);
+        b0.intoArray(bSums, col);
+        b1.intoArray(bSums, col1);
+        b2.intoArray(bSums, col2);
+        b3.intoArray(bSums, col3);
+        b4.intoArray(bSums, col4);
+        c0.intoArray(cSums, col);
+        c1.intoArray(cSums, col1);
+        c2.intoArray(cSums, col2);
+        c3.intoArray(cSums, col3);
+        c4.intoArray(cSums, col4);
+    }
+
+    private static void stripByTwo(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack, int j) {
+        MemorySegment cells = panel.cells();
+        double[] a = stack.weights[j], b = stack.weights[j + 1];
+        double[] aSums = stack.results[j], bSums = stack.results[j + 1];
         int col1 = col + LANES, col2 = col + 2 * LANES, col3 = col + 3 * LANES, col4 = col + 4 * LANES;
         DoubleVector a0 = DoubleVector.fromArray(SPECIES, aSums, col);
         DoubleVector a1 = DoubleVector.fromArray(SPECIES, aSums, col1);
@@ -153,12 +205,12 @@ public final class ColumnProducts {
         DoubleVector b3 = DoubleVector.fromArray(SPECIES, bSums, col3);
         DoubleVector b4 = DoubleVector.fromArray(SPECIES, bSums, col4);
         for (int i = from; i < to; i++) {
-            long row = panel.offsetOf(rows[i]);
-            DoubleVector x0 = load(cells, row, col);
-            DoubleVector x1 = load(cells, row, col1);
-            DoubleVector x2 = load(cells, row, col2);
-            DoubleVector x3 = load(cells, row, col3);
-            DoubleVector x4 = load(cells, row, col4);
+            MemorySegment strip = cells.asSlice(panel.offsetOf(rows[i]) + (long) col * Double.BYTES, STRIP_BYTES);
+            DoubleVector x0 = load(strip, 0);
+            DoubleVector x1 = load(strip, LANES);
+            DoubleVector x2 = load(strip, 2 * LANES);
+            DoubleVector x3 = load(strip, 3 * LANES);
+            DoubleVector x4 = load(strip, 4 * LANES);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);
@@ -182,5 +234,36 @@ public final class ColumnProducts {
         b2.intoArray(bSums, col2);
         b3.intoArray(bSums, col3);
         b4.intoArray(bSums, col4);
+    }
+
+    private static void stripByOne(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack, int j) {
+        MemorySegment cells = panel.cells();
+        double[] a = stack.weights[j];
+        double[] aSums = stack.results[j];
+        int col1 = col + LANES, col2 = col + 2 * LANES, col3 = col + 3 * LANES, col4 = col + 4 * LANES;
+        DoubleVector a0 = DoubleVector.fromArray(SPECIES, aSums, col);
+        DoubleVector a1 = DoubleVector.fromArray(SPECIES, aSums, col1);
+        DoubleVector a2 = DoubleVector.fromArray(SPECIES, aSums, col2);
+        DoubleVector a3 = DoubleVector.fromArray(SPECIES, aSums, col3);
+        DoubleVector a4 = DoubleVector.fromArray(SPECIES, aSums, col4);
+        for (int i = from; i < to; i++) {
+            MemorySegment strip = cells.asSlice(panel.offsetOf(rows[i]) + (long) col * Double.BYTES, STRIP_BYTES);
+            DoubleVector x0 = load(strip, 0);
+            DoubleVector x1 = load(strip, LANES);
+            DoubleVector x2 = load(strip, 2 * LANES);
+            DoubleVector x3 = load(strip, 3 * LANES);
+            DoubleVector x4 = load(strip, 4 * LANES);
+            DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
+            a0 = x0.fma(w, a0);
+            a1 = x1.fma(w, a1);
+            a2 = x2.fma(w, a2);
+            a3 = x3.fma(w, a3);
+            a4 = x4.fma(w, a4);
+        }
+        a0.intoArray(aSums, col);
+        a1.intoArray(aSums, col1);
+        a2.intoArray(aSums, col2);
+        a3.intoArray(aSums, col3);
+        a4.intoArray(aSums, col4);
     }
 }

@@ -26,6 +26,16 @@ public final class Lanes {
         return DoubleVector.fromMemorySegment(SPECIES, window, offset, ByteOrder.LITTLE_ENDIAN);
     }
 
+    /** Loads from {@link RowPanel#packedWeights}. */
+    static DoubleVector loadPacked(MemorySegment packed, int col, int index) {
+        return DoubleVector.fromMemorySegment(SPECIES, packed, packedOffset(col, index), ByteOrder.LITTLE_ENDIAN);
+    }
+
+    static long packedOffset(int col, int index) {
+        return (long) (col & (RowPanel.MOST_COLUMNS - 1)) * (VectorStack.TALLEST_BLOCK * Double.BYTES)
+                + (long) index * LANES * Double.BYTES;
+    }
+
     static DoubleVector load(MemorySegment cells, long rowOffset, int col) {
         return DoubleVector.fromMemorySegment(
                 SPECIES, cells, rowOffset + (long) col * Double.BYTES, ByteOrder.LITTLE_ENDIAN);

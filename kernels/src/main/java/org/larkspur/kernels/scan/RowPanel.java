@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import jdk.incubator.vector.DoubleVector;
 
 /**
  * A thread's copy of a tile: rows that start on cache lines and are padded with zeros to whole strips. It lies off the
@@ -17,6 +18,8 @@ public final class RowPanel implements AutoCloseable {
             ValueLayout.JAVA_DOUBLE_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int CACHE_LINE = 64;
     private static final long WINDOW_BYTES = (long) (MOST_COLUMNS + Lanes.LANES) * Double.BYTES;
+
+    private static final long PACKED_BYTES = VectorStack.TALLEST_BLOCK * WINDOW_BYTES;
 
     private final int rows;
     private MemorySegment cells = MemorySegment.NULL;
@@ -42,10 +45,10 @@ public final class RowPanel implements AutoCloseable {
         }
         int stride = strideFor(newCols);
         strideBytes = (long) stride * Double.BYTES;
-        if (cells.byteSize() < rows * strideBytes + WINDOW_BYTES) {
+        if (cells.byteSize() < offsetOf(rows) + PACKED_BYTES) {
             close();
             arena = Arena.ofConfined();
-            cells = arena.allocate(rows * strideBytes + WINDOW_BYTES, CACHE_LINE);
+            cells = arena.allocate(offsetOf(rows) + PACKED_BYTES, CACHE_LINE);
         }
         cols = newCols;
         for (int row = 0; row < rows; row++) {
@@ -101,9 +104,22 @@ public final class RowPanel implements AutoCloseable {
         cols = 0;
     }
 
-    /** A row and what follows it, in a segment whose size the compiler knows. */
-    MemorySegment window(int row) {
-        return cells.asSlice(offsetOf(row), WINDOW_BYTES);
+    /** A row from some column on, and what follows it, in a segment whose size the compiler knows. */
+    MemorySegment window(int row, int firstCol) {
+        return cells.asSlice(offsetOf(row) + (long) firstCol * Double.BYTES, WINDOW_BYTES);
+    }
+
+    /** A block's weights, interleaved a vector at a time, so that they are aligned too and need one address. */
+    MemorySegment packedWeights() {
+        return cells.asSlice(offsetOf(rows), PACKED_BYTES);
+    }
+
+    void packWeights(int index, double[] values, int from, int to) {
+        MemorySegment packed = packedWeights();
+        for (int col = 0; col < to - from; col += Lanes.LANES) {
+            DoubleVector.fromArray(Lanes.SPECIES, values, from + col)
+                    .intoMemorySegment(packed, Lanes.packedOffset(col, index), ByteOrder.LITTLE_ENDIAN);
+        }
     }
 
     MemorySegment cells() {

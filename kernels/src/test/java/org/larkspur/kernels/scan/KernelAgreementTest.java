@@ -13,7 +13,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
 
 class KernelAgreementTest {
-    private static final int ROWS = 64;
+    private static final int ROWS = 96;
     private static final double[] AWKWARD = {
         0,
         -0.0,
@@ -59,19 +59,31 @@ class KernelAgreementTest {
             int height = 1 + trial % 9;
             fill(cols);
             double[][] weights = new double[height][];
-            Arrays.setAll(weights, _ -> wholeNumbers(RowPanel.strideFor(cols)));
             double[][] scores = new double[height][ROWS];
             double[][] sums = new double[height][RowPanel.strideFor(cols)];
+            int[] first = random.ints(height, 0, cols).toArray();
+            int[] end = Arrays.stream(first)
+                    .map(col -> random.nextInt(col, cols) + 1)
+                    .toArray();
+            VectorStack forward = new VectorStack();
+            VectorStack back = new VectorStack();
+            for (int j = 0; j < height; j++) {
+                weights[j] = new double[RowPanel.strideFor(cols)];
+                System.arraycopy(wholeNumbers(cols), 0, weights[j], first[j], end[j] - first[j]);
+                forward.push(weights[j], scores[j], first[j], end[j]);
+                back.push(scores[j], sums[j], first[j], end[j]);
+            }
 
-            RowProducts.multiply(panel, rows, count, weights, scores, height);
-            ColumnProducts.accumulate(panel, rows, count, scores, sums, height);
-            ColumnProducts.accumulate(panel, rows, count, scores, sums, height);
+            RowProducts.multiply(panel, rows, count, forward);
+            ColumnProducts.accumulate(panel, rows, count, back);
+            ColumnProducts.accumulate(panel, rows, count, back);
 
             for (int j = 0; j < height; j++) {
-                double[] once = ScalarTwins.columnProducts(cells, rows, count, scores[j]);
+                double[] once =
+                        Arrays.copyOfRange(ScalarTwins.columnProducts(cells, rows, count, scores[j]), first[j], end[j]);
                 assertThat(Arrays.copyOf(scores[j], count))
                         .containsExactly(ScalarTwins.rowProducts(cells, rows, count, weights[j]), within(0.0));
-                assertThat(Arrays.copyOf(sums[j], cols))
+                assertThat(Arrays.copyOfRange(sums[j], first[j], end[j]))
                         .containsExactly(ScalarTwins.zip(BinaryOp.ADD, once, once), within(0.0));
             }
         }

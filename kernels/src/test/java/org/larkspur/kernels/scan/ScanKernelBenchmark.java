@@ -51,7 +51,7 @@ public class ScanKernelBenchmark {
 
     @Benchmark
     public void rowProducts(Stack stack) {
-        RowProducts.multiply(panel, rows, ROWS, weights, scores, stack.height);
+        RowProducts.multiply(panel, rows, ROWS, VectorStack.of(Arrays.copyOf(weights, stack.height), scores, COLS));
     }
 
     @Benchmark
@@ -61,7 +61,7 @@ public class ScanKernelBenchmark {
 
     @Benchmark
     public void columnProducts(Stack stack) {
-        ColumnProducts.accumulate(panel, rows, ROWS, scores, sums, stack.height);
+        ColumnProducts.accumulate(panel, rows, ROWS, VectorStack.of(Arrays.copyOf(scores, stack.height), sums, COLS));
     }
 
     @Benchmark

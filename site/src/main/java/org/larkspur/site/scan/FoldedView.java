@@ -8,7 +8,7 @@ import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Table;
 
 /** A {@link ColumnView} whose shifts and scales are folded into the weights, so that it is read straight off a panel. */
-record FoldedView(Table table, ColumnView view, PanelColumns columns) {
+record FoldedView(Table table, ColumnView view, PanelColumns columns, int firstCol, int endCol) {
     /** How much larger than the values a shift may be: it costs as many times the rounding error. */
     private static final double LARGEST_SHIFT = 100;
 
@@ -49,9 +49,13 @@ record FoldedView(Table table, ColumnView view, PanelColumns columns) {
         double[] shifts = new double[layout.rawShifts().length];
         int[] dense = new int[view.cols()];
         int denseCount = 0;
+        int firstCol = table.cols() - 1;
+        int endCol = 0;
         for (int column = 0; column < view.cols(); column++) {
             int col = view.columns()[column];
             if (col != ColumnView.CONSTANT) {
+                firstCol = Math.min(firstCol, col);
+                endCol = Math.max(endCol, col + 1);
                 shifts[col] = view.shifts()[column] + layout.rawShifts()[col];
                 if (view.shifts()[column] != 0
                         || (double) layout.statistics(col).nonZero() > DENSE_SHARE * (double) table.rows()) {
@@ -63,7 +67,9 @@ record FoldedView(Table table, ColumnView view, PanelColumns columns) {
                 table,
                 view,
                 new PanelColumns(
-                        view.columns(), view.scales(), shifts, layout.rawShifts(), Arrays.copyOf(dense, denseCount)));
+                        view.columns(), view.scales(), shifts, layout.rawShifts(), Arrays.copyOf(dense, denseCount)),
+                firstCol,
+                Math.max(endCol, firstCol + 1));
     }
 
     /**

@@ -5,7 +5,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.scan.Elementwise;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.RowProducts;
-import org.larkspur.site.store.Table;
+import org.larkspur.kernels.scan.VectorStack;
 
 /** A product with some rows of a broadcast factor: stacked with other riders' for a folded view, and alone otherwise. */
 final class ProductStep implements Step {
@@ -18,7 +18,7 @@ final class ProductStep implements Step {
 
     private sealed interface Source {}
 
-    private record Stacked(Table table) implements Source {}
+    private record Stacked(FoldedView view) implements Source {}
 
     private record Register(double[] values, int cols) implements Source {}
 
@@ -29,8 +29,13 @@ final class ProductStep implements Step {
         this.source = source;
         this.factor = factor;
         this.columns = new double[factor.weights.length][];
-        Arrays.setAll(columns, _ -> new double[Tile.ROWS]);
+        Arrays.setAll(columns, _ -> inPlace(source, factor) ? out : new double[Tile.ROWS]);
         this.out = out;
+    }
+
+    /** A stacked product is written before any step runs, so its register must be one that no earlier step uses. */
+    private static boolean inPlace(Source source, Factor factor) {
+        return source instanceof Stacked && factor.weights.length == 1;
     }
 
     static long bytes(int inputCols, Matrix factor) {
@@ -45,7 +50,7 @@ final class ProductStep implements Step {
             offsets[col] = view.fold(factor, factorRows, col, weights[col]);
         }
         Factor folded = new Factor(weights, offsets, false);
-        return registers -> new ProductStep(new Stacked(view.table()), folded, registers[out]);
+        return registers -> new ProductStep(new Stacked(view), folded, registers[out]);
     }
 
     static Step.Unbound ofRegister(int in, Matrix factor, int[] factorRows, int out, boolean adds) {
@@ -61,9 +66,9 @@ final class ProductStep implements Step {
 
     @Override
     public void prepare(Tile tile) {
-        if (source instanceof Stacked(Table table)) {
+        if (source instanceof Stacked(FoldedView view)) {
             for (int col = 0; col < columns.length; col++) {
-                tile.multiply(table, factor.weights[col], columns[col]);
+                tile.multiply(view, factor.weights[col], columns[col]);
             }
         }
     }
@@ -74,7 +79,7 @@ final class ProductStep implements Step {
         if (source instanceof Register(double[] values, int cols)) {
             if (cols >= FEWEST_COLUMNS_FOR_PANEL) {
                 RowPanel panel = tile.panel(values, cols);
-                RowProducts.multiply(panel, Tile.IN_ORDER, count, factor.weights, columns, columns.length);
+                RowProducts.multiply(panel, Tile.IN_ORDER, count, VectorStack.of(factor.weights, columns, cols));
             } else {
                 multiplyNarrow(values, cols, count);
             }

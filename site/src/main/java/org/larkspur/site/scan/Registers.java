@@ -2,6 +2,7 @@ package org.larkspur.site.scan;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -9,9 +10,22 @@ import java.util.Map;
 
 /** Hands out a program's registers, and takes them back after their last use, so that a deep recipe needs only a few. */
 final class Registers {
+    private static final double[] ONES = filled(1);
+
     private final List<Integer> widths = new ArrayList<>();
     private final Map<Integer, Deque<Integer>> free = new HashMap<>();
     private long bytes;
+
+    /** A register of one number, which nothing may write. */
+    static double[] constant(double value) {
+        return value == 1 ? ONES : filled(value);
+    }
+
+    private static double[] filled(double value) {
+        double[] register = new double[Tile.ROWS];
+        Arrays.fill(register, value);
+        return register;
+    }
 
     int take(int cols) {
         Deque<Integer> spare = free.get(cols);
@@ -33,10 +47,10 @@ final class Registers {
         return bytes;
     }
 
-    double[][] allocate() {
+    double[][] allocate(Map<Integer, double[]> constants) {
         double[][] registers = new double[widths.size()][];
         for (int i = 0; i < registers.length; i++) {
-            registers[i] = new double[Tile.ROWS * widths.get(i)];
+            registers[i] = constants.containsKey(i) ? constants.get(i) : new double[Tile.ROWS * widths.get(i)];
         }
         return registers;
     }

@@ -52,14 +52,26 @@ final class RowCompiler {
         }
         int[] outputs = new int[roots.size()];
         Arrays.setAll(outputs, i -> registerOf.get(graph.of(roots.get(i))));
-        RowProgram.Code code = new RowProgram.Code(steps, registers, constants, roots, outputs);
+        RowProgram.Code code = new RowProgram.Code(steps, registers, constants(), roots, outputs);
         return new RowProgram(request.rules(), graph, code, filters, flops, bytes());
+    }
+
+    private Map<Integer, double[]> constants() {
+        Map<Integer, double[]> filled = new HashMap<>();
+        constants.forEach((register, value) -> filled.put(register, Registers.constant(value)));
+        return filled;
     }
 
     private void compile(Value value) {
         int cols = value.node.cols();
         boolean scalar = cols == 1 && value.view != null && value.view.columns()[0] == ColumnView.CONSTANT;
-        int out = scalar ? registers.takeUnused(1) : registers.take(cols);
+        boolean stacked =
+                cols == 1 && value.split != null && value.split.folded().isPresent();
+        boolean inPlace = cols == 1 && value.view == null && cellByCell(value.node.op());
+        if (inPlace) {
+            releaseInputs(value);
+        }
+        int out = scalar || stacked ? registers.takeUnused(1) : registers.take(cols);
         registerOf.put(value, out);
         charge((long) FLOPS_PER_CELL * cols, 0);
         if (scalar) {
@@ -77,11 +89,22 @@ final class RowCompiler {
             filters.put(filter, total);
             steps.add(r -> filter.tally(request.rules(), r[out], total));
         }
+        if (!inPlace) {
+            releaseInputs(value);
+        }
+        releaseIfDone(value);
+    }
+
+    /** Such a step may write over its inputs. All the riders' registers must fit in the cache beside the tile. */
+    private static boolean cellByCell(RowOp op) {
+        return op instanceof RowOp.Unary || op instanceof RowOp.Binary || op instanceof RowOp.Choose;
+    }
+
+    private void releaseInputs(Value value) {
         for (Value input : value.inputs) {
             input.uses--;
             releaseIfDone(input);
         }
-        releaseIfDone(value);
     }
 
     private void releaseIfDone(Value value) {

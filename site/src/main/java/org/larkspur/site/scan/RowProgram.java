@@ -1,7 +1,6 @@
 package org.larkspur.site.scan;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -23,11 +22,11 @@ public final class RowProgram {
     private final long flopsPerRow;
     private final long bytesPerFrame;
 
-    /** @param constants registers that hold one number throughout */
+    /** @param constants registers that hold one number throughout, and are shared by all frames */
     record Code(
             List<Step.Unbound> steps,
             Registers registers,
-            Map<Integer, Double> constants,
+            Map<Integer, double[]> constants,
             List<RowExpr> roots,
             int[] outputs) {}
 
@@ -83,13 +82,12 @@ public final class RowProgram {
 
     /** One lane's registers. */
     public final class Frame {
-        private final double[][] registers = code.registers().allocate();
+        private final double[][] registers = code.registers().allocate(code.constants());
         private final Step[] steps = new Step[code.steps().size()];
         private final List<Step> products = new ArrayList<>();
         private boolean prepared;
 
         private Frame() {
-            code.constants().forEach((register, value) -> Arrays.fill(registers[register], value));
             for (int i = 0; i < steps.length; i++) {
                 steps[i] = code.steps().get(i).bind(registers);
                 if (steps[i] instanceof ProductStep) {

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.scan.ColumnProducts;
 import org.larkspur.kernels.scan.RowPanel;
+import org.larkspur.kernels.scan.VectorStack;
 import org.larkspur.site.gate.Certificate;
 import org.larkspur.site.gate.ReleaseGate;
 import org.larkspur.site.gate.Rules;
@@ -174,11 +175,12 @@ final class StackedSum implements Summation {
             turn(narrowValues.apply(tile), tile.count());
             if (wide instanceof WideSide.Folded(FoldedView view)) {
                 for (int k = 0; k < weights.length; k++) {
-                    tile.accumulate(view.table(), weights[k], batches[k]);
+                    tile.accumulate(view, weights[k], batches[k]);
                 }
             } else {
                 RowPanel panel = tile.panel(wideValues.apply(tile), wide.panelCols());
-                ColumnProducts.accumulate(panel, Tile.IN_ORDER, tile.count(), weights, batches, weights.length);
+                ColumnProducts.accumulate(
+                        panel, Tile.IN_ORDER, tile.count(), VectorStack.of(weights, batches, panel.cols()));
                 record(panel, Tile.IN_ORDER, tile.count());
             }
         }

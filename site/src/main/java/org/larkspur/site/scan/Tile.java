@@ -1,11 +1,11 @@
 package org.larkspur.site.scan;
 
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.larkspur.kernels.scan.ColumnProducts;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.RowProducts;
+import org.larkspur.kernels.scan.VectorStack;
 import org.larkspur.site.store.Table;
 
 /**
@@ -25,32 +25,11 @@ public final class Tile {
     private final long[] members = new long[WORDS];
     private final int[] rows = new int[ROWS];
     private final int[] panelRows = new int[ROWS];
-    private final Stack products = new Stack();
-    private final Stack sums = new Stack();
+    private final VectorStack products = new VectorStack();
+    private final VectorStack sums = new VectorStack();
+    private Table stacked;
     private int count;
     private int earlier;
-
-    private static final class Stack {
-        Table table;
-        double[][] weights = new double[16][];
-        double[][] results = new double[16][];
-        int height;
-
-        void push(Table of, double[] weight, double[] result) {
-            if (height == weights.length) {
-                weights = Arrays.copyOf(weights, 2 * height);
-                results = Arrays.copyOf(results, 2 * height);
-            }
-            table = of;
-            weights[height] = weight;
-            results[height++] = result;
-        }
-
-        void clear() {
-            table = null;
-            height = 0;
-        }
-    }
 
     Tile(TileCache cache) {
         this.cache = cache;
@@ -128,30 +107,33 @@ public final class Tile {
     }
 
     /** Asks for each row's product with the weights. */
-    void multiply(Table table, double[] weights, double[] out) {
-        if (products.table != table) {
-            flush();
-        }
-        products.push(table, weights, out);
+    void multiply(FoldedView view, double[] weights, double[] out) {
+        stackOn(view.table());
+        products.push(weights, out, view.firstCol(), view.endCol());
     }
 
     /** Asks for the rows, each times its weight, to be added to {@code into}. */
-    void accumulate(Table table, double[] weights, double[] into) {
-        if (sums.table != table) {
+    void accumulate(FoldedView view, double[] weights, double[] into) {
+        stackOn(view.table());
+        sums.push(weights, into, view.firstCol(), view.endCol());
+    }
+
+    private void stackOn(Table table) {
+        if (stacked != table) {
             flush();
+            stacked = table;
         }
-        sums.push(table, weights, into);
     }
 
     void flush() {
-        if (products.height > 0) {
-            RowProducts.multiply(
-                    panel(products.table), panelRows, count, products.weights, products.results, products.height);
+        if (products.height() > 0) {
+            RowProducts.multiply(panel(stacked), panelRows, count, products);
             products.clear();
         }
-        if (sums.height > 0) {
-            ColumnProducts.accumulate(panel(sums.table), panelRows, count, sums.weights, sums.results, sums.height);
+        if (sums.height() > 0) {
+            ColumnProducts.accumulate(panel(stacked), panelRows, count, sums);
             sums.clear();
         }
+        stacked = null;
     }
 }

@@ -1,6 +1,5 @@
 package org.larkspur.site.scan;
 
-import java.util.SplittableRandom;
 import static org.larkspur.site.scan.Lender.*;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.stream.IntStream;
@@ -116,8 +116,8 @@ public final class ScanBenchmark {
     /** The flops are counted as a pooled run would count them: 4 for each cell of the cohort's rows. */
     private void step(int job, Cohort cohort, RowExpr features, double share, SplittableRandom own) {
         RowExpr labels = RowExpr.source(LABELS, 1);
-        RowExpr scores =
-                zip(features.times(table(features.cols(), 1, (_, _) -> own.nextDouble(-0.05, 0.05))), BinaryOp.SUBTRACT, 3);
+        RowExpr scores = zip(
+                features.times(table(features.cols(), 1, (_, _) -> own.nextDouble(-0.05, 0.05))), BinaryOp.SUBTRACT, 3);
         RowExpr chances =
                 RowExpr.ONE.zip(BinaryOp.DIVIDE, zip(scores.map(UnaryOp.NEGATE).map(UnaryOp.EXP), BinaryOp.ADD, 1));
         List<Fragment> fragments = new ArrayList<>();
