@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.fragment.Answer;
@@ -25,7 +26,8 @@ import org.larkspur.protocol.Wire;
 /**
  * An open attempt whose sites opt in to masked exchange. A table of moments that spans two groups of sites is taken out
  * of the work and answered from masked products. Each caller answers with its own rows' table, and the host with zeros,
- * once both have confirmed it in the round trip that does the rest of the work.
+ * once both have confirmed it. If the products are built already, that shares the round trip that does the rest of the
+ * work. If not, the rest is done while they are being built.
  */
 final class JoinedSites implements Federation {
     private record Spanning(MaskedProduct product, List<Pairing> pairings) {}
@@ -50,22 +52,22 @@ final class JoinedSites implements Federation {
         if (spanning.isEmpty()) {
             return pinned.exchange(work);
         }
-        Map<Pairing, MaskedBuild.Outcome> outcomes =
-                builds.await(spanning.values().stream().map(Spanning::pairings).toList(), attempt, analyst);
-        Map<SiteId, Work> rest = new HashMap<>();
-        work.forEach((site, all) -> rest.put(
-                site,
-                new Work(
-                        all.fragments().stream()
-                                .filter(fragment -> !spanning.containsKey(fragment))
-                                .toList(),
-                        all.retained())));
+
+        Map<SiteId, Work> rest = without(work, spanning::containsKey);
+        List<List<Pairing>> products =
+                spanning.values().stream().map(Spanning::pairings).toList();
+        boolean built = products.stream().flatMap(List::stream).allMatch(builds::has);
+        Map<SiteId, List<Answer>> ordinary = new HashMap<>();
+        Map<Pairing, MaskedBuild.Outcome> outcomes = builds.await(
+                products, attempt, analyst, () -> ordinary.putAll(built ? Map.of() : pinned.exchange(rest)));
+        pinned.exchange(built ? rest : without(work, _ -> true), reusesOf(outcomes))
+                .forEach(ordinary::putIfAbsent);
         Map<SiteId, List<Answer>> answers = new HashMap<>();
-        pinned.exchange(rest, reusesOf(outcomes)).forEach((site, ordinary) -> {
-            Iterator<Answer> next = ordinary.iterator();
+        work.forEach((site, all) -> {
+            Iterator<Answer> next = ordinary.get(site).iterator();
             answers.put(
                     site,
-                    work.get(site).fragments().stream()
+                    all.fragments().stream()
                             .map(fragment -> spanning.containsKey(fragment)
                                     ? answerOf(site, fragment, spanning.get(fragment), outcomes)
                                     : next.next())
@@ -107,6 +109,13 @@ final class JoinedSites implements Federation {
             }
         }
         return spanning;
+    }
+
+    private static Map<SiteId, Work> without(Map<SiteId, Work> work, Predicate<Fragment> dropped) {
+        Map<SiteId, Work> rest = new HashMap<>();
+        work.forEach((site, all) -> rest.put(
+                site, new Work(all.fragments().stream().filter(dropped.negate()).toList(), all.retained())));
+        return rest;
     }
 
     private static Map<SiteId, List<Wire.Reuse>> reusesOf(Map<Pairing, MaskedBuild.Outcome> outcomes) {

@@ -42,6 +42,10 @@ final class MaskedBuilds {
     /** The sites log a build under the job that began it, with step numbers that no script reaches. */
     private static final long STEPS_APART = 1_000_000;
 
+    interface Errand {
+        void run() throws InterruptedException;
+    }
+
     private static final class Build {
         final CompletableFuture<MaskedBuild.Outcome> outcome = new CompletableFuture<>();
         Thread thread;
@@ -81,8 +85,10 @@ final class MaskedBuilds {
      * Waits for the products. A product is given up at its first refusal, so its other pairings may have no outcome.
      *
      * @param products each a list of pairings
+     * @param meanwhile is run once the builds have begun
      */
-    Map<Pairing, MaskedBuild.Outcome> await(Collection<List<Pairing>> products, AttemptId attempt, AnalystId analyst)
+    Map<Pairing, MaskedBuild.Outcome> await(
+            Collection<List<Pairing>> products, AttemptId attempt, AnalystId analyst, Errand meanwhile)
             throws InterruptedException {
         Map<Pairing, MaskedBuild.Outcome> outcomes = new HashMap<>();
         Map<Pairing, Build> open = new HashMap<>();
@@ -93,6 +99,7 @@ final class MaskedBuilds {
                 open.put(pairing, build);
                 build.outcome.whenComplete((_, _) -> ended.add(pairing));
             }
+            meanwhile.run();
             while (!open.isEmpty()) {
                 waiting.put(
                         attempt,

@@ -19,9 +19,12 @@ import org.larkspur.site.boundary.Logged;
 /**
  * The heart of the dealer-assisted product (Du and Atallah, 2001). The caller has X and sends X + R. The host has Z and
  * sends Z + S. The host adds up t(X + R) Z, the caller -t(R) (Z + S), and the dealer, who knows both masks, t(R) S.
- * Together that is t(X) Z. Sending and receiving are independent passes, each holding one block at a time.
+ * Together that is t(X) Z. Sending and receiving are independent passes, each holding a few blocks.
  */
 final class BlockStream {
+    /** So many blocks share a sync of the boundary log, which keeps a slow disk from pacing the link. */
+    static final int BLOCKS_AHEAD = 3;
+
     private final Assignment assignment;
     private final Shape shape;
     private final Operand operand;
@@ -98,7 +101,7 @@ final class BlockStream {
                     block.add(mask);
                     recorded.add(peer.record(block));
                 });
-                if (recorded.size() > 1) {
+                if (recorded.size() > BLOCKS_AHEAD) {
                     peer.send(recorded.remove());
                 }
             }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -121,15 +120,14 @@ final class Exchange {
         MomentTable sums = sumsOf(gate);
         Operand operand =
                 new Operand(this::range, assignment.side(), sums.leftPivot().values());
-        Survey pivoted = Survey.of(operand, shape, rules, here.courtesy());
-        Survey raw = operand.pivoted() ? Survey.of(operand.raw(), shape, rules, here.courtesy()) : pivoted;
+        Certification certification = new Certification(assignment, operand, rules, here.courtesy());
         if (Arrays.stream(sums.cells().values()).anyMatch(Double::isNaN)) {
             throw Declined.because(Refusal.UNCERTIFIED_CELL);
         }
         OptionalLong minRows = shape.rows() == 0 ? OptionalLong.empty() : OptionalLong.of(rules.threshold());
-        certify(peer, List.of(raw, pivoted), minRows);
+        certification.agree(peer, minRows);
         patience = PATIENCE;
-        int[] exponents = pivoted.exponents();
+        int[] exponents = certification.exponents();
         RingMatrix term =
                 new BlockStream(assignment, operand, exponents, this::masks, peer, here.courtesy()).run(this::hangUp);
         peer.tell("finished", Wire.Nothing.getDefaultInstance());
@@ -158,32 +156,6 @@ final class Exchange {
                 PeerWire.Acceptance.newBuilder().setPadSeed(mine).build());
         ByteString theirs = peer.hear(PeerWire.Acceptance.getDefaultInstance()).getPadSeed();
         return assignment.calls() ? Masks.agreed(mine, theirs) : Masks.agreed(theirs, mine);
-    }
-
-    /** As in any table of moments, a cell is judged both by its raw terms and by those about the pivots. */
-    private void certify(Conversation peer, List<Survey> surveys, OptionalLong minRows)
-            throws IOException, InterruptedException {
-        for (Survey survey : surveys) {
-            peer.show(PeerWire.Outline.newBuilder().addAllRows(survey.outline()).build(), minRows);
-            List<Long> outline =
-                    peer.hear(PeerWire.Outline.getDefaultInstance()).getRowsList();
-            if (outline.size() != assignment.deal().getPeerCols() * Staircase.OUTLINE_STEPS
-                    || outline.stream().anyMatch(rows -> rows < 0 || rows > shape.rows())) {
-                throw Declined.because(Refusal.MALFORMED);
-            }
-            BitSet cells = survey.certify(outline, assignment.calls());
-            peer.tell(
-                    "certified",
-                    PeerWire.Certified.newBuilder()
-                            .setCells(ByteString.copyFrom(cells.toByteArray()))
-                            .build());
-            cells.or(BitSet.valueOf(peer.hear(PeerWire.Certified.getDefaultInstance())
-                    .getCells()
-                    .toByteArray()));
-            if (cells.nextClearBit(0) < shape.callerCols() * shape.hostCols()) {
-                throw Declined.because(Refusal.UNCERTIFIED_CELL);
-            }
-        }
     }
 
     /** The dealer knows the masks, so a bare term would tell it t(R) Z. The caller adds a pad and the host takes it off. */

@@ -39,8 +39,8 @@ public final class MaskedJoins implements AutoCloseable {
     /** For work buffers. Nothing here grows with the rows. */
     private static final long BUFFER_BYTES = 256L << 20;
 
-    /** Two blocks wait for the log, two are being masked, and three are being multiplied. */
-    private static final int BLOCKS_HELD = 7;
+    /** Beside those that wait for the log, there are four to mask with and three to multiply. */
+    private static final int BLOCKS_HELD = BlockStream.BLOCKS_AHEAD + 7;
 
     private static final int PRODUCTS_HELD = 4;
 

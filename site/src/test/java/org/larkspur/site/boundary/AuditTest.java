@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,32 @@ class AuditTest {
         assertThat(Audit.of(folder, Anchors.NONE).problems())
                 .singleElement()
                 .satisfies(found -> assertThat(found.what()).contains(problem));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"partner, partner, true", "partner, other, false", "other, partner, false"})
+    void maskedRowsNeedTheOptInOfBothSitesForTheirOwnExchange(String own, String peers, boolean clean)
+            throws IOException {
+        Release sample = Logs.aggregate("ada", "job-1", 1);
+        Purpose purpose = sample.purpose().orElseThrow();
+        for (Release release : List.of(
+                Release.control(own, Release.OWN_OPT_IN, purpose, sample.fragment(), new byte[1]),
+                Release.control(peers, Release.PEERS_OPT_IN, purpose, sample.fragment(), new byte[1]),
+                new Release(
+                        Release.Kind.MASKED,
+                        "partner",
+                        "block",
+                        sample.purpose(),
+                        sample.fragment(),
+                        1,
+                        OptionalLong.empty(),
+                        new byte[16]))) {
+            Line line = Line.after(head, "now", Logs.SITE, Line.describe(release));
+            lines.add(new String(line.bytes(), StandardCharsets.UTF_8));
+            head = line.head();
+        }
+        Files.write(file, lines);
+        assertThat(Audit.of(folder, Anchors.NONE).clean()).isEqualTo(clean);
     }
 
     private void assertFailsAfter(Consumer<List<String>> edit) throws IOException {
