@@ -32,7 +32,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--size", choices=SIZES, default="full")
     parser.add_argument("--seed", type=int, default=1, help="of the data, the jobs and the random faults")
     parser.add_argument("--faults", type=int, default=100, help="how many the random scenario draws")
-    parser.add_argument("--clusters", type=int, help="how many run side by side; default: what the cores allow")
+    parser.add_argument("--clusters", type=int, help="how many run side by side; default: what the machine allows")
     parser.add_argument("--dir", type=Path, default=ROOT / "target" / "promises", help="for the data and the records")
     parser.add_argument("--data", type=Path, help="where to keep the data instead, for later runs to share")
     options = parser.parse_args()
@@ -56,7 +56,7 @@ def main() -> int:
     book = Book.prepare(options.data or folder / "data", size, options.seed)
     trials = [Trial(name, book, options.seed, options.faults, folder / name) for name in options.scenarios]
     failed = []
-    with ProcessPoolExecutor(options.clusters or max(1, len(os.sched_getaffinity(0)) // size.cores)) as clusters:
+    with ProcessPoolExecutor(options.clusters or size.clusters_at_once) as clusters:
         running = {clusters.submit(verdict_of, trial): trial for trial in trials}
         for future in as_completed(running):
             trial, findings = running[future], future.result()

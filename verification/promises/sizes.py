@@ -1,6 +1,9 @@
 """How much data and load a trial has. The faults and their timing are the same at every size."""
 
+import os
 from dataclasses import dataclass
+
+BYTES_A_NODE = 700 * 2**20
 
 
 @dataclass(frozen=True)
@@ -16,6 +19,12 @@ class Size:
     def sites(self) -> tuple[str, ...]:
         return self.lenders + self.partners
 
+    @property
+    def clusters_at_once(self) -> int:
+        """As many as this machine has cores and memory for."""
+        memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        return max(1, min(len(os.sched_getaffinity(0)) // self.cores, memory // (BYTES_A_NODE * (len(self.sites) + 4))))
+
 
 def _lenders(*numbers: int) -> tuple[str, ...]:
     return tuple(f"lender-{number:02d}" for number in numbers)
@@ -24,7 +33,7 @@ def _lenders(*numbers: int) -> tuple[str, ...]:
 _PARTNERS = ("partner-1", "partner-2", "partner-3")
 
 SIZES = {
-    "small": Size(100_000, _lenders(5, 7, 9, 11), _PARTNERS[:2], burst=20, arrivals_per_second=1.5, cores=3),
-    "full": Size(210_000, _lenders(*range(1, 15)), _PARTNERS, burst=200, arrivals_per_second=2, cores=10),
+    "small": Size(100_000, _lenders(5, 7, 9, 11), _PARTNERS[:2], burst=20, arrivals_per_second=1.5, cores=4),
+    "full": Size(210_000, _lenders(*range(1, 15)), _PARTNERS, burst=200, arrivals_per_second=2, cores=8),
     "stand-in": Size(2_100_000, _lenders(*range(1, 15)), _PARTNERS, burst=200, arrivals_per_second=2, cores=32),
 }

@@ -4,7 +4,6 @@ A patch begins with what it breaks, the scenario to run, and the claim that the 
 """
 
 import argparse
-import os
 import re
 import shutil
 import subprocess
@@ -50,7 +49,7 @@ def is_caught(name: str, folder: Path) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m verification.promises.breaks", description="Exits 1 on a miss.")
     parser.add_argument("breaks", nargs="*", default=list(PATCHES), metavar="BREAK", help=", ".join(PATCHES))
-    parser.add_argument("--clusters", type=int, default=max(1, len(os.sched_getaffinity(0)) // SIZES[SIZE].cores))
+    parser.add_argument("--clusters", type=int, default=SIZES[SIZE].clusters_at_once)
     parser.add_argument("--dir", type=Path, default=ROOT / "target" / "promises")
     options = parser.parse_args()
     if unknown := set(options.breaks) - set(PATCHES):
