@@ -29,3 +29,26 @@ stack several filters, or clamp a column until it is almost constant; they were 
 
 **Found on the way.** SystemDS 3.3.0 rejected 18 of the first 60 scripts. Each called a function by named arguments and
 left one to its default. Larkspur accepts that, so only the odd-numbered scripts do it, and SystemDS gets even ones.
+
+## A wrong result, and its fix
+
+Three more seeds of the sweep (1,749 jobs) returned one result that was 2.3e-8 off: `sum(y^2) - sum(beta * t(X) %*% y)`
+after a close fit. A twin's noise is at most two units in the last place, so a rounded sum takes about five values.
+When the output is one difference of two such sums, the twin often lands on the very same double, and the drift is zero.
+
+The sweep was too thin there, so `test_cancellation.py` runs 300 one-pass variances at offsets from 1e4 to 1e7.
+
+| Returned wrong, of 300 | Two twins | One twin, as a script of many passes has |
+|---|---|---|
+| Before | 0 | 23, the worst by 5e-4 |
+| After | 0 | 0 |
+
+- Louder noise, with the drift divided back down, was rejected without a trial. A CG run that stops early drifts as far
+  under soft noise as under loud, so the division would let it through.
+- **Chosen.** Where a central `+` or `-` cancels twelve bits or more, the twin's result is moved by a quarter to a half
+  of the operands' last place. It then cannot equal the script's own. Whole numbers and zeros are left alone.
+
+The same 1,749 jobs then had no wrong result (worst 4.3e-10), and none of the 927 stable ones was refused.
+
+**Still open.** A difference that cancels to exactly zero in both runs is taken for an exact zero. A difference of
+literals that cancels six digits or more is treated as uncertain, though every engine would compute the same.

@@ -165,6 +165,26 @@ class ExecutionTest {
     }
 
     @Test
+    void aTwinNeverLandsOnTheSameCancelledDifferenceUnlessItIsExact() {
+        Script script = Script.compile("""
+                large = 1e8 + 0.1
+                write((large + 0.3) - large, "cancelled")
+                write((large - large) + ((1e9 + 1) - 1e9) + (0.7 - 0.2), "exact")
+                """);
+        Rounding slight = (value, magnitude) -> value + 1e-19 * magnitude;
+
+        List<Progress.Output> plain =
+                run(script.start(ARGS, CATALOG, Rounding.NONE)).result().outputs();
+        List<Progress.Output> twin =
+                run(script.start(ARGS, CATALOG, slight)).result().outputs();
+
+        double apart =
+                twin.getFirst().value().get(0, 0) - plain.getFirst().value().get(0, 0);
+        assertThat(Math.abs(apart) / Math.ulp(1e8)).isBetween(0.25, 0.5);
+        assertThat(twin.getLast()).isEqualTo(plain.getLast());
+    }
+
+    @Test
     void aScriptPinsOnlyTheDatasetsThatItCanName() {
         assertThat(datasets("X = read($X); print(\"Z\"); write(sum(X), \"y\")")).containsExactly("X");
         assertThat(datasets("name = ifdef($X, \"Z\"); A = read(name); B = read(ifdef($Y, \"y\"))"))

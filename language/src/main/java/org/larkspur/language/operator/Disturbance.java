@@ -7,6 +7,12 @@ import org.larkspur.language.Rounding;
 
 /** Applies a twin's {@link Rounding} to central results, sparing those that any order of operations gets exactly. */
 public final class Disturbance {
+    /** A difference that keeps more than this share of its operands is far too accurate to matter. */
+    private static final double CANCELLED = 0x1p-12;
+
+    /** Above this a double may be whole only for lack of digits. */
+    private static final double LARGEST_SURE_INTEGER = 0x1p44;
+
     private Disturbance() {}
 
     static Matrix product(Rounding rounding, Matrix left, Matrix right, Matrix product) {
@@ -38,6 +44,29 @@ public final class Disturbance {
     private static double sum(Rounding rounding, double sum, double magnitude) {
         boolean oneTerm = Math.abs(Math.abs(sum) - magnitude) <= 2 * Math.ulp(sum);
         return oneTerm || !Double.isFinite(magnitude) ? sum : rounding.disturb(sum, magnitude);
+    }
+
+    /**
+     * The result of adding to or subtracting from {@code left}. Where it cancels, it is a small multiple of the operands'
+     * last place, and a twin often lands on the very same multiple. So a twin's is put between two of them.
+     */
+    static Matrix difference(Rounding rounding, Matrix left, Matrix difference) {
+        if (rounding == Rounding.NONE) {
+            return difference;
+        }
+        double[] operands =
+                Cellwise.repeat(left, difference.rows(), difference.cols()).values();
+        double[] cells = difference.values().clone();
+        for (int i = 0; i < cells.length; i++) {
+            double size = Math.abs(operands[i]);
+            boolean cancelled = cells[i] != 0 && Math.abs(cells[i]) < CANCELLED * size;
+            if (cancelled && !(size < LARGEST_SURE_INTEGER && isWhole(size) && isWhole(cells[i]))) {
+                double place = Math.ulp(size - Math.abs(cells[i]));
+                double fraction = Math.IEEEremainder(rounding.disturb(cells[i], size) - cells[i], place);
+                cells[i] += Math.copySign(place / 4, fraction) + fraction / 2;
+            }
+        }
+        return new Matrix(difference.rows(), difference.cols(), cells);
     }
 
     /** The results of a function that libraries round differently. */

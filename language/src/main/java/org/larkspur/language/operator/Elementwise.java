@@ -145,6 +145,9 @@ public final class Elementwise {
         }
         Supplier<Matrix> recipe = () -> {
             Matrix result = Cellwise.zip(function, left.matrix(), right.matrix());
+            if (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT) {
+                return Disturbance.difference(graph.rounding(), left.matrix(), result);
+            }
             boolean power = function == BinaryOp.POWER && !(right.size() == 1 && right.number() == 2);
             return power ? transcendental(graph, result) : result;
         };
