@@ -14,6 +14,7 @@ from . import figures
 from .burst import run_burst
 from .jobs import Job, Logistic
 from .mixes import MIXES, mix
+from .plot import plot_of_waits
 from .pooled import pooled_batch
 
 GATE_ROWS = 50
@@ -32,6 +33,7 @@ def parse_options() -> argparse.Namespace:
     add("--kill", choices=("largest-lender", "leader"), help="kill this node midway, and start it again")
     add("--timeout", type=float, default=3600, metavar="SECONDS", help="a job that takes longer counts as failed")
     add("--json", type=Path, metavar="FILE", help="write all the figures there, with every job's wait")
+    add("--plot", type=Path, metavar="FILE.svg", help="draw every job's wait there")
     add("--data", type=Path, metavar="FOLDER", help="keep the data there, and reuse it if rows and seed are the same")
     add("--dir", type=Path, metavar="RUN", help="run the cluster in this new folder, and keep its logs")
     add("--skip-pooled", action="store_true", help="take the pooled answers and time from an earlier run in --data")
@@ -75,8 +77,11 @@ def main() -> int:
     setting = {name: getattr(options, name) for name in ("mix", "rows", "seed", "jobs", "iterations", "coordinators")}
     if options.json:
         options.json.write_text(json.dumps({"setting": setting, **result}, indent=1))
+    caption = ", ".join(f"{name} {value}" for name, value in setting.items())
+    if options.plot:
+        options.plot.write_text(plot_of_waits(result, caption))
     print(*figures.troubles(result)[:TROUBLES_SHOWN], sep="\n")
-    print(", ".join(f"{name} {value}" for name, value in setting.items()), *figures.summary(result), sep="\n")
+    print(caption, *figures.summary(result), sep="\n")
     return 0 if figures.is_clean(result) else 1
 
 

@@ -22,6 +22,8 @@ class ScriptFailed(Exception):
 @cache
 def classpath() -> str:
     file = _PROJECT / "target" / "classpath"
+    if file.exists() and all(map(os.path.exists, file.read_text().strip().split(os.pathsep))):
+        return file.read_text().strip()
     command = ["mvn", "-q", "-B", "-f", _PROJECT, "dependency:build-classpath", f"-Dmdep.outputFile={file}"]
     # Its own base keeps it clear of the checkout's JVM options, so any JDK will do.
     subprocess.run(command, check=True, stdin=subprocess.DEVNULL, env=os.environ | {"MAVEN_BASEDIR": str(_PROJECT)})
@@ -59,10 +61,10 @@ def run_pooled(script: str, args: dict, datasets: dict[str, np.ndarray]) -> dict
         # It exits 0 even when the script fails.
         if done.returncode != 0 or "An Error Occurred" in done.stdout:
             raise ScriptFailed(done.stdout)
-        return {file.stem: _read(file) for file in folder.glob("*.mtd") if file.stem not in datasets}
+        return {file.stem: read_output(file) for file in folder.glob("*.mtd") if file.stem not in datasets}
 
 
-def _read(metadata: Path) -> np.ndarray:
+def read_output(metadata: Path) -> np.ndarray:
     layout, data = json.loads(metadata.read_text()), metadata.with_suffix("")
     text = "".join(part.read_text() for part in (sorted(data.glob("[!.]*")) if data.is_dir() else [data]))
     if layout["data_type"] == "scalar":

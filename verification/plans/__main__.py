@@ -5,6 +5,7 @@ import math
 import statistics
 import sys
 import tempfile
+from collections import Counter
 from itertools import count
 from pathlib import Path
 
@@ -16,16 +17,22 @@ from .pairs import PAIRS, Pair
 TARGET = 1.25
 CHOSEN = "chosen"
 
+# A forced plan is cancelled once it has taken this many times as long as the chosen one, and a second more.
+HOPELESS = 2
+
 _limits = (0.9 + run * 1e-7 for run in count())
 
 
 def median_seconds(api: Api, pair: Pair, repeats: int) -> dict[str, float]:
-    """The plans take turns, after one round that warms the nodes. A plan that is refused takes for ever."""
+    """The plans take turns, after a round that warms the nodes. One that is refused or hopeless takes for ever."""
     plans = {CHOSEN: {}} | {value: force for force in pair.alternatives for value in force.values()}
     seconds = {name: [] for name in plans}
     for _ in range(repeats + 1):
         for name, force in plans.items():
-            outcome = api.run(pair.script, pair.args | {"limit": next(_limits)}, force=force)
+            if seconds[name][1:2] == [math.inf]:
+                continue
+            patience = 600 if name == CHOSEN else min(600, 1 + HOPELESS * seconds[CHOSEN][-1])
+            outcome = api.run(pair.script, pair.args | {"limit": next(_limits)}, timeout=patience, force=force)
             seconds[name].append(outcome.seconds if outcome.completed else math.inf)
     return {name: statistics.median(runs[1:]) for name, runs in seconds.items()}
 
@@ -44,7 +51,7 @@ def main() -> int:
     parser.add_argument("--data", type=Path, metavar="FOLDER", help="keep the data there, and reuse it")
     options = parser.parse_args()
 
-    ratios = []
+    ratios, winners = [], Counter()
     print("| Links | Script | Explained | Chosen, s | Forced, s | Chosen / best |\n|---|---|---|---|---|---|")
     with tempfile.TemporaryDirectory(prefix="larkspur-plans-") as scratch:
         data = LoanData.generate(options.data or Path(scratch, "data"), options.rows, options.seed)
@@ -53,12 +60,16 @@ def main() -> int:
                 for pair in pairs:
                     forced = median_seconds(api, pair, options.repeats)
                     chosen = forced.pop(CHOSEN)
-                    ratios.append(chosen / min(forced.values()))
-                    times = ", ".join(f"{name} {seconds:.2f}" for name, seconds in forced.items())
+                    best = min(forced, key=forced.get)
+                    winners[best] += 1
+                    ratios.append(chosen / forced[best])
+                    times = ", ".join(f"{name} {wait:.2f}" for name, wait in forced.items() if wait < math.inf)
                     setting = f"{links.rtt_ms} ms, {links.mbit} Mbit/s | {pair.title} | {choices(api, pair)}"
                     print(f"| {setting} | {chosen:.2f} | {times} | {ratios[-1]:.2f} |", flush=True)
     within = sum(ratio <= TARGET for ratio in ratios)
-    print(f"\nwithin {TARGET} of the best: {within} of {len(ratios)}\nworst ratio: {max(ratios):.2f}")
+    print(f"\nForced plans that are not listed were refused, or took over {HOPELESS} times as long as the chosen one.")
+    print("fastest:", ", ".join(f"{name} {wins}" for name, wins in winners.items()))
+    print(f"within {TARGET} of the best: {within} of {len(ratios)}\nworst ratio: {max(ratios):.2f}")
     return 0 if within == len(ratios) else 1
 
 

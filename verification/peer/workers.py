@@ -1,0 +1,143 @@
+"""One SystemDS worker for each lender, behind Larkspur's own link shaper, run as journal/0001 advises."""
+
+import json
+import os
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from ..benchmark.jobs import DENSE_COLUMNS
+from ..harness import systemds
+from ..harness.cluster import eventually
+from ..harness.command import ROOT
+from ..harness.data import LoanData
+
+LENDERS = 14
+MAIN = "org.apache.sysds.api.DMLScript"
+MEMORY = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
+
+# The ports are ours alone, because all this runs in a network namespace.
+WORKER_PORT, LINK_PORT, CONTROL_PORT = 8100, 8200, 8300
+
+# What each worker holds, cut from the generator's datasets. Only the tuned scripts use the last two.
+HOLDINGS = {
+    "loans": lambda data, rows: data["loans"][rows],
+    "margins": lambda data, rows: data["margins"][rows],
+    "defaults": lambda data, rows: data["defaults"][rows],
+    "design": lambda data, rows: np.column_stack(
+        [data["loans"][rows, :DENSE_COLUMNS], np.ones(rows.stop - rows.start)]
+    ),
+    "codes": lambda data, rows: data["loans"][rows, DENSE_COLUMNS:],
+}
+
+CONFIGURATION = """<root>
+  <sysds.federated.initialization.timeout>600</sysds.federated.initialization.timeout>
+  <sysds.federated.timeout>86400</sysds.federated.timeout>
+  <sysds.federated.par_conn>64</sysds.federated.par_conn>
+  <sysds.localtmpdir>{folder}/tmp</sysds.localtmpdir>
+  <sysds.scratch>{folder}/scratch</sysds.scratch>
+</root>"""
+
+
+@dataclass(frozen=True)
+class Workers:
+    folder: Path
+    bounds: list[int]
+    widths: dict[str, int]
+
+    @staticmethod
+    def prepare(data: LoanData, folder: Path, datasets: list[str]) -> "Workers":
+        bounds = np.searchsorted(data["lender"][:, 0], np.arange(1, LENDERS + 2)).tolist()
+        (folder / "config.xml").write_text(CONFIGURATION.format(folder=folder))
+
+        def convert(lender):
+            arguments = []
+            for name in datasets:
+                values, raw = HOLDINGS[name](data, slice(*bounds[lender : lender + 2])), folder / f"{name}-{lender}.raw"
+                np.ascontiguousarray(values).tofile(raw)
+                arguments += [raw, str(values.shape[1]), raw.with_suffix("")]
+            source = Path(__file__).with_name("ToBinary.java")
+            subprocess.run([*_java(8 << 30), source, *arguments], check=True, capture_output=True)
+            for raw in arguments[::3]:
+                raw.unlink()
+
+        with ThreadPoolExecutor(4) as converters:
+            list(converters.map(convert, range(LENDERS)))
+        return Workers(folder, bounds, {name: HOLDINGS[name](data, slice(0, 1)).shape[1] for name in datasets})
+
+    def federated(self, dataset: str) -> str:
+        """The DML that stands where a script for Larkspur has `read`."""
+        addresses = (f'"127.0.0.1:{LINK_PORT + n}/{self.folder}/{dataset}-{n}"' for n in range(LENDERS))
+        width = self.widths[dataset]
+        ranges = (f"list({first}, 0), list({end}, {width})" for first, end in zip(self.bounds, self.bounds[1:]))
+        return f"federated(addresses = list({', '.join(addresses)}), ranges = list({', '.join(ranges)}))"
+
+    def job_command(self, script: Path, args: dict) -> list:
+        """Its optimizer transposes X in every iteration unless the heap could hold X, though it never does hold it."""
+        heap = max(2 << 30, 4 * 8 * self.bounds[-1] * max(self.widths.values()))
+        named = [f"{name}={value}" for name, value in args.items()]
+        return [*_java(heap), "-Xms128m", "-Xmn96m", "-XX:+UseSerialGC", *self._main(), "-f", script, "-nvargs", *named]
+
+    @contextmanager
+    def running(self, rtt_ms: float, mbit: float, memory_share: float, options: list[str]):
+        """The workers divide this share of the machine's memory by their rows. Larkspur's sites have 64 MiB and 1 GiB."""
+        routes = [
+            {
+                "from": "coordinator",
+                "to": f"lender-{n}",
+                "port": LINK_PORT + n,
+                "target_port": WORKER_PORT + n,
+                "wide": True,
+            }
+            for n in range(LENDERS)
+        ]
+        network = {"rtt_ms": rtt_ms, "mbit": mbit, "control_port": CONTROL_PORT, "secret": "none", "routes": routes}
+        (self.folder / "network.json").write_text(json.dumps(network))
+        with ExitStack() as processes:
+            processes.enter_context(self._process("shaper", [*shaper_command(), self.folder / "network.json"]))
+            for n, rows in enumerate(np.diff(self.bounds)):
+                heap = max(1 << 30, int(memory_share * MEMORY * rows / self.bounds[-1]))
+                command = [*_java(heap), "-XX:+UseParallelGC", *self._main(), "-w", str(WORKER_PORT + n), *options]
+                processes.enter_context(self._process(f"worker-{n}", command))
+            for port in [LINK_PORT + LENDERS - 1, *range(WORKER_PORT, WORKER_PORT + LENDERS)]:
+                eventually(lambda: _listens(port), 120, f"port {port}")
+            yield
+
+    def _main(self) -> list:
+        return [MAIN, "-exec", "singlenode", "-config", self.folder / "config.xml"]
+
+    @contextmanager
+    def _process(self, name: str, command: list):
+        with open(self.folder / f"{name}.log", "w") as log:
+            with subprocess.Popen(
+                command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, cwd=self.folder
+            ) as process:
+                try:
+                    yield
+                finally:
+                    process.kill()
+
+
+def shaper_command() -> list[str]:
+    """Builds Larkspur if it must."""
+    script = (
+        'source bin/jdk.sh; source bin/build.sh; root=$PWD; find_jdk; build_if_stale; echo "$JAVA_HOME"; echo "$lib"'
+    )
+    found = subprocess.run(["bash", "-ec", script], cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True)
+    home, lib = found.stdout.splitlines()[-2:]
+    jar = next(Path(lib).glob("larkspur-cli-*.jar"))
+    return [f"{home}/bin/java", "-XX:+UseSerialGC", "-Xms512m", "-cp", str(jar), "org.larkspur.cli.shaper.ShaperMain"]
+
+
+def _java(heap: int) -> list:
+    return [systemds.java_17(), f"-Xmx{heap >> 20}m", "-cp", systemds.classpath()]
+
+
+def _listens(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
