@@ -25,8 +25,8 @@ public final class ColumnProducts {
     /** Adds row {@code rows[i]}, times the i-th of each vector's weights, to its results, which are one a column. */
     public static void accumulate(RowPanel panel, int[] rows, int count, VectorStack stack) {
         int height = stack.height();
-        int end = stack.to(0, height);
-        int strips = Math.ceilDiv(end - stack.from(0, height), STRIP);
+        int end = stack.endCol();
+        int strips = Math.ceilDiv(end - stack.firstCol(), STRIP);
         int start = Math.max(0, end - strips * STRIP);
         int batch = height > VectorStack.TALLEST_BLOCK ? ROWS_IN_FIRST_CACHE : count;
         for (int from = 0; from < count; from += batch) {

@@ -40,6 +40,14 @@ public final class VectorStack {
         return height;
     }
 
+    public int firstCol() {
+        return from(0, height);
+    }
+
+    public int endCol() {
+        return to(0, height);
+    }
+
     public void clear() {
         height = 0;
     }

@@ -3,6 +3,7 @@ package org.larkspur.kernels.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Random;
@@ -132,6 +133,27 @@ class KernelAgreementTest {
                                 && Double.isFinite(expected[i]))
                         .as("%s gives %s, not %s", function, actual[i], expected[i])
                         .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void aPanelTakesTheChosenCellsAndNoOthers() {
+        for (int trial = 0; trial < 100; trial++) {
+            int cols = 1 + random.nextInt(70);
+            fill(cols);
+            int first = random.nextInt(cols);
+            int end = random.nextInt(first, cols) + 1;
+            double[] source = random.doubles((long) ROWS * cols).toArray();
+
+            panel.copy(MemorySegment.ofArray(source), rows, count, first, end);
+
+            for (int row = 0; row < ROWS; row++) {
+                boolean chosen = Arrays.binarySearch(rows, 0, count, row) >= 0;
+                for (int col = 0; col < cols; col++) {
+                    boolean copied = chosen && col >= first && col < end;
+                    assertThat(panel.get(row, col)).isEqualTo(copied ? source[row * cols + col] : cells[row][col]);
+                }
             }
         }
     }

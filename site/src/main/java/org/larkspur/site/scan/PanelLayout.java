@@ -59,10 +59,11 @@ final class PanelLayout {
         return rawShifts;
     }
 
-    void apply(RowPanel panel, int from, int count) {
-        for (int row = from; row < from + count; row++) {
-            for (int col : changed) {
-                panel.set(row, col, blanked(col) ? 0 : panel.get(row, col) + rawShifts[col]);
+    /** Changes cells that have just been copied. */
+    void apply(RowPanel panel, int[] rows, int count, int firstCol, int endCol) {
+        for (int col : changed) {
+            for (int i = 0; i < count && col >= firstCol && col < endCol; i++) {
+                panel.set(rows[i], col, blanked(col) ? 0 : panel.get(rows[i], col) + rawShifts[col]);
             }
         }
     }

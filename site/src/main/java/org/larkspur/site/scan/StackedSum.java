@@ -188,7 +188,11 @@ final class StackedSum implements Summation {
         @Override
         public void complete(Tile tile) {
             if (wide instanceof WideSide.Folded(FoldedView view)) {
-                record(tile.panel(view.table()), tile.panelRows(), tile.count());
+                // The side's evidence will serve other jobs, so it is of all the table's columns.
+                RowPanel panel = seen == null
+                        ? tile.panel(view.table(), view.firstCol(), view.endCol())
+                        : tile.panel(view.table(), 0, wide.panelCols());
+                record(panel, tile.panelRows(), tile.count());
             }
         }
 

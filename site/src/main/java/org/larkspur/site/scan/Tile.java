@@ -89,9 +89,9 @@ public final class Tile {
         return earlier;
     }
 
-    /** The table's rows, as {@link PanelLayout} has them, at {@link #panelRows}. */
-    RowPanel panel(Table table) {
-        return cache.panel(table, members);
+    /** Some columns of the table's rows, as {@link PanelLayout} has them, at {@link #panelRows}. */
+    RowPanel panel(Table table, int firstCol, int endCol) {
+        return cache.panel(table, members, firstCol, endCol);
     }
 
     int[] panelRows() {
@@ -125,13 +125,17 @@ public final class Tile {
         }
     }
 
+    private RowPanel panelFor(VectorStack stack) {
+        return panel(stacked, stack.firstCol(), Math.min(stack.endCol(), stacked.cols()));
+    }
+
     void flush() {
         if (products.height() > 0) {
-            RowProducts.multiply(panel(stacked), panelRows, count, products);
+            RowProducts.multiply(panelFor(products), panelRows, count, products);
             products.clear();
         }
         if (sums.height() > 0) {
-            ColumnProducts.accumulate(panel(stacked), panelRows, count, sums);
+            ColumnProducts.accumulate(panelFor(sums), panelRows, count, sums);
             sums.clear();
         }
         stacked = null;

@@ -12,8 +12,12 @@ final class TileCache implements AutoCloseable {
     /** A larger scratch panel is paid for by the rider that needs it, and so must not outlast the block. */
     private static final long SCRATCH_BYTES_KEPT = 2L << 20;
 
+    /** Asking for more columns means copying the tile again, so the range grows in steps. */
+    private static final int COLUMN_STEP = 40;
+
     private final List<Slot> slots = new ArrayList<>();
     private final RowPanel scratch = new RowPanel(Tile.ROWS);
+    private final int[] missing = new int[Tile.ROWS];
     private int inUse;
     private int block;
     private int first;
@@ -28,6 +32,11 @@ final class TileCache implements AutoCloseable {
         Table table;
         MemorySegment cells;
         PanelLayout layout;
+
+        /** The columns that are copied: all that anyone has asked for in this block. */
+        int firstCol;
+
+        int endCol;
     }
 
     /** @param manyCohorts whether to copy all rows at once, since one long copy is faster than many short ones */
@@ -86,12 +95,18 @@ final class TileCache implements AutoCloseable {
         return slotOf(table).cells;
     }
 
-    /** The table's panel, with at least the rows whose bits are set. */
-    RowPanel panel(Table table, long[] members) {
+    /** The table's panel, with at least some columns of the rows whose bits are set. Its other cells are finite. */
+    RowPanel panel(Table table, long[] members, int firstCol, int endCol) {
         Slot slot = slotOf(table);
+        if (firstCol < slot.firstCol || endCol > slot.endCol) {
+            slot.firstCol = Math.min(slot.firstCol, firstCol - firstCol % COLUMN_STEP);
+            slot.endCol =
+                    Math.max(slot.endCol, Math.min(table.cols(), Math.ceilDiv(endCol, COLUMN_STEP) * COLUMN_STEP));
+            Arrays.fill(slot.loaded, 0);
+        }
         for (int word = 0; word < Tile.WORDS; word++) {
             if ((members[word] & ~slot.loaded[word]) != 0) {
-                load(slot, word, (crowded ? Tile.allOf(word, length) : members[word]) & ~slot.loaded[word]);
+                load(slot, members);
             }
         }
         return slot.panel;
@@ -103,21 +118,24 @@ final class TileCache implements AutoCloseable {
         scratch.close();
     }
 
-    private void load(Slot slot, int word, long missing) {
+    private void load(Slot slot, long[] members) {
         long start = System.nanoTime();
         if (slot.layout == null) {
             slot.layout = PanelLayout.of(slot.table);
             slot.panel.reshape(slot.table.cols());
         }
-        slot.loaded[word] |= missing;
-        copiedBytes += (long) Long.bitCount(missing) * slot.panel.cols() * Double.BYTES;
-        for (long rest = missing; rest != 0; rest &= rest + Long.lowestOneBit(rest)) {
-            int bit = Long.numberOfTrailingZeros(rest);
-            int run = Long.numberOfTrailingZeros(~(rest >>> bit));
-            int row = word * Long.SIZE + bit;
-            slot.panel.copy(slot.cells, first + row, row, run);
-            slot.layout.apply(slot.panel, row, run);
+        int count = 0;
+        for (int word = 0; word < Tile.WORDS; word++) {
+            long wanted = (crowded ? Tile.allOf(word, length) : members[word]) & ~slot.loaded[word];
+            slot.loaded[word] |= wanted;
+            for (long rest = wanted; rest != 0; rest &= rest - 1) {
+                missing[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+            }
         }
+        MemorySegment source = slot.cells.asSlice((long) first * slot.table.cols() * Double.BYTES);
+        slot.panel.copy(source, missing, count, slot.firstCol, slot.endCol);
+        slot.layout.apply(slot.panel, missing, count, slot.firstCol, slot.endCol);
+        copiedBytes += (long) count * (slot.endCol - slot.firstCol) * Double.BYTES;
         copyNanos += System.nanoTime() - start;
     }
 
@@ -133,6 +151,8 @@ final class TileCache implements AutoCloseable {
         Slot slot = slots.get(inUse);
         slot.cells = table.block(block);
         slot.table = table;
+        slot.firstCol = table.cols();
+        slot.endCol = 0;
         Arrays.fill(slot.loaded, 0);
         inUse++;
         return slot;
