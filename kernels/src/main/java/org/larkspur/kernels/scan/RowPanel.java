@@ -17,7 +17,6 @@ public final class RowPanel implements AutoCloseable {
     private static final ValueLayout.OfDouble CELL =
             ValueLayout.JAVA_DOUBLE_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int CACHE_LINE = 64;
-    private static final int STREAMS = 16;
     private static final long WINDOW_BYTES = (long) (MOST_COLUMNS + Lanes.LANES) * Double.BYTES;
 
     private static final long PACKED_BYTES = VectorStack.TALLEST_BLOCK * WINDOW_BYTES;
@@ -59,34 +58,14 @@ public final class RowPanel implements AutoCloseable {
         }
     }
 
-    /**
-     * Copies some columns of some rows from row-major cells, each row to the place of the same number. Memory delivers
-     * several streams faster than one, so the rows are taken in as many runs at once.
-     */
+    /** Copies some columns of some rows from row-major cells, each row to the place of the same number. */
     public void copy(MemorySegment source, int[] chosen, int count, int firstCol, int endCol) {
         long rowBytes = (long) cols * Double.BYTES;
-        int runs = endCol - firstCol >= 2 * Lanes.LANES ? count / STREAMS : 0;
-        for (int i = 0; i < runs; i++) {
-            for (int col = firstCol; col < endCol; col += 2 * Lanes.LANES) {
-                long offset = (long) Math.min(col, endCol - 2 * Lanes.LANES) * Double.BYTES;
-                for (int stream = 0; stream < STREAMS; stream++) {
-                    int row = chosen[stream * runs + i];
-                    copyTwoVectors(source, row * rowBytes + offset, offsetOf(row) + offset);
-                }
-            }
-        }
         long offset = (long) firstCol * Double.BYTES;
         long bytes = (long) (endCol - firstCol) * Double.BYTES;
-        for (int i = runs * STREAMS; i < count; i++) {
+        for (int i = 0; i < count; i++) {
             MemorySegment.copy(source, chosen[i] * rowBytes + offset, cells, offsetOf(chosen[i]) + offset, bytes);
         }
-    }
-
-    private void copyTwoVectors(MemorySegment source, long from, long to) {
-        DoubleVector first = Lanes.load(source, from, 0);
-        DoubleVector second = Lanes.load(source, from, Lanes.LANES);
-        first.intoMemorySegment(cells, to, ByteOrder.LITTLE_ENDIAN);
-        second.intoMemorySegment(cells, to + (long) Lanes.LANES * Double.BYTES, ByteOrder.LITTLE_ENDIAN);
     }
 
     /** Fills the first {@code count} rows from row-major values. */
