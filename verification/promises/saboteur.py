@@ -24,6 +24,7 @@ UNSYNCED_SECONDS = 2
 class Saboteur:
     def __init__(self, cluster: Cluster, record: Record, analysts: Analysts, watch: Watch):
         self._cluster, self._record, self._analysts, self._watch = cluster, record, analysts, watch
+        self._dying: dict[str, str] = {}
         with cluster.analyst() as api:
             sites = api.request("GET", "/v1/sites").body["sites"]
         record.publications += [Publication(site["name"], 0, site["version"], 0, 0) for site in sites]
@@ -53,7 +54,8 @@ class Saboteur:
         elif kind == "pause":
             os.kill(pid, signal.SIGSTOP)
         else:
-            self._watch.killed.add(pid)
+            self._watch.killed.add((node, pid))
+            self._dying[node] = _life(pid) or ""
             os.kill(pid, signal.SIGKILL)
         fault = Fault(kind, node, ordered, time.time(), in_flight)
         self._record.faults.append(fault)
@@ -71,7 +73,7 @@ class Saboteur:
         elif fault.kind == "pause":
             os.kill(pid, signal.SIGCONT)
         else:
-            eventually(lambda: _has_ended(pid), 60, f"{fault.node} to die")
+            eventually(lambda: _life(pid) != self._dying[fault.node], 60, f"{fault.node} to die")
             if fault.node in self._cluster.sites:
                 self._witness_log(fault.node, fault.ordered - UNSYNCED_SECONDS)
             self._change_disk(fault.node, disk)
@@ -145,9 +147,14 @@ def _stands_still(pid: int) -> bool:
     return all("\nState:\tT" in process_status(int(task)) for task in os.listdir(f"/proc/{pid}/task"))
 
 
-def _has_ended(pid: int) -> bool:
-    status = process_status(pid)
-    return not status or ("\nState:\tZ" in status and "\nThreads:\t1\n" in status)
+def _life(pid: int) -> str | None:
+    """When the process started, or None once its last thread has gone. Its id alone may soon be a stranger's."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    except OSError:
+        return None
+    state, threads, started = fields[0], fields[17], fields[19]
+    return None if (state, threads) == ("Z", "1") else started
 
 
 def _rot(file: Path) -> None:

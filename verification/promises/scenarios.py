@@ -132,6 +132,7 @@ def random_faults(stage: Stage) -> None:
         saboteur.back_up(node)
     struck = 0
     while struck < stage.random_faults:
+        stage.await_round_trips(stage.carriers(4, 40), 3)
         if random.random() < 0.3:
             saboteur.publish(random.choice(stage.book.publishers))
         harms = [

@@ -1,4 +1,4 @@
-"""Reads the nodes while a trial runs: their health, their gauges, their memory as the kernel counts it, their anchors."""
+"""Reads the nodes while a trial runs: health, gauges, memory as the kernel counts it, and anchors."""
 
 import json
 import re
@@ -30,7 +30,7 @@ class Watch:
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=cluster.trust)
         )
         self._stopped = threading.Event()
-        self.killed: set[int] = set()  # process ids
+        self.killed: set[tuple[str, int]] = set()  # nodes and process ids
 
     def __enter__(self) -> "Watch":
         for reading, gap in ((self._read_processes, 0.5), (self.read_gauges, 2), (self._read_anchors, 2)):
@@ -71,9 +71,12 @@ class Watch:
 
     def _read_processes(self) -> None:
         for name, node in self._cluster.nodes.items():
-            if found := re.search(rf"{ANONYMOUS}:\s+(\d+) kB", process_status(node["pid"])):
+            status = process_status(node["pid"])
+            if (name, node["pid"]) in self.killed or self._stopped.is_set():
+                continue
+            if found := re.search(rf"{ANONYMOUS}:\s+(\d+) kB", status):
                 self._note(name, ANONYMOUS, 1024 * int(found[1]))
-            elif node["pid"] not in self.killed and not self._stopped.is_set():
+            else:
                 self._record.deaths.add(name)
 
     def _note(self, node: str, gauge: str, value: float) -> None:

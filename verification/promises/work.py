@@ -28,7 +28,7 @@ class Model:
 
 @dataclass(frozen=True)
 class Carrier:
-    """Carries a vector that no rewrite can remove. Its output has a row for each iteration, so none can go wrong unseen."""
+    """Carries a vector that no rewrite can remove. Each iteration leaves a row of the output, so none errs unseen."""
 
     dataset: str
     first: int  # column, counted from 1
@@ -94,7 +94,7 @@ class Products:
 
 @dataclass(frozen=True)
 class Probe:
-    """Sums a column over the loans in the lowest percentiles. They are too few at some lenders, and enough at others."""
+    """Sums a column over the loans in the lowest percentiles. They are too few at some lenders only."""
 
     column: int  # of percentiles
     share: float

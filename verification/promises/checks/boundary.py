@@ -1,4 +1,4 @@
-"""Promises 2 and 3, as the boundary logs tell them: whole logs, enough rows behind each release, and stamps that agree."""
+"""Promises 2 and 3, in the boundary logs: whole logs, enough rows behind each release, and stamps that agree."""
 
 import hashlib
 import json
