@@ -5,7 +5,7 @@ import java.util.Arrays;
 /** Vectors whose products with one panel are taken together. Arrays with a cell for each column have the panel's stride. */
 public final class VectorStack {
     /** The most vectors that a kernel holds in registers at once. */
-    static final int TALLEST_BLOCK = 4;
+    public static final int TALLEST_BLOCK = 4;
 
     double[][] weights = new double[TALLEST_BLOCK][];
     double[][] results = new double[TALLEST_BLOCK][];
@@ -38,6 +38,14 @@ public final class VectorStack {
 
     public int height() {
         return height;
+    }
+
+    public double[] weights(int j) {
+        return weights[j];
+    }
+
+    public double[] results(int j) {
+        return results[j];
     }
 
     public int firstCol() {

@@ -2,6 +2,7 @@ package org.larkspur.site.scan;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,14 +17,21 @@ final class Sweeper implements AutoCloseable {
 
     private final ScanMeter meter;
     private final TileCache cache = new TileCache();
-    private final Tile tile = new Tile(cache);
+    private final Tile allRows = new Tile(cache);
+    private final List<Tile> tiles = new ArrayList<>();
+    private final Carpool carpool = new Carpool(cache);
     private final long[] bits = new long[Tile.WORDS];
 
     /** The riders of one cohort. */
     private static final class Group {
         final List<Ride.Seat> seats = new ArrayList<>();
+        Tile tile;
         long flopsPerRow;
         int rowsSoFar;
+
+        void fail(Throwable cause) {
+            seats.forEach(seat -> seat.ride().fail(cause));
+        }
     }
 
     Sweeper(ScanMeter meter) {
@@ -40,9 +48,7 @@ final class Sweeper implements AutoCloseable {
         cache.startBlock(block, groups.size() > FEW_COHORTS);
         for (int first = 0; first < rows; first += Tile.ROWS) {
             cache.startTile(first, Math.min(Tile.ROWS, rows - first));
-            for (Group group : groups) {
-                sweepTile(group, (int) ((firstRow + first) / Long.SIZE));
-            }
+            sweepTile(groups, (int) ((firstRow + first) / Long.SIZE));
         }
         long flops = 0;
         for (Group group : groups) {
@@ -57,7 +63,7 @@ final class Sweeper implements AutoCloseable {
         cache.close();
     }
 
-    private static Collection<Group> group(List<Ride.Seat> seats) {
+    private Collection<Group> group(List<Ride.Seat> seats) {
         Map<CohortName, Group> groups = new LinkedHashMap<>();
         for (Ride.Seat seat : seats) {
             try {
@@ -71,25 +77,61 @@ final class Sweeper implements AutoCloseable {
                 seat.ride().fail(e);
             }
         }
+        int index = 0;
+        for (Group group : groups.values()) {
+            if (index == tiles.size()) {
+                tiles.add(new Tile(cache));
+            }
+            group.tile = tiles.get(index++);
+        }
         return groups.values();
     }
 
-    private void sweepTile(Group group, int firstWord) {
+    /** A cohort with a tall stack is dealt with at once. The others wait, to share their sweeps. */
+    private void sweepTile(Collection<Group> groups, int firstWord) {
+        List<Group> waiting = new ArrayList<>();
+        for (Group group : groups) {
+            try {
+                if (!prepare(group, firstWord)) {
+                    continue;
+                }
+            } catch (RuntimeException | Error e) {
+                group.fail(e);
+                continue;
+            }
+            if (Carpool.hasRoom(group.tile)) {
+                waiting.add(group);
+            } else {
+                visit(List.of(group));
+            }
+        }
+        waiting.sort(Comparator.comparingInt(group -> -group.tile.count()));
+        visit(waiting);
+    }
+
+    /** Returns whether the cohort has rows in this tile. */
+    private boolean prepare(Group group, int firstWord) {
+        if (!findRows(group, firstWord)) {
+            return false;
+        }
+        group.tile.select(bits, group.rowsSoFar);
+        group.rowsSoFar += group.tile.count();
+        if (group.tile.count() > 0) {
+            forEachLane(group, Rider.Lane::prepare);
+        }
+        return group.tile.count() > 0;
+    }
+
+    private void visit(List<Group> groups) {
+        List<Tile> theirTiles = new ArrayList<>(groups.size());
+        groups.forEach(group -> theirTiles.add(group.tile));
         try {
-            if (!findRows(group, firstWord)) {
-                return;
-            }
-            tile.select(bits, group.rowsSoFar);
-            group.rowsSoFar += tile.count();
-            if (tile.count() > 0) {
-                forEachLane(group, Rider.Lane::prepare);
-                tile.flush();
-                forEachLane(group, Rider.Lane::visit);
-                tile.flush();
-                forEachLane(group, Rider.Lane::complete);
-            }
+            carpool.multiply(theirTiles);
+            groups.forEach(group -> forEachLane(group, Rider.Lane::visit));
+            carpool.accumulate(theirTiles);
+            groups.forEach(group -> forEachLane(group, Rider.Lane::complete));
         } catch (RuntimeException | Error e) {
-            group.seats.forEach(seat -> seat.ride().fail(e));
+            groups.forEach(group -> group.fail(e));
         }
     }
 
@@ -112,8 +154,8 @@ final class Sweeper implements AutoCloseable {
 
     private boolean survey(Ride.Seat seat, int firstWord) {
         try {
-            tile.selectAll();
-            seat.surveyor().survey(tile, firstWord, bits);
+            allRows.selectAll();
+            seat.surveyor().survey(allRows, firstWord, bits);
             return true;
         } catch (RuntimeException e) {
             seat.ride().fail(e);
@@ -126,7 +168,7 @@ final class Sweeper implements AutoCloseable {
             Ride.Seat seat = group.seats.get(i);
             try {
                 if (!seat.ride().failed()) {
-                    action.accept(seat.lane(), tile);
+                    action.accept(seat.lane(), group.tile);
                 }
             } catch (RuntimeException e) {
                 seat.ride().fail(e);

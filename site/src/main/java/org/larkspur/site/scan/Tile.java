@@ -118,7 +118,24 @@ public final class Tile {
         sums.push(weights, into, view.firstCol(), view.endCol());
     }
 
-    private void stackOn(Table table) {
+    long[] members() {
+        return members;
+    }
+
+    VectorStack products() {
+        return products;
+    }
+
+    VectorStack sums() {
+        return sums;
+    }
+
+    /** The table whose products or sums are waiting. */
+    Table stacked() {
+        return stacked;
+    }
+
+    void stackOn(Table table) {
         if (stacked != table) {
             flush();
             stacked = table;

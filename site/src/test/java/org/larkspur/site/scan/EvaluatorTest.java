@@ -106,6 +106,25 @@ class EvaluatorTest {
     }
 
     @Test
+    void jobsThatShareNoCohortShareSweepsWithoutMixing() {
+        RowExpr undefined =
+                complete.times(weights(complete.cols(), 1)).map(UnaryOp.SIGMOID).zip(MULTIPLY, loans.select(GAPPY));
+        List<Fragment> fragments = new ArrayList<>(List.of(new Fragment.Cross(below(9), complete, undefined)));
+        for (int job = 0; job < 12; job++) {
+            Cohort own = where(zip(loans.select(6 + 3 * (job % 4)), LESS, job / 8.0 - 0.3));
+            fragments.add(
+                    gradient(own, complete.select(IntStream.range(job, job + 20).toArray())));
+        }
+
+        List<Verdict> verdicts = lender.submit(ATTEMPT, Set.of(), fragments.toArray(Fragment[]::new))
+                .join();
+
+        for (int job = 0; job < fragments.size(); job++) {
+            lender.assertRight(verdicts.get(job), fragments.get(job));
+        }
+    }
+
+    @Test
     void aGradientAndItsLossTakeOneLap() {
         RowExpr scores = complete.times(weights(complete.cols(), 1));
         Fragment gradient = new Fragment.Cross(
