@@ -1,0 +1,34 @@
+"""Runs matrix scripts, and fits models, on data that cannot be pooled.
+
+    import larkspur
+
+    consortium = larkspur.connect("run")
+    model = larkspur.LogisticRegression(client=consortium)
+    model.fit("loans", "defaults", columns=["score", "income"], where="vintage <= 7")
+    print(model.summary())
+"""
+
+from . import errors
+from .catalog import Dataset, Holding
+from .client import Client, connect
+from .errors import LarkspurError
+from .job import Job, Result, Status
+from .linear import LogisticRegression, Ridge
+from .pca import PCA
+from .plan import Plan
+
+__all__ = [
+    "PCA",
+    "Client",
+    "Dataset",
+    "Holding",
+    "Job",
+    "LarkspurError",
+    "LogisticRegression",
+    "Plan",
+    "Result",
+    "Ridge",
+    "Status",
+    "connect",
+    "errors",
+]

@@ -1,0 +1,48 @@
+"""What a consortium holds: names and sizes, never rows."""
+
+import difflib
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any
+
+
+@dataclass(frozen=True)
+class Holding:
+    """One site's range of a dataset's rows, by position from 0."""
+
+    site: str
+    first_row: int
+    rows: int
+    version: str | None
+
+
+@dataclass(frozen=True, repr=False)
+class Dataset:
+    name: str
+    rows: int
+    columns: list[str]
+    federation_map: list[Holding]
+    same_keys_as: list[str]
+
+    @staticmethod
+    def from_reply(reply: dict[str, Any]) -> "Dataset":
+        holdings = [
+            Holding(held["site"], held["first_row"], held["rows"], held.get("version"))
+            for held in reply["federation_map"]
+        ]
+        return Dataset(reply["name"], reply["rows"], reply["columns"], holdings, reply.get("same_keys_as", []))
+
+    def position(self, column: str) -> int:
+        """Where a script finds the column, counting from 1."""
+        if column not in self.columns:
+            raise ValueError(f"'{self.name}' has no column '{column}'{suggestion(column, self.columns)}")
+        return self.columns.index(column) + 1
+
+    def __repr__(self) -> str:
+        sites = self.federation_map[0].site if len(self.federation_map) == 1 else f"{len(self.federation_map)} sites"
+        return f"<Dataset {self.name}: {self.rows:,} x {len(self.columns)} at {sites}>"
+
+
+def suggestion(name: str, known: Iterable[str]) -> str:
+    nearest = difflib.get_close_matches(name, list(known), n=1)
+    return f"; did you mean '{nearest[0]}'?" if nearest else ""

@@ -1,0 +1,126 @@
+"""One analyst's connection to a consortium."""
+
+import json
+import os
+import ssl
+import uuid
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from ._coordinators import Coordinators
+from .catalog import Dataset
+from .job import Job, Progress, Result
+from .plan import Plan
+
+Script = str | os.PathLike[str]
+Arguments = Mapping[str, str | bool | int | float | np.generic]
+
+
+def connect(
+    folder: str | os.PathLike[str] | None = None,
+    *,
+    analyst: str | None = None,
+    api: str | Sequence[str] | None = None,
+    ca: str | os.PathLike[str] | None = None,
+    token: str | None = None,
+    patience: float = 60,
+) -> "Client":
+    """Connects to the local cluster in `folder`, or to the coordinators at `api`.
+
+    What is not given comes from LARKSPUR_API, LARKSPUR_CA, LARKSPUR_TOKEN and LARKSPUR_DIR, as for the command, and
+    with none of them the cluster is the one in ./run. `patience` is how many seconds a call keeps trying while no
+    coordinator answers.
+    """
+    if folder is None:
+        api = api or os.environ.get("LARKSPUR_API")
+    if analyst is None:
+        token = token or os.environ.get("LARKSPUR_TOKEN")
+    if api:
+        urls = api.split(",") if isinstance(api, str) else api
+        ca = ca or os.environ.get("LARKSPUR_CA")
+    else:
+        cluster = _local_cluster(Path(folder or os.environ.get("LARKSPUR_DIR", "run")))
+        urls, ca = cluster["api"], ca or cluster["ca"]
+        token = token or cluster["tokens"].get(analyst or min(cluster["tokens"]))
+    if not token:
+        raise ValueError(f"there is no token for {analyst}" if analyst else "give a token, or set LARKSPUR_TOKEN")
+    return Client(Coordinators(urls, ssl.create_default_context(cafile=ca), token, patience))
+
+
+class Client:
+    """Made by `connect`. It holds no socket open, and threads may share it.
+
+    A script is DML text, or the path of a .dml file. `args` says what each `$name` in it stands for.
+    """
+
+    def __init__(self, coordinators: Coordinators) -> None:
+        self._coordinators = coordinators
+
+    def run(
+        self,
+        script: Script,
+        args: Arguments | None = None,
+        *,
+        tolerance: float | None = None,
+        force: Mapping[str, str] | None = None,
+        progress: Progress = None,
+    ) -> Result:
+        """Submits a script and waits for its result. An interrupt cancels the job."""
+        job = self.submit(script, args, tolerance=tolerance, force=force)
+        try:
+            return job.result(progress=progress)
+        except KeyboardInterrupt:
+            job.cancel()
+            raise
+
+    def submit(
+        self,
+        script: Script,
+        args: Arguments | None = None,
+        *,
+        tolerance: float | None = None,
+        force: Mapping[str, str] | None = None,
+        request_id: str | None = None,
+    ) -> Job:
+        """Returns once the job is durable. A `request_id` that you have used before gives that job again."""
+        body = _body(script, args, force) | {"tolerance": tolerance, "request_id": request_id or str(uuid.uuid4())}
+        return self.job(self._coordinators.call("POST", "/v1/jobs", body)["id"])
+
+    def explain(self, script: Script, args: Arguments | None = None, *, force: Mapping[str, str] | None = None) -> Plan:
+        """Plans a script without reading a row. It raises what `submit` would."""
+        return Plan.from_reply(self._coordinators.call("POST", "/v1/explain", _body(script, args, force)))
+
+    def datasets(self) -> dict[str, Dataset]:
+        reply = self._coordinators.call("GET", "/v1/datasets")
+        return {dataset["name"]: Dataset.from_reply(dataset) for dataset in reply["datasets"]}
+
+    def jobs(self, limit: int = 100) -> list[Job]:
+        """Your own, newest first."""
+        return [self.job(job["id"]) for job in self._coordinators.call("GET", f"/v1/jobs?limit={limit}")["jobs"]]
+
+    def job(self, job_id: str) -> Job:
+        return Job(self._coordinators, job_id)
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> "Client":
+        """scikit-learn's `clone` copies an estimator's parameters, and this is one."""
+        return self
+
+    def __repr__(self) -> str:
+        return f"<Client of {', '.join(self._coordinators.addresses)}>"
+
+
+def _local_cluster(folder: Path) -> Any:
+    try:
+        return json.loads((folder / "cluster.json").read_text())
+    except FileNotFoundError:
+        raise FileNotFoundError(f"there is no cluster in {folder}; try 'larkspur cluster up --dir {folder}'") from None
+
+
+def _body(script: Script, args: Arguments | None, force: Mapping[str, str] | None) -> dict[str, Any]:
+    if not isinstance(script, str) or (script.endswith(".dml") and "\n" not in script):
+        script = Path(script).read_text(encoding="utf-8")
+    plain = {name: value.item() if isinstance(value, np.generic) else value for name, value in (args or {}).items()}
+    return {"script": script, "args": plain, "force": dict(force or {})}

@@ -1,0 +1,142 @@
+"""One exception class for each error code. docs/errors.md gives the remedies."""
+
+from typing import Any, ClassVar
+
+
+class LarkspurError(Exception):
+    """`line` counts from 1 in the script, and `source` is the text of that line."""
+
+    code: ClassVar[str] = "ERROR"
+
+    def __init__(
+        self,
+        message: str,
+        hint: str | None = None,
+        line: int | None = None,
+        source: str | None = None,
+        job_id: str | None = None,
+    ) -> None:
+        super().__init__(message)
+        self.message = message
+        self.hint = hint
+        self.line = line
+        self.source = source
+        self.job_id = job_id
+
+    def __str__(self) -> str:
+        lines = [self.message]
+        if self.line:
+            lines.append(f"  line {self.line}: {self.source}" if self.source else f"  line {self.line}")
+        if self.hint:
+            lines.append(self.hint)
+        return "\n".join(lines)
+
+
+def from_reply(error: dict[str, Any], script: str = "", job_id: str | None = None) -> LarkspurError:
+    """A code that is newer than this client gives the base class."""
+    kind = next((kind for kind in LarkspurError.__subclasses__() if kind.code == error["code"]), LarkspurError)
+    line = error.get("line")
+    source = dict(enumerate(script.split("\n"), start=1)).get(line or 0, "").strip()
+    return kind(error["message"], error.get("hint"), line, source or None, job_id)
+
+
+class ScriptError(LarkspurError):
+    """Syntax, shapes, an unknown name, or the script's own `stop`."""
+
+    code = "SCRIPT_ERROR"
+
+
+class Unsupported(LarkspurError):
+    """Valid DML that Larkspur does not implement."""
+
+    code = "UNSUPPORTED"
+
+
+class RowDataRelease(LarkspurError):
+    """Row-level data would leave a site, or the script picks out single rows."""
+
+    code = "ROW_DATA_RELEASE"
+
+
+class TooFewRows(LarkspurError):
+    """An aggregate rests on fewer than 50 rows at some site, or a few rows dominate it."""
+
+    code = "TOO_FEW_ROWS"
+
+
+class CrossSiteRows(LarkspurError):
+    """An operation needs two sites' values in one row."""
+
+    code = "CROSS_SITE_ROWS"
+
+
+class KeyMismatch(LarkspurError):
+    """Joined datasets do not have the same keys."""
+
+    code = "KEY_MISMATCH"
+
+
+class PolicyDenied(LarkspurError):
+    """A site does not admit this analyst, dataset or script."""
+
+    code = "POLICY_DENIED"
+
+
+class NumericallyUnstable(LarkspurError):
+    """The result cannot be vouched for to the tolerance."""
+
+    code = "NUMERICALLY_UNSTABLE"
+
+
+class SiteUnreachable(LarkspurError):
+    """A site that the job needs has been silent for two minutes."""
+
+    code = "SITE_UNREACHABLE"
+
+
+class VersionUnavailable(LarkspurError):
+    """A site no longer holds the data that the job began on."""
+
+    code = "VERSION_UNAVAILABLE"
+
+
+class LimitExceeded(LarkspurError):
+    """The job, or the number of jobs, is too large."""
+
+    code = "LIMIT_EXCEEDED"
+
+
+class Cancelled(LarkspurError):
+    """The job was cancelled."""
+
+    code = "CANCELLED"
+
+
+class InternalError(LarkspurError):
+    """A bug in Larkspur."""
+
+    code = "INTERNAL"
+
+
+class Unauthorized(LarkspurError):
+    """The token is unknown or revoked."""
+
+    code = "UNAUTHORIZED"
+
+
+class NotFound(LarkspurError):
+    """You have no such job, or it has no such output."""
+
+    code = "NOT_FOUND"
+
+
+class NotReady(LarkspurError):
+    """The job has not ended."""
+
+    code = "NOT_READY"
+
+
+class Unavailable(LarkspurError):
+    """No coordinator could be reached. Jobs that were accepted are not affected."""
+
+    code = "UNAVAILABLE"

@@ -1,0 +1,127 @@
+"""A job, from its acceptance to its result."""
+
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+from urllib.parse import quote
+
+import numpy as np
+
+from . import errors
+from ._coordinators import Coordinators
+from ._labels import Matrix, labelled
+from ._progress import ProgressLine, someone_is_watching
+from .plan import Plan
+
+POLL_SECONDS = 1.0
+
+
+@dataclass(frozen=True)
+class Status:
+    """A job at one moment. `state` is QUEUED, RUNNING, COMPLETED or FAILED."""
+
+    state: str
+    attempt: int
+    waiting_for: str | None
+    stats: dict[str, int]
+
+    @staticmethod
+    def from_reply(job: dict[str, Any]) -> "Status":
+        return Status(job["state"], job["attempt"], job.get("waiting_for"), job["stats"])
+
+    @property
+    def ended(self) -> bool:
+        return self.state in ("COMPLETED", "FAILED")
+
+
+Progress = bool | Callable[[Status], None] | None
+
+
+class Result(Mapping[str, Matrix]):
+    """A completed job's outputs by name, each a two-dimensional array, and where they came from."""
+
+    def __init__(self, job: dict[str, Any], outputs: dict[str, Matrix]) -> None:
+        self.job_id: str = job["id"]
+        self.versions: dict[str, str] = job["versions"]
+        self.estimated_error: dict[str, float] = job["estimated_error"]
+        self.printed: list[str] = job["printed"]
+        self.stats: dict[str, int] = job["stats"]
+        self.script: str = job["script"]
+        self.args: dict[str, Any] = job["args"]
+        self._outputs = outputs
+
+    def frame(self, output: str, index: Sequence[Any] | None = None, columns: Sequence[Any] | None = None) -> Any:
+        """An output as a pandas frame, as in `frame("beta", index=loans.columns)`. Without pandas, the array."""
+        return labelled(self[output], index, columns)
+
+    def __getitem__(self, output: str) -> Matrix:
+        return self._outputs[output]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._outputs)
+
+    def __len__(self) -> int:
+        return len(self._outputs)
+
+    def __repr__(self) -> str:
+        shapes = ", ".join(f"{name} ({value.shape[0]} x {value.shape[1]})" for name, value in self.items())
+        return f"<Result of job {self.job_id}: {shapes or 'no outputs'}>"
+
+
+class Job:
+    """A handle on an accepted job, which carries on whatever becomes of this process."""
+
+    def __init__(self, coordinators: Coordinators, job_id: str) -> None:
+        self.id = job_id
+        self._coordinators = coordinators
+        self._path = f"/v1/jobs/{quote(job_id, safe='')}"
+
+    def status(self) -> Status:
+        return Status.from_reply(self._coordinators.call("GET", self._path))
+
+    @cached_property
+    def plan(self) -> Plan:
+        return Plan.from_reply(self._coordinators.call("GET", f"{self._path}/plan"))
+
+    def cancel(self) -> None:
+        """A job that has already ended stays as it is."""
+        self._coordinators.call("DELETE", self._path)
+
+    def result(self, timeout: float | None = None, progress: Progress = None) -> Result:
+        """Waits for the job to end. If it failed, raises its error.
+
+        After `timeout` seconds it raises TimeoutError, and the job carries on. `progress` is called once a second; True
+        prints a line instead, which is the default in a terminal or a notebook.
+        """
+        line = ProgressLine(lambda: self.plan.estimate["round_trips"])
+        if progress is None:
+            progress = someone_is_watching()
+        try:
+            job = self._await_end(timeout, line if progress is True else progress or None)
+        finally:
+            line.clear()
+        if job["state"] == "FAILED":
+            raise errors.from_reply(job["error"], job["script"], self.id)
+        return Result(job, {name: self._output(name) for name in job["outputs"]})
+
+    def _await_end(self, timeout: float | None, report: Callable[[Status], None] | None) -> dict[str, Any]:
+        deadline = float("inf") if timeout is None else time.monotonic() + timeout
+        while True:
+            wait = min(POLL_SECONDS if report else 10 * POLL_SECONDS, max(0, deadline - time.monotonic()))
+            job: dict[str, Any] = self._coordinators.call("GET", f"{self._path}?wait={wait:.3f}", held=wait)
+            status = Status.from_reply(job)
+            if status.ended:
+                return job
+            if time.monotonic() >= deadline:
+                raise TimeoutError(f"job {self.id} is still {status.state.lower()}")
+            if report:
+                report(status)
+
+    def _output(self, name: str) -> Matrix:
+        output = self._coordinators.call("GET", f"{self._path}/outputs/{quote(name, safe='')}")
+        return np.array(output["values"], dtype=np.float64).reshape(output["rows"], output["cols"])
+
+    def __repr__(self) -> str:
+        return f"<Job {self.id}>"
