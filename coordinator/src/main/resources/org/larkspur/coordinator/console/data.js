@@ -23,7 +23,8 @@ export function dataView(region) {
 /** Datasets with the same keys, those that are split the most ways first. */
 function familiesOf(datasets) {
   const ordered = datasets.toSorted(
-    (one, other) => other.federation_map.length - one.federation_map.length || other.columns.length - one.columns.length,
+    (one, other) =>
+      other.federation_map.length - one.federation_map.length || other.columns.length - one.columns.length,
   );
   return [...Map.groupBy(ordered, ({ name, same_keys_as }) => [name, ...same_keys_as].sort()[0]).values()];
 }
@@ -37,14 +38,18 @@ function federationMap(family) {
       { style: { flexGrow: Math.sqrt(dataset.columns.length) } },
       html("strong", dataset.name),
       html("span.note", plural(dataset.columns.length, "column")),
-      html("div.ranges", { style: { height } }, dataset.federation_map.map((range) => block(range, dataset))),
+      html(
+        "div.ranges",
+        { style: { height } },
+        dataset.federation_map.map((range) => block(range, dataset)),
+      ),
     );
   return panel(plural(family[0].rows, "borrower"), "Heights are to scale.", html("div.map.scroll", family.map(strip)));
 }
 
 function block({ site, first_row, rows, version }, dataset) {
   const share = rows / dataset.rows;
-  const title = `${site}: rows ${count(first_row + 1)} to ${count(first_row + rows)} of ${dataset.name}, version ${version}`;
+  const title = `${site}: rows ${count(first_row + 1)} to ${count(first_row + rows)}, version ${version}`;
   return html(
     dataset.federation_map.length > 1 ? "div.range" : "div.range.whole",
     { title, style: { height: `${100 * share}%` } },
@@ -57,7 +62,14 @@ function columns(dataset) {
   const where = holders.length > 3 ? plural(holders.length, "site") : holders.join(", ");
   return html(
     "details.columns",
-    html("summary", html("strong", dataset.name), html("span.note", `${count(dataset.rows)} × ${dataset.columns.length}, at ${where}`)),
-    html("ol", dataset.columns.map((name) => html("li", html("code", name)))),
+    html(
+      "summary",
+      html("strong", dataset.name),
+      html("span.note", `${count(dataset.rows)} × ${dataset.columns.length}, at ${where}`),
+    ),
+    html(
+      "ol",
+      dataset.columns.map((name) => html("li", html("code", name))),
+    ),
   );
 }

@@ -32,10 +32,20 @@ function build(create, tag, parts) {
   return element;
 }
 
-/** Leaves a region alone if it would look the same, so that a refresh keeps selections and scroll positions. */
+/** Replaces only what differs, so that a refresh spoils no click, selection or scroll position. */
 export function fill(region, ...children) {
   const fresh = html("div", children);
-  if (!fresh.isEqualNode(region.firstChild)) region.replaceChildren(fresh);
+  if (region.firstChild) patch(region.firstChild, fresh);
+  else region.append(fresh);
+}
+
+function patch(shown, fresh) {
+  const children = [...fresh.childNodes];
+  if (shown.childNodes.length === children.length && shown.cloneNode().isEqualNode(fresh.cloneNode())) {
+    children.forEach((child, index) => patch(shown.childNodes[index], child));
+  } else {
+    shown.replaceWith(fresh);
+  }
 }
 
 export function panel(title, note, ...content) {
@@ -46,7 +56,12 @@ export function panel(title, note, ...content) {
 export function table(headings, rows) {
   const kind = (column) => (headings[column].startsWith(">") ? ".number" : "");
   const head = headings.map((text, column) => html(`th${kind(column)}`, { scope: "col" }, text.replace(/^>/, "")));
-  const body = rows.map((cells) => html("tr", cells.map((cell, column) => html(`td${kind(column)}`, [cell]))));
+  const body = rows.map((cells) =>
+    html(
+      "tr",
+      cells.map((cell, column) => html(`td${kind(column)}`, [cell])),
+    ),
+  );
   return html("div.scroll", html("table", html("thead", html("tr", head)), html("tbody", body)));
 }
 

@@ -8,6 +8,7 @@ const WIDTH = 1100;
 const TOP = 52;
 const ROW = 66;
 const HEIGHT = 48;
+const FAR_ROWS = 4;
 const LANE = {
   [SITES]: { x: 52, width: 366 },
   [WAN]: { x: 478, width: 144 },
@@ -19,7 +20,7 @@ export function planGraph(operators, script) {
   const lines = script.split("\n");
   const height = TOP + rows * ROW;
   const sites = new Set(operators.flatMap((operator) => operator.sites));
-  const drawn = edges.map((edge) => ({ ...edge, element: arrow(edge) }));
+  const drawn = edges.map((edge) => ({ ...edge, element: arrow(edge, steps) }));
 
   function trace(step) {
     figure.classList.toggle("tracing", Boolean(step));
@@ -46,6 +47,7 @@ export function planGraph(operators, script) {
     caption(CENTRE, "At the coordinator"),
     drawn.map(({ element }) => element),
     steps.map(box),
+    steps.filter(({ received }) => received.size > 0).map(cargo),
   );
   return [html("div.scroll", figure), legend()];
 }
@@ -56,14 +58,28 @@ function statement({ line, lane, operators }, text) {
   return html(
     `div.step.${lane === CENTRE ? "central" : kept ? "keep-remote" : "push-down"}`,
     html("div", html("span.line-number", line), html("code", text.trim())),
-    html("div", html("span.operators", names.map((name) => html("code", name))), html("span.note", repeats(operators))),
+    html(
+      "div",
+      html(
+        "span.operators",
+        names.map((name) => html("code", name)),
+      ),
+      html("span.note", repeats(operators)),
+    ),
   );
 }
 
 function crossing({ operators }) {
-  const shapes = operators.map((operator) => shape(operator.shape));
-  const more = shapes.length > 2 ? ` + ${shapes.length - 1} more` : shapes[1] ? `, ${shapes[1]}` : "";
-  return html("div.step.combine", html("strong", shapes[0] + more), html("span.note", repeats(operators)));
+  const shapes = operators.map((operator) => operator.shape);
+  return html("div.step.combine", html("strong", few(shapes)), html("span.note", repeats(operators)));
+}
+
+function cargo(step) {
+  return svg("text.cargo", { x: centre(WAN), y: gapAbove(step) }, few([...step.received]));
+}
+
+function few(shapes) {
+  return shapes.length > 2 ? `${shape(shapes[0])} + ${shapes.length - 1} more` : shapes.map(shape).join(", ");
 }
 
 function repeats(operators) {
@@ -76,31 +92,38 @@ function describe(operator) {
   return `${operator.name}: ${shape(operator.shape)}, ${operator.place}, ${repeats([operator])}${sites}`;
 }
 
-function arrow({ from, to }) {
+function arrow({ from, to }, steps) {
   const kind = from.lane === to.lane ? "local" : to.lane === SITES ? "broadcast" : "aggregate";
-  const d = from.lane === to.lane ? within(from, to) : across(from, to, kind === "broadcast");
-  return svg(`path.edge.${kind}`, { d, "marker-end": `url(#${kind})` });
+  const d = { local: within, aggregate: across, broadcast: back }[kind](from, to, steps);
+  const far = kind === "local" && Math.abs(to.row - from.row) > FAR_ROWS;
+  return svg(`path.edge.${kind}.${far ? "far" : ""}`, { d, "marker-end": `url(#${kind})` });
 }
 
 /** Straight down to the next step, or else round the lane's outer side, wider for a longer way. */
-function within(from, to) {
+function within(from, to, steps) {
   const { x, width } = LANE[from.lane];
-  if (to.row === from.row + 1) return `M ${x + width / 2} ${top(from) + HEIGHT} V ${top(to)}`;
+  const next = steps.find(({ lane, row }) => lane === from.lane && row > from.row);
+  if (to === next) return `M ${centre(from.lane)} ${top(from) + HEIGHT} V ${top(to)}`;
   const [side, outward] = from.lane === SITES ? [x, -1] : [x + width, 1];
   const bulge = side + outward * Math.min(62, 20 + 7 * Math.abs(to.row - from.row));
   const [start, end] = [middle(from) + 7, middle(to) - 7];
   return `M ${side} ${start} C ${bulge} ${start} ${bulge} ${end} ${side} ${end}`;
 }
 
+function across(from, to) {
+  const start = LANE[from.lane].x + LANE[from.lane].width;
+  return `M ${start} ${middle(from)} ${bend(start, middle(from), LANE[to.lane].x, middle(to))}`;
+}
+
 /** What goes back to the sites passes between the rows, so that it never hides behind an aggregate. */
-function across(from, to, back) {
-  const [source, target] = [LANE[from.lane], LANE[to.lane]];
-  if (!back) return `M ${source.x + source.width} ${middle(from)} ${bend(source.x + source.width, middle(from), target.x, middle(to))}`;
-  const start = middle(from) - 14;
-  const gap = top(to) - (ROW - HEIGHT) / 2;
-  const [right, left] = [LANE[WAN].x + LANE[WAN].width, LANE[WAN].x];
-  const toGap = from.lane === CENTRE ? `${bend(source.x, start, right, gap)} H ${left}` : "";
-  return `M ${source.x} ${start} ${toGap} ${bend(left, toGap ? gap : start, target.x + target.width, middle(to) - 14)}`;
+function back(from, to) {
+  const [start, gap, end] = [middle(from) - 14, gapAbove(to), middle(to) - 14];
+  const [left, right] = [LANE[WAN].x, LANE[WAN].x + LANE[WAN].width];
+  const departure =
+    from.lane === CENTRE
+      ? `M ${LANE[CENTRE].x} ${start} ${bend(LANE[CENTRE].x, start, right, gap)}`
+      : `M ${right} ${middle(from)} C ${right + 30} ${middle(from)} ${right + 30} ${gap} ${right} ${gap}`;
+  return `${departure} H ${left} ${bend(left, gap, LANE[SITES].x + LANE[SITES].width, end)}`;
 }
 
 function bend(x0, y0, x1, y1) {
@@ -112,17 +135,29 @@ function top(step) {
   return TOP + step.row * ROW;
 }
 
+function gapAbove(step) {
+  return top(step) - (ROW - HEIGHT) / 2;
+}
+
+function centre(lane) {
+  return LANE[lane].x + LANE[lane].width / 2;
+}
+
 function middle(step) {
   return top(step) + HEIGHT / 2;
 }
 
 function arrowhead(kind) {
   const size = { viewBox: "0 0 8 8", markerWidth: 8, markerHeight: 8, markerUnits: "userSpaceOnUse" };
-  return svg(`marker.${kind}`, { id: kind, refX: 7.5, refY: 4, orient: "auto", ...size }, svg("path", { d: "M0 .5 8 4 0 7.5z" }));
+  return svg(
+    `marker.${kind}`,
+    { id: kind, refX: 7.5, refY: 4, orient: "auto", ...size },
+    svg("path", { d: "M0 .5 8 4 0 7.5z" }),
+  );
 }
 
 function caption(lane, text) {
-  return svg("text.caption", { x: LANE[lane].x + LANE[lane].width / 2, y: 26 }, text);
+  return svg("text.caption", { x: centre(lane), y: 26 }, text);
 }
 
 function legend() {
@@ -133,5 +168,8 @@ function legend() {
     ["central", "central"],
     ["broadcast", "sent to the sites"],
   ];
-  return html("p.legend", entries.map(([kind, text]) => html("span", html(`i.${kind}`), text)));
+  return html(
+    "p.legend",
+    entries.map(([kind, text]) => html("span", html(`i.${kind}`), text)),
+  );
 }

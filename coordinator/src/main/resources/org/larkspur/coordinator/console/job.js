@@ -4,8 +4,8 @@ import { call, jobPath } from "./api.js";
 import { badge, fill, html, panel, table, tile } from "./dom.js";
 import { bytes, count, duration, memory, moment, plural } from "./format.js";
 import { planGraph } from "./graph.js";
-import { outputsPanel } from "./outputs.js";
 import { hasEnded, progress, secondsRun, stateBadge, title } from "./progress.js";
+import { resultPanel } from "./result.js";
 
 const LINES_AROUND_AN_ERROR = 2;
 
@@ -21,13 +21,8 @@ export function jobView(region, id) {
       fill(planned, planPanel(plan, job), plan.choices.length > 0 && choicesPanel(plan));
     }
     fill(summary, heading(job), !hasEnded(job) && progress(job, plan), costs(job, plan.estimate));
-    fill(outcome, job.error && errorPanel(job));
-    fill(
-      record,
-      job.outputs.length > 0 && outputsPanel(job),
-      job.printed.length > 0 && panel("Printed", "", html("pre.printed", job.printed.join("\n"))),
-      html("div.pair", panel("Script", "", listing(job, 1, Infinity)), provenancePanel(job)),
-    );
+    fill(outcome, job.error && errorPanel(job), job.state === "COMPLETED" && resultPanel(job));
+    fill(record, html("div.pair", panel("Script", "", listing(job, 1, Infinity)), provenancePanel(job)));
     return !hasEnded(job);
   };
 }
@@ -70,7 +65,10 @@ function errorPanel(job) {
 }
 
 function listing(job, first, last) {
-  const lines = job.script.trimEnd().split("\n").map((text, index) => ({ text, number: index + 1 }));
+  const lines = job.script
+    .trimEnd()
+    .split("\n")
+    .map((text, index) => ({ text, number: index + 1 }));
   const row = ({ text, number }) =>
     html(
       number === job.error?.line ? "div.faulty" : /^\s*#/.test(text) ? "div.comment" : "div",
@@ -105,13 +103,21 @@ function choicesPanel(plan) {
   ];
   return html(
     "details.panel.choices",
-    html("summary", html("h2", "Alternatives"), html("span.note", `The planner made ${plural(plan.choices.length, "choice")}.`)),
+    html(
+      "summary",
+      html("h2", "Alternatives"),
+      html("span.note", `The planner made ${plural(plan.choices.length, "choice")}.`),
+    ),
     plan.choices.map(choice),
   );
 }
 
 function provenancePanel(job) {
-  const facts = (pairs) => html("dl", pairs.map(([name, value]) => [html("dt", name), html("dd", html("code", value))]));
+  const facts = (pairs) =>
+    html(
+      "dl",
+      pairs.map(([name, value]) => [html("dt", name), html("dd", html("code", value))]),
+    );
   const args = Object.entries(job.args).map(([name, value]) => [`$${name}`, String(value)]);
   const versions = Object.entries(job.versions);
   return panel(

@@ -35,7 +35,12 @@ export function jobsView(region) {
 function row({ job, plan }) {
   const args = Object.entries(job.args).map(([name, value]) => `${name}=${value}`);
   return [
-    html("a.job", { href: `#${jobPath(job.id)}` }, html("span", title(job)), html("code.note", args.join(" ") || job.id)),
+    html(
+      "a.job",
+      { href: `#${jobPath(job.id)}` },
+      html("span", title(job)),
+      html("code.note", args.join(" ") || job.id),
+    ),
     stateBadge(job),
     plan ? progress(job, plan) : outcome(job),
     bytes(job.stats.bytes_from_sites),

@@ -3,10 +3,14 @@
 import { badge, html, meter } from "./dom.js";
 import { count } from "./format.js";
 
-/** A script has no name, so its first comment stands in, or else its first line. */
+/** A script has no name, so the first sentence of its first line stands in. */
 export function title(job) {
   const first = job.script.split("\n").find((line) => /\w/.test(line)) ?? "An empty script";
-  return first.replace(/^\s*(#|\/\*)+/, "").trim().slice(0, 160);
+  return first
+    .replace(/^\s*(#|\/\*)+/, "")
+    .split(/\.(?:\s|$)/)[0]
+    .trim()
+    .slice(0, 160);
 }
 
 export function hasEnded(job) {

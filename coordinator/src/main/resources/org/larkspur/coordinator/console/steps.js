@@ -6,14 +6,14 @@ export const CENTRE = 2;
 
 const LANES = { "push-down": SITES, "keep-remote": SITES, combine: WAN, central: CENTRE };
 
-/** Steps in the script's order, each with its `row` in the picture, and the edges between them. */
+/** Steps in the script's order, each with its `row` and the shapes `received` from the centre, and their edges. */
 export function stepsOf(operators) {
   const steps = new Map();
   const stepOf = new Map();
   for (const operator of operators) {
     const lane = LANES[operator.place];
     const key = `${operator.line} ${lane}`;
-    if (!steps.has(key)) steps.set(key, { key, line: operator.line, lane, operators: [] });
+    if (!steps.has(key)) steps.set(key, { key, line: operator.line, lane, operators: [], received: new Set() });
     steps.get(key).operators.push(operator);
     stepOf.set(operator.id, steps.get(key));
   }
@@ -21,8 +21,10 @@ export function stepsOf(operators) {
   const edges = new Map();
   for (const operator of operators) {
     const to = stepOf.get(operator.id);
-    for (const from of operator.inputs.map((id) => stepOf.get(id))) {
-      if (from && from !== to) edges.set(`${from.key} ${to.key}`, { from, to });
+    for (const input of operators.filter(({ id }) => operator.inputs.includes(id))) {
+      const from = stepOf.get(input.id);
+      if (from !== to) edges.set(`${from.key} ${to.key}`, { from, to });
+      if (from.lane !== SITES && to.lane === SITES) to.received.add(input.shape);
     }
   }
 

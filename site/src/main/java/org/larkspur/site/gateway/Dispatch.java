@@ -62,11 +62,16 @@ final class Dispatch {
                 .setScanBytesPerSecond(gauges.scanBytesPerSecond())
                 .setFlopsPerSecond(gauges.flopsPerSecond())
                 .setMemoryBytes(gauges.rowMemoryBudgetBytes())
-                .setMemoryUsedBytes(gauges.rowMemoryBytes())
+                .setMemoryUsedBytes(coarseMemoryUse(gauges))
                 .setRiders(gauges.riders());
         Wire.FromSite message =
                 Wire.FromSite.newBuilder().setHeartbeat(heartbeat).build();
         return control(Release.control(to, "heartbeat", message.toByteArray()));
+    }
+
+    /** In whole percent of the budget, since the exact figure would tell how many rows a refused cohort has. */
+    private static long coarseMemoryUse(ScanGauges gauges) {
+        return gauges.rowMemoryBytes() - gauges.rowMemoryBytes() % Math.max(1, gauges.rowMemoryBudgetBytes() / 100);
     }
 
     /** @param unannounced the pinned version, unless it is the one that the coordinator last heard of */

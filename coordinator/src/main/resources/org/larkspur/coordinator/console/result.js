@@ -1,16 +1,25 @@
-// A completed job's outputs: a corner of each to look at, and the whole to download.
+// A completed job's outputs, a corner of each to look at and the whole to download, and what it printed.
 
 import { call, jobPath } from "./api.js";
 import { html, panel, table } from "./dom.js";
 import { cell, count } from "./format.js";
 
 const SHOWN_AT_ONCE = 4;
-const ROWS = 12;
+const ROWS = 8;
 const COLUMNS = 8;
+const VECTOR_CELLS = 28;
 
-export function outputsPanel(job) {
+export function resultPanel(job) {
   const outputs = job.outputs.map((name, number) => output(job, name, number < SHOWN_AT_ONCE));
-  return panel("Result", "", html("div.outputs", outputs));
+  const printed =
+    job.printed.length > 0 &&
+    html(
+      "details.printed",
+      { open: "" },
+      html("summary", html("strong", "Printed")),
+      html("pre", job.printed.join("\n")),
+    );
+  return panel("Result", outputs.length ? "" : "The script wrote no output.", html("div.outputs", outputs, printed));
 }
 
 function output(job, name, shown) {
@@ -26,27 +35,42 @@ function output(job, name, shown) {
     );
   };
   const error = `relative error about ${job.estimated_error[name].toExponential(1)}`;
-  const details = html("details", { toggle: load }, html("summary", html("code", name), html("span.note", error)), content);
+  const details = html(
+    "details",
+    { toggle: load },
+    html("summary", html("code", name), html("span.note", error)),
+    content,
+  );
   details.open = shown;
   return details;
 }
 
 function preview(name, matrix) {
-  const columns = upTo(Math.min(matrix.cols, COLUMNS));
-  const rows = upTo(Math.min(matrix.rows, ROWS)).map((row) => [
-    html("span.note", row + 1),
-    ...columns.map((column) => html("code", cell(matrix.values[row * matrix.cols + column]))),
-  ]);
-  const partial = matrix.rows > ROWS || matrix.cols > COLUMNS;
+  const isVector = matrix.rows === 1 || matrix.cols === 1;
+  const partial = isVector ? matrix.values.length > VECTOR_CELLS : matrix.rows > ROWS || matrix.cols > COLUMNS;
   return html(
     "div",
-    table([">", ...columns.map((column) => `>${column + 1}`)], rows),
+    isVector ? firstCells(matrix) : corner(matrix),
     html(
       "p.download",
       html("button", { click: () => download(name, matrix) }, "Download CSV"),
       html("span.note", `${partial ? "Part of " : ""}${count(matrix.rows)} × ${count(matrix.cols)}`),
     ),
   );
+}
+
+function firstCells({ values }) {
+  const entry = (value, index) => html("span", html("span.note", index + 1), html("code", cell(value)));
+  return html("div.vector.scroll", values.slice(0, VECTOR_CELLS).map(entry));
+}
+
+function corner(matrix) {
+  const columns = upTo(Math.min(matrix.cols, COLUMNS));
+  const rows = upTo(Math.min(matrix.rows, ROWS)).map((row) => [
+    html("span.note", row + 1),
+    ...columns.map((column) => html("code", cell(matrix.values[row * matrix.cols + column]))),
+  ]);
+  return table([">", ...columns.map((column) => `>${column + 1}`)], rows);
 }
 
 function download(name, { rows, cols, values }) {
