@@ -14,13 +14,14 @@ import org.larkspur.site.policy.SitePolicy;
 /** One page that loads nothing, runs nothing and prints well. All text from the log is escaped: it may be forged. */
 record HtmlReport(Findings findings) {
     private static final String STYLE = """
-            body { font: 15px/1.5 system-ui, sans-serif; color: #1d2430; max-width: 66rem; margin: 2rem auto; padding: 0 1rem }
+            body { font: 15px/1.5 system-ui, sans-serif; color: #1d2430; max-width: 72rem; margin: 2rem auto; padding: 0 1rem }
             h1 { margin-bottom: 0 } h2 { margin-top: 2rem; font-size: 1.15rem }
             .verdict { padding: .8rem 1rem; border-left: 6px solid; font-size: 1.1rem }
             .clean { border-color: #1a7f45; background: #e9f7ee } .failed { border-color: #b42318; background: #fdecea }
-            table { border-collapse: collapse; width: 100%; font-variant-numeric: tabular-nums }
+            table { border-collapse: collapse; width: 100%; font-size: .8rem; font-variant-numeric: tabular-nums }
             th, td { padding: .25rem .6rem; border-bottom: 1px solid #dde1e7; text-align: left }
             th { background: #f3f5f8 } .number { text-align: right } dt { font-weight: 600 } code { word-break: break-all }
+            @media screen and (min-width: 74rem) { th, tr:has(.number) td { white-space: nowrap } }
             """;
     private static final List<String> AMOUNTS =
             List.of("#Aggregates", "#Refused", "#Numbers", "#Bytes", "#Fewest rows", "First (UTC)", "Last (UTC)");
@@ -66,14 +67,14 @@ record HtmlReport(Findings findings) {
                 ? "It was checked against an anchor, kept outside the site, at line " + number(findings.anchor()) + "."
                 : "<b>No anchor was given</b>, so this audit cannot show that the log was not rolled back or rewritten.";
         return """
-                <p>The site released %s aggregates, holding %s numbers, to %s jobs of %s analysts, and refused %s requests.
+                <p>The site released %s, holding %s, to %s of %s, and refused %s.
                 With control messages, %s bytes left it.</p>
                 <p>The log ends at line %s, whose hash is <code>%s</code>. %s</p>""".formatted(
-                        number(total.aggregates()),
-                        number(total.cells()),
-                        number(findings.jobs().size()),
-                        number(findings.byAnalyst().size()),
-                        number(total.refusals()),
+                        counted(total.aggregates(), "aggregate"),
+                        counted(total.cells(), "number"),
+                        counted(findings.jobs().size(), "job"),
+                        counted(findings.byAnalyst().size(), "analyst"),
+                        counted(total.refusals(), "request"),
                         number(total.bytes()),
                         number(findings.head().seq()),
                         findings.head().hash(),
@@ -105,6 +106,7 @@ record HtmlReport(Findings findings) {
                 <dt>Aggregate</dt><dd>A table of sums over many rows, such as one step of fitting a model.</dd>
                 <dt>Fewest rows</dt><dd>The site verified that each number rested on at least this many rows, or on none.</dd>
                 <dt>Control message</dt><dd>A heartbeat, a refusal, a confirmation, or the names and sizes of datasets.</dd>
+                <dt>A job with no aggregates</dt><dd>It was refused, or the site let it reuse one released earlier.</dd>
                 <dt>What the audit cannot show</dt><dd>Aggregates are exact, so an analyst who sets out to compare lawful
                 ones may still learn about a borrower. That is why each is recorded against a name.</dd>
                 </dl>""";
@@ -152,6 +154,10 @@ record HtmlReport(Findings findings) {
 
     private static String number(long value) {
         return String.format(Locale.ROOT, "%,d", value);
+    }
+
+    private static String counted(long count, String noun) {
+        return number(count) + " " + noun + (count == 1 ? "" : "s");
     }
 
     private static String time(String instant) {
