@@ -14,14 +14,21 @@ find_python() {
   return 1
 }
 
+can_install_packages() {
+  command -v apt-get >/dev/null && ((EUID == 0))
+}
+
+install_packages() {
+  apt-get -q -o DPkg::Lock::Timeout=300 update
+  DEBIAN_FRONTEND=noninteractive apt-get -q -y -o DPkg::Lock::Timeout=300 install --no-install-recommends "$@"
+}
+
 install_python_modules() {
-  if command -v apt-get >/dev/null && ((EUID == 0)); then
-    apt-get -q -o DPkg::Lock::Timeout=300 update
-    DEBIAN_FRONTEND=noninteractive apt-get -q -y -o DPkg::Lock::Timeout=300 install --no-install-recommends \
-      "${python_modules[@]/#/python3-}" libopenblas0-pthread
+  if can_install_packages; then
+    install_packages "${python_modules[@]/#/python3-}" libopenblas0-pthread
   else
     python3 -m venv "$root/.venv"
-    "$root/.venv/bin/pip" install --quiet "${python_modules[@]}"
+    "$root/.venv/bin/pip" install --quiet "${python_modules[@]/sklearn/scikit-learn}"
   fi
 }
 
