@@ -60,7 +60,7 @@ function preview(name, matrix) {
 }
 
 function firstCells({ values }) {
-  const entry = (value, index) => html("span", html("span.note", index + 1), html("code", cell(value)));
+  const entry = (value, index) => html("span", html("span.note", index + 1), html("code", (value < 0 ? "" : " ") + cell(value)));
   return html("div.vector.scroll", values.slice(0, VECTOR_CELLS).map(entry));
 }
 
