@@ -12,8 +12,8 @@ import java.util.stream.Stream;
  * @param niceness of the site's session, where the kernel shares the cores among sessions before it does among threads
  */
 record CpuShare(int threads, int niceness) {
-    /** More threads than cores, so that no core idles while a site waits for its next requests. */
-    private static final double THREADS_PER_CORE = 1.25;
+    /** More threads than cores, so that a site that lags can use the cores of those that are done. */
+    private static final double THREADS_PER_CORE = 2;
 
     /** Messages, the log and the twins cost a site about as much as this share of the rows, however few it holds. */
     private static final double OVERHEAD = 0.015;
@@ -28,7 +28,7 @@ record CpuShare(int threads, int niceness) {
         double load = shares.get(site) + OVERHEAD;
         double largest = shares.values().stream().filter(share -> share < 1).reduce(0.0, Math::max) + OVERHEAD;
         return new CpuShare(
-                Math.clamp(Math.round(THREADS_PER_CORE * load * cores), 1, cores),
+                Math.clamp((long) Math.ceil(THREADS_PER_CORE * load * cores), 1, cores),
                 Math.clamp(Math.round(Math.log(largest / load) / Math.log(NICE_STEP)), 0, NICEST));
     }
 

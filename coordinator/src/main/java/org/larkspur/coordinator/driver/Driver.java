@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.driver;
 
+import java.util.Set;
 import java.util.function.Consumer;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -7,7 +8,9 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.convoy.Convoys;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.language.Script;
@@ -21,10 +24,12 @@ import org.larkspur.planner.masked.MaskedProduct;
 public final class Driver implements Engine {
     private final Consortium consortium;
     private final Conditions conditions;
+    private final Convoys convoys;
     private final Combine combine = new Combine();
 
     public Driver(Consortium consortium) {
         this.consortium = consortium;
+        this.convoys = new Convoys(consortium);
         this.conditions = new Conditions() {
             @Override
             public SiteRates rates(SiteId site) {
@@ -55,8 +60,8 @@ public final class Driver implements Engine {
             throws InterruptedException {
         Script script = Script.compile(submission.script());
         Forcing forcing = Forcing.parse(options.force());
-        try (Federation federation =
-                consortium.open(attempt, submission, script.datasets(submission.args(), consortium.catalog()))) {
+        Set<DatasetName> datasets = script.datasets(submission.args(), consortium.catalog());
+        try (Federation federation = convoys.escort(consortium.open(attempt, submission, datasets))) {
             onPinned.accept(federation);
             Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
             CheckedRun run = new CheckedRun(planner, forcing, federation, combine);

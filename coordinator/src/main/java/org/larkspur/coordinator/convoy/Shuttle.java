@@ -1,0 +1,105 @@
+package org.larkspur.coordinator.convoy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.larkspur.algebra.Lineage;
+
+/** The two convoys of one group of sites. One is scanned while the other is on the WAN. */
+final class Shuttle {
+    /** A cohort's jobs stay together, since a site stacks them, until their convoy is larger by this many. */
+    private static final int MOST_IMBALANCE = 16;
+
+    /** Of a round trip: less than half, so that keeping the convoys apart cannot hold both back. */
+    private static final double LONGEST_HEADWAY = 0.4;
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final List<Lane> lanes = List.of(new Lane(), new Lane());
+    private final long origin = System.nanoTime();
+
+    private final class Lane {
+        final Convoy<Seat> convoy = new Convoy<>();
+        final Condition changed = lock.newCondition();
+        final List<Seat> seats = new ArrayList<>();
+
+        boolean carries(Lineage cohort) {
+            return seats.stream().anyMatch(seat -> seat.cohort.equals(cohort));
+        }
+    }
+
+    Seat join(Lineage cohort) {
+        lock.lock();
+        try {
+            Lane smaller = Collections.min(lanes, Comparator.comparingInt(lane -> lane.seats.size()));
+            Lane larger = opposite(smaller);
+            boolean follows = larger.carries(cohort)
+                    && !smaller.carries(cohort)
+                    && larger.seats.size() < smaller.seats.size() + MOST_IMBALANCE;
+            Seat seat = new Seat(follows ? larger : smaller, cohort);
+            seat.lane.seats.add(seat);
+            return seat;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private Lane opposite(Lane lane) {
+        return lanes.get(1 - lanes.indexOf(lane));
+    }
+
+    private long now() {
+        return System.nanoTime() - origin;
+    }
+
+    /** One job's place in a convoy. */
+    final class Seat {
+        private final Lane lane;
+        private final Lineage cohort;
+
+        private Seat(Lane lane, Lineage cohort) {
+            this.lane = lane;
+            this.cohort = cohort;
+        }
+
+        /**
+         * @param trip how long the job's last round trip took
+         * @param onTheWire the part of that in which the sites had nothing of it to do
+         */
+        void awaitDeparture(long trip, long onTheWire) throws InterruptedException {
+            long headway = Math.min(onTheWire, (long) (LONGEST_HEADWAY * trip));
+            lock.lockInterruptibly();
+            try {
+                long arrived = now();
+                lane.convoy.arrive(this, arrived, trip);
+                while (lane.convoy.holds(this)) {
+                    long due = Math.max(
+                            lane.convoy.due(arrived, trip),
+                            opposite(lane).convoy.departed() + headway);
+                    long now = now();
+                    if (now >= Math.min(due, arrived + trip)) {
+                        lane.convoy.depart(now);
+                        lane.changed.signalAll();
+                    } else {
+                        lane.changed.awaitNanos(Math.min(due, arrived + trip) - now);
+                    }
+                }
+            } finally {
+                lock.unlock();
+            }
+        }
+
+        void leave() {
+            lock.lock();
+            try {
+                lane.seats.remove(this);
+                lane.convoy.leave(this, now());
+                lane.changed.signalAll();
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+}
