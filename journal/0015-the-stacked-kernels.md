@@ -47,10 +47,9 @@ The last is as fast as the two unsafe ones, and a site runs an untrusted party's
 and boxed its vectors: 2.0 µs and 9,600 bytes a call. As four loops it takes 0.43 µs and allocates nothing
 (`98fd495`). Run `ScanKernelBenchmark` with `-prof gc` after changing a kernel.
 
-**Where it stands.** `ScanBenchmark 150000 2 55 20 22` gives 21 to 24 GFLOP a processor second with the gate and
+**Where that left it.** `ScanBenchmark 150000 2 55 20 22`, then with this mix, gave 21 to 24 GFLOP a processor second with the gate and
 careful sums, counting only the cohorts' rows. Under a like load, OpenBLAS on one block of 512 rows in cache gave 39
 for a stack of 80, 12 for 15 and 21 for 4. The profile: products 54%, the copy 18%, element-wise work and gathers
 about 12%, the gate about 5%.
 
-**Not tried.** Merging the small cohorts into one stack over the union of their rows. It should pay where no two jobs
-share a cohort and cohorts are large.
+`0021` goes on from here.
