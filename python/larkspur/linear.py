@@ -54,7 +54,7 @@ class _LinearModel(Estimator):
 
 
 class Ridge(_LinearModel):
-    """Least squares with an intercept, and the penalty `alpha * sum(coef_ ** 2)`. It takes one pass over the data.
+    """Least squares with an intercept, and the penalty `alpha * sum(coef_ ** 2)`.
 
     After `fit`: `coef_`, `intercept_`, `coef_stderr_`, `intercept_stderr_`, and `result_`, the job behind them.
     With `alpha=0` the standard errors are those of ordinary least squares. Otherwise they leave out the penalty's bias.

@@ -120,6 +120,8 @@ def test_what_cannot_be_fitted_is_explained(client):
         model.fit(LOANS, OUTCOMES.defaulted)
     with pytest.raises(errors.ScriptError, match="labels must be 0 or 1"):
         model.fit("loans", "vintage")
+    with pytest.raises(errors.ScriptError, match="the cohort is empty"):
+        model.fit("loans", "outcomes.defaulted", where="vintage > 99")
     with pytest.raises(errors.TooFewRows):
         model.fit("loans", "outcomes.defaulted", where="col('opened at') > 1.7001e9")
     with pytest.raises(errors.ScriptError, match="no convergence in 2 iterations"):
