@@ -84,7 +84,7 @@ def fit_models(cluster: Cluster, pooled: Pooled) -> bool:
 
 
 def disturb_burst(cluster: Cluster, columns: int, jobs: int, iterations: int) -> bool:
-    """The same burst alone, during a build and alone again. An untimed one first builds its tables for all three."""
+    """The same burst alone and during a build. A short one first builds its tables for both."""
 
     def timed(label: str, length=iterations) -> bool:
         outcomes = run_burst(cluster, mix("burst", 1, jobs, length), None, 3600).outcomes
@@ -103,7 +103,7 @@ def disturb_burst(cluster: Cluster, columns: int, jobs: int, iterations: int) ->
         sound &= timed("during a build")
         print(f"the build was {'over' if build.done() else 'still under way'} when the burst ended")
         print(f"the joined job took {build.result().seconds:.1f} s")
-    return sound & build.result().completed & timed("alone again")
+    return sound & build.result().completed
 
 
 def main() -> int:

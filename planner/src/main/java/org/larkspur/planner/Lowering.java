@@ -16,6 +16,7 @@ import org.larkspur.planner.linear.HoistGram;
 import org.larkspur.planner.linear.TableKey;
 import org.larkspur.planner.masked.CrossSiteRefusal;
 import org.larkspur.planner.masked.MaskedProduct;
+import org.larkspur.planner.masked.SplitFactors;
 import org.larkspur.planner.rewrite.KeepGramAtSites;
 import org.larkspur.planner.rewrite.PushFilter;
 import org.larkspur.planner.rewrite.RowMemo;
@@ -64,8 +65,9 @@ final class Lowering {
         Fragment fragment = naive ? written : pushFilter.apply(written);
         PlanCheck.sameShape("pushing filters", written, fragment);
         List<SeparateSites.Piece> pieces = separateSites.apply(fragment).orElse(List.of());
+        Fragment split = pieces.isEmpty() ? SplitFactors.apply(fragment, groups) : fragment;
         Optional<Bilinear> bilinear = hoistGram
-                .apply(fragment)
+                .apply(split)
                 .filter(found -> !found.needs().isEmpty()
                         && found.needs().stream()
                                 .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
@@ -117,8 +119,7 @@ final class Lowering {
 
     /** Whether masked exchange could answer it, were the sites to opt in. */
     boolean lacksOnlyOptIn(Lowered illegal) {
-        return hoistGram
-                .apply(illegal.fragment)
+        return bilinearOf(illegal)
                 .filter(found -> found.needs().stream()
                         .allMatch(need -> isLocal(need) || masked(need).isPresent()))
                 .isPresent();
@@ -128,8 +129,7 @@ final class Lowering {
     LarkspurException crossSiteRows(List<Lowered> illegal) {
         Lowered first = illegal.getFirst();
         if (!lacksOnlyOptIn(first)) {
-            boolean linear = hoistGram
-                    .apply(first.fragment)
+            boolean linear = bilinearOf(first)
                     .filter(found -> found.needs().stream().allMatch(this::hasLocalAtoms))
                     .isPresent();
             return (linear
@@ -138,8 +138,7 @@ final class Lowering {
                     .at(first.origin.line());
         }
         Map<TableKey, Coverage> tables = new HashMap<>();
-        illegal.forEach(lowered -> hoistGram
-                .apply(lowered.fragment)
+        illegal.forEach(lowered -> bilinearOf(lowered)
                 .orElseThrow()
                 .needs()
                 .forEach(need -> tables.merge(need.key(), need, Coverage::union)));
@@ -147,6 +146,10 @@ final class Lowering {
                 .flatMap(table -> masked(table).stream())
                 .toList();
         return CrossSiteRefusal.forWantOfOptIn(first.fragment, products, groups).at(first.origin.line());
+    }
+
+    private Optional<Bilinear> bilinearOf(Lowered illegal) {
+        return hoistGram.apply(SplitFactors.apply(illegal.fragment, groups));
     }
 
     private boolean isLocal(Coverage need) {

@@ -1,0 +1,34 @@
+package org.larkspur.planner.masked;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.planner.rewrite.Factors;
+import org.larkspur.planner.rewrite.SiteGroups;
+
+/** Writes {@code sum(y * z)}, where the two are at different sites, as {@code t(y) %*% z}, which can be masked. */
+public final class SplitFactors {
+    private SplitFactors() {}
+
+    /** Anything else is returned as it is. */
+    public static Fragment apply(Fragment fragment, SiteGroups groups) {
+        if (!(fragment instanceof Fragment.Sums(Cohort cohort, RowExpr input)) || input.cols() > 1) {
+            return fragment;
+        }
+        List<RowExpr> factors = Factors.of(input);
+        if (groups.together(input.datasets())
+                || !factors.stream().allMatch(factor -> groups.together(factor.datasets()))) {
+            return fragment;
+        }
+        FederationMap first = groups.of(Collections.min(input.datasets()));
+        Map<Boolean, List<RowExpr>> sides = factors.stream()
+                .collect(Collectors.partitioningBy(
+                        factor -> factor.datasets().stream().allMatch(dataset -> groups.of(dataset) == first)));
+        return new Fragment.Cross(cohort, Factors.product(sides.get(true)), Factors.product(sides.get(false)));
+    }
+}
