@@ -17,6 +17,8 @@ accepted. A dataset published under a new name is compared with nothing. So is, 
 were added to or reordered, since all its rows differ. The rule guards an owner against the common slip, a
 correction to a few borrowers. It does not guard against the owner.
 
+`0060` later closed the first of these, and rounded the mean key.
+
 **Keys.** A site announces the mean of a dataset's keys, summed exactly, and the sum modulo 2^128 of each key's
 AES encryption under a secret that the sites share. Sums add across lenders, so the coordinator can compare them
 with a partner's, and cannot test a guess. Both are aggregates: a dataset below the threshold announces neither,

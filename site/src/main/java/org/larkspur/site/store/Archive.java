@@ -3,10 +3,11 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.larkspur.site.disk.Durable;
 import org.larkspur.site.disk.JsonFile;
 
@@ -18,11 +19,19 @@ final class Archive {
     /** @param publications oldest first */
     record Index(List<Publication> publications) {}
 
+    /** @param tables the latest first */
+    record History(List<Publication.Part> tables) {}
+
+    /** Each costs 16 bytes a row. */
+    private static final int TABLES_REMEMBERED_PER_DATASET = 12;
+
     private final Path index;
+    private final Path history;
     private final Path files;
 
     Archive(Path folder) throws IOException {
         this.index = folder.resolve("publications.json");
+        this.history = folder.resolve("history.json");
         this.files = Durable.createFolder(folder.toAbsolutePath().normalize().resolve("archive"));
     }
 
@@ -34,6 +43,26 @@ final class Archive {
 
     void record(List<Publication> publications) throws IOException {
         JsonFile.write(index, new Index(publications));
+    }
+
+    /** The tables that were published lately, served or not. Only their fingerprints are kept. */
+    List<Publication.Part> history() throws IOException {
+        return Files.notExists(history)
+                ? List.of()
+                : JsonFile.read(history, History.class).tables();
+    }
+
+    void remember(Publication publication) throws IOException {
+        List<Publication.Part> tables = new ArrayList<>();
+        for (Publication.Part latest : publication.parts()) {
+            tables.add(latest);
+            history().stream()
+                    .filter(old -> old.dataset().equals(latest.dataset())
+                            && !old.table().equals(latest.table()))
+                    .limit(TABLES_REMEMBERED_PER_DATASET - 1)
+                    .forEach(tables::add);
+        }
+        JsonFile.write(history, new History(tables));
     }
 
     /** A copy rather than a link, since the owner may overwrite the file with next month's. */
@@ -52,10 +81,12 @@ final class Archive {
     }
 
     void keepOnly(List<Publication.Part> parts) throws IOException {
-        Leftovers.delete(
-                files,
-                parts.stream()
-                        .flatMap(part -> Stream.of(locate(part.source()), fingerprints(part.table())))
-                        .collect(Collectors.toSet()));
+        Set<Path> wanted = new HashSet<>();
+        for (Publication.Part part : parts) {
+            wanted.add(locate(part.source()));
+            wanted.add(fingerprints(part.table()));
+        }
+        history().forEach(part -> wanted.add(fingerprints(part.table())));
+        Leftovers.delete(files, wanted);
     }
 }

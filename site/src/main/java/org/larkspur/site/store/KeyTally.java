@@ -1,9 +1,7 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.MathContext;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.Cipher;
@@ -18,6 +16,7 @@ final class KeyTally {
     private KeyDigest digest = KeyDigest.EMPTY;
     private BigInteger sum = BigInteger.ZERO;
     private long count;
+    private long least = Long.MAX_VALUE;
 
     KeyTally(Secret secret) throws IOException {
         try {
@@ -40,6 +39,7 @@ final class KeyTally {
         long lowHalves = 0;
         for (int i = 0; i < length; i++) {
             plain.putLong(0).putLong(keys[i]);
+            least = Math.min(least, keys[i]);
             highHalves += keys[i] >> Integer.SIZE;
             lowHalves += keys[i] & 0xFFFF_FFFFL;
         }
@@ -55,9 +55,13 @@ final class KeyTally {
         return digest;
     }
 
+    /**
+     * Rounded down as coarsely as is sure to leave it within the keys' range, which is all that putting sites in order
+     * takes. Two exact means would give away a key that only one of them included.
+     */
     double mean() {
-        return new BigDecimal(sum)
-                .divide(BigDecimal.valueOf(count), MathContext.DECIMAL128)
-                .doubleValue();
+        BigInteger mean = sum.divide(BigInteger.valueOf(count));
+        int digits = Math.max(0, mean.subtract(BigInteger.valueOf(least)).bitLength() - 1);
+        return mean.shiftRight(digits).shiftLeft(digits).doubleValue();
     }
 }

@@ -213,16 +213,21 @@ public final class SiteStore implements AutoCloseable {
     /** Otherwise the same aggregate, taken before and after, would give those few rows away. */
     private void requireNoFewChanges(Publication last, Publication next) throws IOException, ImportException {
         int threshold = settings.threshold().getAsInt();
-        for (Part before : last.parts()) {
-            TableId after = next.part(before.dataset()).orElseThrow().table();
-            if (after.equals(before.table())) {
+        List<Part> earlier = new ArrayList<>(last.parts());
+        earlier.addAll(archive.history());
+        for (Part before : earlier) {
+            TableId after = next.part(before.dataset()).map(Part::table).orElse(before.table());
+            boolean unchanged = last.parts().stream()
+                    .anyMatch(part -> part.dataset().equals(before.dataset())
+                            && part.table().equals(after));
+            if (unchanged || after.equals(before.table())) {
                 continue;
             }
             long rows = Fingerprints.differingRows(
                     archive.fingerprints(before.table()), archive.fingerprints(after), threshold);
             if (rows > 0 && rows < threshold) {
                 throw new ImportException(
-                        "TOO_FEW_ROWS: dataset '%s' differs from its last version in %d rows; it must differ in none, or in at least %d"
+                        "TOO_FEW_ROWS: dataset '%s' differs from an earlier version in %d rows; it must differ in none, or in at least %d"
                                 .formatted(before.dataset(), rows, threshold));
             }
         }
@@ -237,6 +242,7 @@ public final class SiteStore implements AutoCloseable {
                 .orElse(next);
         all.remove(current);
         all.add(current);
+        archive.remember(current);
         archive.record(all);
         versions.makeCurrent(current, snapshot, grace);
         LOG.info("Serving version {}", current.version());

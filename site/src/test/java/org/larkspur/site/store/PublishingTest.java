@@ -100,6 +100,24 @@ class PublishingTest {
     }
 
     @Test
+    void aFewRowsCannotBeChangedByWayOfAThirdVersionEvenAfterARestart() throws Exception {
+        try (SiteStore store = disks.open(all(1))) {
+            store.publish(Map.of(LOANS, all(2)));
+            store.publish(disks.csv("third", "loans", 3));
+        }
+        try (SiteStore store = disks.open(all(3))) {
+            var nearTheFirst = Map.of(LOANS, rows(LongStream.range(0, 200), key -> key == 7 ? 5 : 1));
+            assertThatThrownBy(() -> store.publish(nearTheFirst)).hasMessageContaining("in 1 rows");
+            assertThat(firstCell(
+                            store.pin(store.publish(Map.of(LOANS, all(1))))
+                                    .orElseThrow()
+                                    .snapshot(),
+                            "loans"))
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
     void manyChangesInOneDatasetDoNotHideAFewInAnother() throws Exception {
         DatasetName margins = new DatasetName("margins");
         try (SiteStore store = disks.open(all(1))) {

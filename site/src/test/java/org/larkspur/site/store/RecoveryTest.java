@@ -172,7 +172,7 @@ class RecoveryTest {
             assertThat(firstCell(store.current(), "loans")).isEqualTo(1);
             assertThat(firstCell(store.current(), "margins")).isEqualTo(9);
             assertThat(store.current().tables().get(Disks.LOANS).holding().meanKey())
-                    .isEqualTo(49.5);
+                    .isEqualTo(32);
         }
     }
 

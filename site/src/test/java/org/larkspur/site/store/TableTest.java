@@ -74,8 +74,16 @@ class TableTest {
     void theMeanKeyDoesNotOverflow() throws Exception {
         assertThat(holding("high", LongStream.range(0, 3000).map(i -> Long.MAX_VALUE - i * (1L << 20)))
                         .meanKey())
-                .isEqualTo(0x1p63 - 1499.5 * (1L << 20));
-        assertThat(holding("low", LongStream.range(-100, 0)).meanKey()).isEqualTo(-50.5);
+                .isEqualTo(0x1p63 - 2048.0 * (1L << 20));
+        assertThat(holding("low", LongStream.range(-100, 0)).meanKey()).isEqualTo(-64);
+    }
+
+    @Test
+    void theMeanKeyDoesNotShowOneMoreKey() throws Exception {
+        assertThat(holding("before", LongStream.range(1000, 1300)).meanKey())
+                .isBetween(1000.0, 1299.0)
+                .isEqualTo(holding("after", LongStream.concat(LongStream.range(1000, 1300), LongStream.of(1777)))
+                        .meanKey());
     }
 
     @Test
@@ -83,7 +91,7 @@ class TableTest {
         Holding few = holding("few", LongStream.range(1, 50));
         assertThat(few.meanKey()).isZero();
         assertThat(few.keys()).isEqualTo(KeyDigest.EMPTY);
-        assertThat(holding("enough", LongStream.range(1, 51)).meanKey()).isEqualTo(25.5);
+        assertThat(holding("enough", LongStream.range(1, 51)).meanKey()).isEqualTo(16);
     }
 
     @Test
