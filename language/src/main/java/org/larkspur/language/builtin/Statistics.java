@@ -23,7 +23,8 @@ final class Statistics {
     static void defineIn(Library library) {
         onEachAxis(library, "sum", "Sums", fold(RowFold.SUM));
         onEachAxis(library, "prod", "Prods", fold(RowFold.PRODUCT));
-        onEachAxis(library, "mean avg", "Means", Folds::mean);
+        library.define("mean avg", "X, W?", Statistics::mean);
+        onRowsAndColumns(library, "Means", Folds::mean);
         onEachAxis(library, "var", "Vars", Folds::variance);
         onEachAxis(
                 library,
@@ -56,6 +57,19 @@ final class Statistics {
 
     private static void define(Library library, String names, Axis axis, Statistic statistic) {
         library.define(names, "X", call -> statistic.of(call.graph(), axis, call.value("X")));
+    }
+
+    private static Value mean(Call call) {
+        Graph graph = call.graph();
+        if (!call.has("W")) {
+            return Folds.mean(graph, Axis.ALL, call.value("X"));
+        }
+        Value weighted = Elementwise.binary(graph, BinaryOp.MULTIPLY, call.value("X"), call.value("W"));
+        return Elementwise.binary(
+                graph,
+                BinaryOp.DIVIDE,
+                Folds.fold(graph, RowFold.SUM, Axis.ALL, weighted),
+                Folds.fold(graph, RowFold.SUM, Axis.ALL, call.value("W")));
     }
 
     /** Of one operand's cells, or cell by cell of several. */

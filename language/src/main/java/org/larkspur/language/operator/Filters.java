@@ -12,6 +12,7 @@ import org.larkspur.language.value.Columns;
 import org.larkspur.language.value.Diagonal;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.RowSet;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Selection;
 import org.larkspur.language.value.Tall;
@@ -42,7 +43,11 @@ public final class Filters {
             if (filter.count() != 1) {
                 throw alignment.get().misfit(mask);
             }
-            return new Rows(alignment.get().leader().set().and(filter.expr(graph)), columns, false);
+            RowSet outer = alignment.get().leader().set();
+            if (!outer.filters().isEmpty()) {
+                requireWideWithinCohort(graph, new Rows(outer, filter, false));
+            }
+            return new Rows(outer.and(filter.expr(graph)), columns, false);
         }
         Central source = Shapes.central(graph, target, NAME);
         int[] kept = nonZero(graph, mask, source.rows());
@@ -52,6 +57,15 @@ public final class Filters {
         Cellwise.Cell cell = (row, col) -> source.matrix().get(kept[row], col);
         return graph.matrix(
                 NAME, kept.length, source.cols(), () -> Cellwise.tabulate(kept.length, source.cols(), cell), source);
+    }
+
+    /**
+     * A site sees a cohort's filters side by side, and judges each on all its rows. Counting the rows that a second
+     * filter takes of the first one's makes the site judge it on those.
+     */
+    private static void requireWideWithinCohort(Graph graph, Rows filter) {
+        Value taken = Elementwise.binary(graph, BinaryOp.NOT_EQUAL, filter, Central.ZERO);
+        graph.effects().check(((Central) Folds.fold(graph, RowFold.SUM, Axis.ALL, taken)).cells());
     }
 
     private static int[] nonZero(Graph graph, Value select, int length) {

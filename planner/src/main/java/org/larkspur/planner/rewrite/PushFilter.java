@@ -19,7 +19,8 @@ import org.larkspur.algebra.rows.RowOp;
  * Moves 0/1 weights into the cohort: {@code t(X * m) %*% r} and {@code t(X) %*% (m * r)} both become {@code t(X) %*% r}
  * over the rows of {@code m}. The site then skips the other rows, and every way of writing a cohort has one lineage.
  *
- * <p>A filter that depends on the model stays a weight, since it would make a new cohort in every iteration.
+ * <p>A filter that depends on the model stays a weight, since it would make a new cohort in every iteration. So
+ * does a filter of rows that are filtered already, since the gate must see how few of those it leaves out.
  */
 public final class PushFilter {
     static final RowExpr ZERO = RowExpr.constant(0);
@@ -38,8 +39,10 @@ public final class PushFilter {
             return fragment;
         }
         Set<RowExpr> found = Set.of();
-        for (RowExpr operand : fragment.operands()) {
-            found = union(found, filters.of(operand));
+        if (fragment.cohort().filters().isEmpty()) {
+            for (RowExpr operand : fragment.operands()) {
+                found = union(found, filters.of(operand));
+            }
         }
         Cohort cohort = fragment.cohort().and(found);
         return fragment.with(

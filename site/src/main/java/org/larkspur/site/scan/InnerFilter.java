@@ -14,7 +14,8 @@ import org.larkspur.site.store.Table;
 
 /**
  * A vector inside an operand that multiplies, divides or chooses, and so may be a row filter under rule 5. A single
- * column is judged by the values that it turns out to hold, so that no spelling and no kept value can disguise it.
+ * column is judged by the values that it turns out to hold, so that no spelling and no kept value can disguise it. A
+ * comparison that is one term of a weight is a weight too.
  *
  * @param condition whether any value but zero takes a row, and not only a one
  */
@@ -25,17 +26,37 @@ record InnerFilter(RowExpr vector, boolean condition) {
             case RowOp.Choose _ -> List.of(node.input(0));
             case RowOp.Binary(BinaryOp function)
             when function == BinaryOp.MULTIPLY || function == BinaryOp.DIVIDE -> node.inputs();
+            case RowOp.Binary(BinaryOp function)
+            when function == BinaryOp.POWER && logical(node.input(1)) -> List.of(node.input(1));
             case RowOp.Product _ when logical(node.input(0)) -> node.inputs();
             default -> List.of();
         };
         boolean condition = node.op() instanceof RowOp.Choose;
         List<InnerFilter> filters = new ArrayList<>(0);
         for (RowExpr vector : candidates) {
-            if ((condition || vector.cols() == 1 || logical(vector)) && !harmless(vector, views, request)) {
+            boolean suspect = condition || vector.cols() == 1 || logical(vector) || cellByCell(node, vector, views);
+            if (suspect && !harmless(vector, views, request)) {
                 filters.add(new InnerFilter(vector, condition));
+            }
+            if (vector.op() instanceof RowOp.Binary(BinaryOp function)
+                    && (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT)) {
+                for (RowExpr term : vector.inputs()) {
+                    if (logical(term) && !harmless(term, views, request)) {
+                        filters.add(new InnerFilter(term, false));
+                    }
+                }
             }
         }
         return filters;
+    }
+
+    /** A computed matrix that multiplies another matrix may be a mask for each of its columns. */
+    private static boolean cellByCell(RowExpr node, RowExpr vector, Map<RowExpr, ColumnView> views) {
+        RowExpr other = node.input(0) == vector ? node.input(1) : node.input(0);
+        return !views.containsKey(vector)
+                && other.cols() > 1
+                && !other.equals(vector)
+                && !(other.op() instanceof RowOp.Constant);
     }
 
     private static boolean logical(RowExpr vector) {
