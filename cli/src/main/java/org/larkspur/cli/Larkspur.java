@@ -3,6 +3,7 @@ package org.larkspur.cli;
 import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.cli.analyst.AnchorCommand;
+import org.larkspur.cli.analyst.ApproveCommand;
 import org.larkspur.cli.analyst.CancelCommand;
 import org.larkspur.cli.analyst.ConsoleCommand;
 import org.larkspur.cli.analyst.DatasetsCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.ScopeType;
             SiteCommand.class,
             CoordinatorCommand.class,
             PublishCommand.class,
+            ApproveCommand.class,
             AuthorityCommand.class,
             EnrolCommand.class,
             TokenCommand.class,

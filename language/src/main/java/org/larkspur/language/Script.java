@@ -42,7 +42,11 @@ public final class Script {
     }
 
     public Rehearsal rehearse(Map<String, Object> args, Catalog catalog, Speculation speculation) {
-        return new DryRun(program, args, catalog, speculation);
+        return rehearse(args, catalog, speculation, Scenario.TYPICAL);
+    }
+
+    public Rehearsal rehearse(Map<String, Object> args, Catalog catalog, Speculation speculation, Scenario scenario) {
+        return new DryRun(program, args, catalog, speculation, scenario);
     }
 
     /** The catalog's datasets that the script might read. A name that the script computes might be any of them. */

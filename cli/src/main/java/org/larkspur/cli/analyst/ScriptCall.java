@@ -1,31 +1,16 @@
 package org.larkspur.cli.analyst;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.regex.Pattern;
 import org.larkspur.cli.client.JobRequest;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
-/** A script with its arguments, as given on the command line. */
+/** A script, and how it is to be run. */
 final class ScriptCall {
-    private static final Pattern WHOLE = Pattern.compile("[+-]?\\d{1,18}");
-    private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
-    private static final Pattern QUOTED = Pattern.compile("\".*\"", Pattern.DOTALL);
-
-    @Parameters(index = "0", paramLabel = "SCRIPT", description = "A DML file.")
-    private Path script;
-
-    @Parameters(
-            index = "1..*",
-            paramLabel = "NAME=VALUE",
-            description = "The script's $NAME: a number, TRUE, FALSE, or else text.")
-    private Map<String, String> arguments = new LinkedHashMap<>();
+    @Mixin
+    private ScriptText script;
 
     @Option(names = "--tolerance", paramLabel = "ERROR", description = "The relative error to accept. Default: 1e-9.")
     private Double tolerance;
@@ -37,22 +22,6 @@ final class ScriptCall {
     private Map<String, String> force = new LinkedHashMap<>();
 
     JobRequest request() throws IOException {
-        Map<String, Object> args = new TreeMap<>();
-        arguments.forEach((name, text) -> args.put(name, valueOf(text)));
-        return new JobRequest(new String(Files.readAllBytes(script), StandardCharsets.UTF_8), args, tolerance, force);
-    }
-
-    /** Double quotes keep something that looks like a number as text. */
-    static Object valueOf(String text) {
-        if (WHOLE.matcher(text).matches()) {
-            return Long.valueOf(text);
-        }
-        if (DECIMAL.matcher(text).matches()) {
-            return Double.valueOf(text);
-        }
-        if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
-            return Boolean.valueOf(text);
-        }
-        return QUOTED.matcher(text).matches() ? text.substring(1, text.length() - 1) : text;
+        return new JobRequest(script.text(), script.args(), tolerance, force);
     }
 }

@@ -126,13 +126,13 @@ class GatewayTest {
     @Test
     void thePolicyIsCheckedAtTheOpeningAndAgainAtEveryStep() throws Exception {
         Federation job = world.open("job", LOANS);
-        new SitePolicy(50, Set.of("ada"), Set.of("loans"), Set.of()).write(site.policyFile());
+        new SitePolicy(50, Set.of("ada"), Set.of("loans"), Set.of("*"), Set.of()).write(site.policyFile());
         assertThat(world.ask(job, firstColumnOf(LOANS))).containsExactly(SUM, SUM);
         Cohort filteredByAnother = Cohort.allOf(LOANS).and(List.of(RowExpr.source(new DatasetName("secrets"), 1)));
         Work sly = new Work(List.of(new Fragment.Sums(filteredByAnother, X)), Set.of());
         assertThat(world.ask(job, sly).getFirst()).isEqualTo(Refusal.NOT_ADMITTED);
 
-        new SitePolicy(50, Set.of("somebody-else"), Set.of("*"), Set.of()).write(site.policyFile());
+        new SitePolicy(50, Set.of("somebody-else"), Set.of("*"), Set.of("*"), Set.of()).write(site.policyFile());
         assertThat(world.ask(job, firstColumnOf(LOANS))).containsExactly(Refusal.NOT_ADMITTED, SUM);
         assertThatThrownBy(() -> world.open("next", LOANS))
                 .isInstanceOfSatisfying(

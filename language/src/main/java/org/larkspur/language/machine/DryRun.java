@@ -10,7 +10,7 @@ import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rehearsal;
-import org.larkspur.language.Rounding;
+import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.program.Instruction;
 import org.larkspur.language.program.Program;
@@ -24,11 +24,9 @@ import org.larkspur.language.value.Trace;
 
 /** A {@link Rehearsal}: the same machine, with a rule for each branch whose condition it will never know. */
 public final class DryRun extends Run implements Rehearsal {
-    private static final int OUTER_ITERATIONS = 50;
-    private static final int INNER_ITERATIONS = 10;
-    private static final int BACKTRACKS = 1;
     private static final int MAX_INSTRUCTIONS_IN_OTHER_ARM = 1000;
 
+    private final Scenario scenario;
     private final Trace trace;
 
     /** For each loop, how often it has been kept going by a guess since it was entered. */
@@ -37,16 +35,18 @@ public final class DryRun extends Run implements Rehearsal {
     private final BitSet armsChecked = new BitSet();
     private boolean endedEarly;
 
-    public DryRun(Program program, Map<String, Object> args, Catalog catalog, Speculation speculation) {
-        Trace notes = new Trace();
+    public DryRun(
+            Program program, Map<String, Object> args, Catalog catalog, Speculation speculation, Scenario scenario) {
+        Trace notes = new Trace(scenario.seed());
         super(
                 program,
                 args,
                 new Datasets.Federated(catalog),
-                Rounding.NONE,
+                scenario.rounding(),
                 speculation,
                 Limits.REHEARSAL,
                 Optional.of(notes));
+        this.scenario = scenario;
         trace = notes;
         stays = new int[program.branches()];
     }
@@ -90,13 +90,15 @@ public final class DryRun extends Run implements Rehearsal {
             case TESTS_LOOP, ENDS_LOOP_IF_FALSE -> mayStay(branch.loop().orElseThrow());
             case ENDS_LOOP_IF_TRUE -> !mayStay(branch.loop().orElseThrow());
             case STOPS_IF_TRUE -> false;
-            case STOPS_IF_FALSE, CHOOSES -> true;
+            case STOPS_IF_FALSE -> true;
+            case CHOOSES -> scenario.takesFirstArm().test(branch.id());
         };
     }
 
     private boolean mayStay(Instruction.Loop loop) {
         boolean inner = loop.nested() || machine.isCalledFromLoop();
-        return stays[loop.id()] < (!inner ? OUTER_ITERATIONS : loop.backtracks() ? BACKTRACKS : INNER_ITERATIONS);
+        int innerTurns = loop.backtracks() ? scenario.backtracks() : scenario.innerIterations();
+        return stays[loop.id()] < (inner ? innerTurns : scenario.outerIterations());
     }
 
     private boolean assume(Instruction.Branch branch, boolean outcome) {

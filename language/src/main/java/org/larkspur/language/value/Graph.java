@@ -30,7 +30,6 @@ public final class Graph {
     private final Memo memo = new Memo();
     private final Map<Lazy<Matrix>, RowSet> counted = new WeakHashMap<>();
     private final Map<Lazy<Matrix>, Central> transposes = new WeakHashMap<>();
-    private long placeholders;
     private int sweeps;
     private int line;
 
@@ -175,7 +174,8 @@ public final class Graph {
     public Matrix broadcast(Central value) {
         Lazy<Matrix> node = value.cells();
         if (node.value == null) {
-            SplittableRandom random = new SplittableRandom(placeholders++);
+            SplittableRandom random =
+                    new SplittableRandom(rehearsal.orElseThrow().nextPlaceholder());
             node.value = Cellwise.tabulate(value.rows(), value.cols(), (_, _) -> 0.25 + random.nextDouble() / 2);
         }
         return node.value;

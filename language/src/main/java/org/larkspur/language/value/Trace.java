@@ -22,7 +22,17 @@ public final class Trace {
     private final Map<Origin, Uses> operators = new LinkedHashMap<>();
     private final Map<RowExpr, Integer> lines = new HashMap<>();
     private final Map<RowExpr, Origin> broadcasts = new HashMap<>();
+    private long placeholders;
     private boolean guessed;
+
+    /** Rehearsals with different seeds have no placeholder in common. */
+    public Trace(int seed) {
+        placeholders = (long) seed << Integer.SIZE;
+    }
+
+    long nextPlaceholder() {
+        return placeholders++;
+    }
 
     void central(String name, long rows, long cols, Lazy<?> result, Lazy<?>... inputs) {
         if (rows * cols == 1 && result.isKnown()) {

@@ -6,9 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -74,7 +76,8 @@ final class Attempts {
         return fence.term();
     }
 
-    synchronized Outcome<Snapshot> open(long term, AttemptId attempt, AnalystId analyst, Set<DatasetName> datasets) {
+    synchronized Outcome<Snapshot> open(
+            long term, AttemptId attempt, AnalystId analyst, Lineage subject, Set<DatasetName> datasets) {
         if (!leads(term)) {
             return new Fenced<>();
         }
@@ -88,11 +91,12 @@ final class Attempts {
         Snapshot snapshot = lease == null ? store.current() : lease.snapshot();
         SitePolicy terms = policy.current();
         if (!terms.admits(analyst)
+                || !policy.approvals().admit(subject)
                 || !datasets.stream().filter(snapshot.tables()::containsKey).allMatch(terms::admits)) {
             return new Refused<>(Refusal.NOT_ADMITTED);
         }
         if (lease == null) {
-            lease = new Lease(analyst, store.pinCurrent());
+            lease = new Lease(analyst, Optional.of(subject), store.pinCurrent());
             leases.put(attempt, lease);
         }
         lease.renew(clock.nanos());
@@ -118,13 +122,16 @@ final class Attempts {
         Lease lease = leases.computeIfAbsent(
                 attempt,
                 _ -> store.pin(purpose.version())
-                        .map(pin -> new Lease(purpose.analyst(), pin))
+                        .map(pin -> new Lease(purpose.analyst(), Optional.empty(), pin))
                         .orElse(null));
         if (lease == null || !lease.snapshot().version().equals(purpose.version())) {
             return new Refused<>(Refusal.VERSION_GONE);
         }
         if (!lease.analyst().equals(purpose.analyst())) {
             return new Refused<>(Refusal.MALFORMED);
+        }
+        if (!lease.subject().map(policy.approvals()::admit).orElse(true)) {
+            return new Refused<>(Refusal.NOT_ADMITTED);
         }
         lease.renew(clock.nanos());
         Lease.Question question = new Lease.Question(purpose.stamp().step(), terms.threshold(), request.lineages());
@@ -188,8 +195,9 @@ final class Attempts {
         bytesInHand.addAndGet(bytes);
         CompletableFuture<List<Verdict>> verdicts;
         try {
-            verdicts = evaluator.evaluate(
-                    attempt, lease.analyst(), reading.snapshot(), question.threshold(), request.work());
+            Screening screening = Screening.of(request.work(), policy.approvals(), lease.subject());
+            verdicts = screening.completed(evaluator.evaluate(
+                    attempt, lease.analyst(), reading.snapshot(), question.threshold(), screening.admitted()));
         } catch (RuntimeException e) {
             verdicts = CompletableFuture.failedFuture(e);
         }

@@ -17,19 +17,26 @@ final class Lease {
     private record Evaluation(Question question, CompletableFuture<List<Verdict>> verdicts) {}
 
     private final AnalystId analyst;
+    private final Optional<Lineage> subject;
     private final Pin pin;
     private Optional<Evaluation> last = Optional.empty();
     private long renewedAt;
     private boolean lapsed;
     private volatile boolean ended;
 
-    Lease(AnalystId analyst, Pin pin) {
+    /** @param subject names the script and its arguments, unless the attempt was opened before a restart */
+    Lease(AnalystId analyst, Optional<Lineage> subject, Pin pin) {
+        this.subject = subject;
         this.analyst = analyst;
         this.pin = pin;
     }
 
     AnalystId analyst() {
         return analyst;
+    }
+
+    Optional<Lineage> subject() {
+        return subject;
     }
 
     Snapshot snapshot() {

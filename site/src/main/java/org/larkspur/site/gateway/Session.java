@@ -3,13 +3,16 @@ package org.larkspur.site.gateway;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
@@ -138,9 +141,23 @@ final class Session {
             outbox.post(Dispatch.unreadable(coordinator, stamp));
             return;
         }
-        granted(attempts.open(open.getTerm(), stamp.attempt(), purpose.analyst(), datasets), purpose)
+        granted(attempts.open(open.getTerm(), stamp.attempt(), purpose.analyst(), subjectOf(open), datasets), purpose)
                 .ifPresent(grant -> opened(
                         new Purpose(purpose.analyst(), stamp, grant.value().version()), grant.value()));
+    }
+
+    private static Lineage subjectOf(Wire.Open open) {
+        Map<String, Object> args = new HashMap<>();
+        open.getArgsMap()
+                .forEach((name, value) -> args.put(
+                        name,
+                        switch (value.getKindCase()) {
+                            case INTEGER -> value.getInteger();
+                            case REAL -> value.getReal();
+                            case TRUTH -> value.getTruth();
+                            case TEXT, KIND_NOT_SET -> value.getText();
+                        }));
+        return Subject.of(open.getScript(), args).lineage();
     }
 
     private synchronized void opened(Purpose purpose, Snapshot pinned) {

@@ -18,12 +18,12 @@ public final class PolicyFile {
     private final Path file;
     private volatile Reading last;
 
-    private record Reading(Optional<Edition> edition, SitePolicy policy) {}
+    private record Reading(Optional<Edition> edition, SitePolicy policy, Approvals approvals) {}
 
     /** @throws IOException if the file is broken from the start, which is better told at once */
     public PolicyFile(Path file) throws IOException {
         this.file = file;
-        this.last = new Reading(Edition.of(file), JsonFile.read(file, SitePolicy.class));
+        this.last = read(Edition.of(file));
     }
 
     public SitePolicy current() {
@@ -31,14 +31,24 @@ public final class PolicyFile {
         return reading.edition().equals(Edition.of(file)) ? reading.policy() : reread();
     }
 
+    /** As of the last call of {@link #current}. Their files are read only when the policy's own has changed. */
+    public Approvals approvals() {
+        return last.approvals();
+    }
+
+    private Reading read(Optional<Edition> edition) throws IOException {
+        SitePolicy policy = JsonFile.read(file, SitePolicy.class);
+        return new Reading(edition, policy, policy.approvalsBeside(file));
+    }
+
     private synchronized SitePolicy reread() {
         Optional<Edition> edition = Edition.of(file);
         if (!last.edition().equals(edition)) {
             try {
-                last = new Reading(edition, JsonFile.read(file, SitePolicy.class));
+                last = read(edition);
                 LOG.info("The policy has changed");
             } catch (IOException e) {
-                last = new Reading(edition, last.policy().closed());
+                last = new Reading(edition, last.policy().closed(), Approvals.NOTHING);
                 LOG.error("Admitting nobody until {} is mended: {}", file, e.getMessage());
             }
         }

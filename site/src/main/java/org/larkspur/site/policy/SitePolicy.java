@@ -14,20 +14,27 @@ import org.larkspur.site.disk.JsonFile;
  * @param threshold the fewest rows on which anything that leaves may rest
  * @param analysts the names of those admitted, or {@code "*"} for all
  * @param datasets the names of those that may be read, or {@code "*"} for all
+ * @param scripts the files of the approvals of those that may run, relative to the policy's, or {@code "*"} for all
  * @param maskedJoinsWith the sites that may be sent masked rows, or {@code "*"} for all; usually none
  */
-public record SitePolicy(int threshold, Set<String> analysts, Set<String> datasets, Set<String> maskedJoinsWith) {
+public record SitePolicy(
+        int threshold, Set<String> analysts, Set<String> datasets, Set<String> scripts, Set<String> maskedJoinsWith) {
     /** The consortium's promise, which no owner can weaken. */
     public static final int LEAST_THRESHOLD = 50;
 
     private static final String ALL = "*";
 
-    public static final SitePolicy OPEN = new SitePolicy(LEAST_THRESHOLD, Set.of(ALL), Set.of(ALL), Set.of());
+    public static final SitePolicy OPEN =
+            new SitePolicy(LEAST_THRESHOLD, Set.of(ALL), Set.of(ALL), Set.of(ALL), Set.of());
 
     public SitePolicy {
         if (threshold < LEAST_THRESHOLD) {
             throw new IllegalArgumentException("the threshold must be at least " + LEAST_THRESHOLD);
         }
+        if (!scripts.contains(ALL) && !maskedJoinsWith.isEmpty()) {
+            throw new IllegalArgumentException("approvals do not cover masked exchange, so a policy cannot have both");
+        }
+        scripts = Set.copyOf(scripts);
         analysts = Set.copyOf(analysts);
         datasets = Set.copyOf(datasets);
         maskedJoinsWith = Set.copyOf(maskedJoinsWith);
@@ -46,15 +53,21 @@ public record SitePolicy(int threshold, Set<String> analysts, Set<String> datase
     }
 
     public SitePolicy withMaskedJoins(Set<String> peers) {
-        return new SitePolicy(threshold, analysts, datasets, peers);
+        return new SitePolicy(threshold, analysts, datasets, scripts, peers);
     }
 
     public void write(Path file) throws IOException {
         JsonFile.write(file, this);
     }
 
+    Approvals approvalsBeside(Path policyFile) throws IOException {
+        return scripts.contains(ALL)
+                ? Approvals.EVERYTHING
+                : Approvals.in(scripts.stream().map(policyFile::resolveSibling).toList());
+    }
+
     /** The same threshold, with nobody admitted. */
     SitePolicy closed() {
-        return new SitePolicy(threshold, Set.of(), Set.of(), Set.of());
+        return new SitePolicy(threshold, Set.of(), Set.of(), Set.of(), Set.of());
     }
 }

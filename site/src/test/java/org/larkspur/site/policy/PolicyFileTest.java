@@ -29,7 +29,7 @@ class PolicyFileTest {
 
         Files.writeString(
                 file,
-                "{\"threshold\": 80, \"analysts\": [\"bob\"], \"datasets\": [\"loans\"], \"masked_joins_with\": []}");
+                "{\"threshold\": 80, \"analysts\": [\"bob\"], \"datasets\": [\"loans\"], \"scripts\": [\"*\"], \"masked_joins_with\": []}");
         assertThat(policy.current().threshold()).isEqualTo(80);
         assertThat(policy.current().admits(ADA)).isFalse();
         assertThat(policy.current().admits(new AnalystId("bob"))).isTrue();
@@ -45,14 +45,14 @@ class PolicyFileTest {
             strings = {
                 "",
                 "null",
-                "{\"threshold\": 49, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"masked_joins_with\": []}",
-                "{\"threshold\": 50, \"analysts\": [\"*\"], \"masked_joins_with\": []}",
-                "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"analyst\": [\"bob\"], \"masked_joins_with\": []}",
-                "{\"threshold\": 50, \"analysts\": [\"bob\"], \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"masked_joins_with\": []}"
+                "{\"threshold\": 49, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"scripts\": [\"*\"], \"masked_joins_with\": []}",
+                "{\"threshold\": 50, \"analysts\": [\"*\"], \"scripts\": [\"*\"], \"masked_joins_with\": []}",
+                "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"analyst\": [\"bob\"], \"scripts\": [\"*\"], \"masked_joins_with\": []}",
+                "{\"threshold\": 50, \"analysts\": [\"bob\"], \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"scripts\": [\"*\"], \"masked_joins_with\": []}"
             })
     void aBrokenFileAdmitsNobodyUntilItIsMended(String broken) throws IOException {
         Path file = folder.resolve("policy.json");
-        new SitePolicy(70, Set.of("*"), Set.of("*"), Set.of()).write(file);
+        new SitePolicy(70, Set.of("*"), Set.of("*"), Set.of("*"), Set.of()).write(file);
         PolicyFile policy = new PolicyFile(file);
 
         Files.writeString(file, broken);

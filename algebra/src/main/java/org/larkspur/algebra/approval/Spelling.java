@@ -1,0 +1,81 @@
+package org.larkspur.algebra.approval;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+
+/**
+ * How an approval spells operators and aggregates. A broadcast value is either bound, and spelt out or hashed, or left
+ * open as a question mark and a shape.
+ */
+public final class Spelling {
+    private Spelling() {}
+
+    /** The one broadcast value that the operator carries, if it carries any. */
+    public static Optional<Matrix> broadcastOf(RowOp op) {
+        return switch (op) {
+            case RowOp.Constant(Matrix row) -> Optional.of(row);
+            case RowOp.Product(Matrix factor) -> Optional.of(factor);
+            default -> Optional.empty();
+        };
+    }
+
+    public static Optional<Matrix> broadcastOf(Fragment fragment) {
+        return fragment instanceof Fragment.KeptGramProduct product ? Optional.of(product.factor()) : Optional.empty();
+    }
+
+    /** Keeping and recalling have no words, since they change no value. */
+    public static String of(RowOp op, boolean bound) {
+        return switch (op) {
+            case RowOp.Source(DatasetName dataset, int cols) -> "read " + dataset + " of " + cols + " columns";
+            case RowOp.Constant(Matrix row) -> "constant " + of(row, bound);
+            case RowOp.Select(int[] columns) -> "columns " + ranges(columns);
+            case RowOp.Concat _ -> "side by side";
+            case RowOp.Unary(UnaryOp function) -> "map " + function.name();
+            case RowOp.Binary(BinaryOp function) -> "zip " + function.name();
+            case RowOp.Choose _ -> "choose";
+            case RowOp.Product(Matrix factor) -> "times " + of(factor, bound);
+            case RowOp.Fold(RowFold function) -> "fold " + function.name();
+            case RowOp.Keep _, RowOp.Recall _ -> throw new IllegalArgumentException("another name for a value");
+        };
+    }
+
+    public static String of(Fragment fragment, boolean bound) {
+        String kind = switch (fragment) {
+            case Fragment.Sums _ -> "sums";
+            case Fragment.Extremes extremes -> extremes.greatest() ? "maxima" : "minima";
+            case Fragment.Cross _ -> "cross product";
+            case Fragment.Moments _ -> "table of moments";
+            case Fragment.KeptGramProduct product -> "kept table times " + of(product.factor(), bound);
+        };
+        return kind + " over " + fragment.cohort().base();
+    }
+
+    private static String of(Matrix value, boolean bound) {
+        String shape = value.rows() + "x" + value.cols();
+        if (!bound) {
+            return "? " + shape;
+        }
+        return value.values().length == 1 ? Double.toString(value.get(0, 0)) : value.lineage() + " " + shape;
+    }
+
+    /** Counted from 1, as in a script. */
+    private static String ranges(int[] columns) {
+        List<String> ranges = new ArrayList<>();
+        int first = 0;
+        for (int end = 1; end <= columns.length; end++) {
+            if (end == columns.length || columns[end] != columns[end - 1] + 1) {
+                ranges.add((columns[first] + 1) + (end - first > 1 ? ":" + (columns[end - 1] + 1) : ""));
+                first = end;
+            }
+        }
+        return String.join(",", ranges);
+    }
+}

@@ -1,0 +1,37 @@
+package org.larkspur.algebra.approval;
+
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.larkspur.algebra.Lineage;
+
+/** A script with its arguments. Text is quoted, so that it never reads as a number. */
+public record Subject(String scriptSha256, SortedMap<String, String> args) {
+    public Subject {
+        args = Collections.unmodifiableSortedMap(new TreeMap<>(args));
+    }
+
+    /** An argument is a Long, a Double, a Boolean or a String. */
+    public static Subject of(String script, Map<String, Object> args) {
+        SortedMap<String, String> written = new TreeMap<>();
+        args.forEach(
+                (name, value) -> written.put(name, value instanceof String ? "'" + value + "'" : value.toString()));
+        try {
+            byte[] hash = MessageDigest.getInstance("SHA-256").digest(script.getBytes(StandardCharsets.UTF_8));
+            return new Subject(HexFormat.of().formatHex(hash), written);
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    public Lineage lineage() {
+        Lineage.Builder hash = Lineage.of("subject").add(scriptSha256);
+        args.forEach((name, value) -> hash.add(name).add(value));
+        return hash.build();
+    }
+}

@@ -1,0 +1,108 @@
+package org.larkspur.cli.analyst;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.larkspur.algebra.approval.Approval;
+import org.larkspur.algebra.approval.Subject;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.cli.Exit;
+import org.larkspur.language.Script;
+import org.larkspur.planner.EveryPlan;
+import org.larkspur.planner.approval.Approver;
+import org.larkspur.site.disk.JsonFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "approve",
+        description = "Writes the approval of a script with these arguments, for a site's policy to name."
+                + " The script is rehearsed on this machine, and no row is read.",
+        sortOptions = false,
+        footerHeading = "%nExample:%n",
+        footer = "  larkspur approve examples/ridge-cg.dml X=loans Y=margins B=beta --out approved/ridge.json")
+public final class ApproveCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private ScriptText script;
+
+    @Option(
+            names = {"-o", "--out"},
+            paramLabel = "FILE",
+            required = true,
+            description = "Where the approval goes.")
+    private Path out;
+
+    @Mixin
+    private Access access;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        String text = script.text();
+        Map<String, Object> args = script.args();
+        Catalog catalog = catalogOf(access.connect().get("/v1/datasets").path("datasets"));
+        Approver.Draft draft =
+                Approver.draft(Subject.of(text, args), new EveryPlan(Script.compile(text), args, catalog), catalog);
+        Files.createDirectories(out.toAbsolutePath().getParent());
+        JsonFile.write(out.toAbsolutePath(), draft.approval());
+        describe(draft, spec.commandLine().getOut());
+        return Exit.OK.code();
+    }
+
+    private void describe(Approver.Draft draft, PrintWriter report) {
+        Approval approval = draft.approval();
+        long open = approval.steps().stream()
+                .filter(step -> step.operator().contains("?"))
+                .count();
+        report.printf(
+                "%s admits %d shapes of aggregate, made in %d steps. In %d of those the coordinator supplies a value.%n",
+                out, approval.aggregates().size(), approval.steps().size(), open);
+        if (!draft.whole()) {
+            report.println("No rehearsal reached the script's end, so a site may refuse what comes late in it.");
+        }
+        report.println("Add it to \"scripts\" in the site's policy.");
+    }
+
+    /**
+     * A false catalog could only lead to shapes that the site's own datasets do not fit. Digests of keys are not
+     * published, so datasets that have the same keys are given the same made-up ones.
+     */
+    private static Catalog catalogOf(JsonNode datasets) {
+        Map<String, Long> keyClasses = new HashMap<>();
+        List<Holding> holdings = new ArrayList<>();
+        for (JsonNode dataset : datasets) {
+            String name = dataset.path("name").asText();
+            long keys = keyClasses.computeIfAbsent(name, _ -> keyClasses.size() + 1L);
+            dataset.path("same_keys_as").forEach(other -> keyClasses.putIfAbsent(other.asText(), keys));
+            List<String> columns =
+                    dataset.path("columns").valueStream().map(JsonNode::asText).toList();
+            for (JsonNode range : dataset.path("federation_map")) {
+                long rows = range.path("rows").asLong();
+                holdings.add(new Holding(
+                        new SiteId(range.path("site").asText()),
+                        new DatasetName(name),
+                        columns,
+                        rows,
+                        range.path("first_row").asDouble(),
+                        new KeyDigest(keys * rows, 0)));
+            }
+        }
+        return new Catalog(holdings);
+    }
+}

@@ -1,0 +1,86 @@
+package org.larkspur.planner;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.language.Demand;
+import org.larkspur.language.Progress;
+import org.larkspur.language.Rehearsal;
+import org.larkspur.language.Scenario;
+import org.larkspur.language.Script;
+import org.larkspur.language.Speculation;
+import org.larkspur.planner.approval.Repertoire;
+import org.larkspur.planner.cost.CallSite;
+import org.larkspur.planner.cost.GramDecision;
+import org.larkspur.planner.cost.GramFamily;
+import org.larkspur.planner.cost.GramPlace;
+import org.larkspur.planner.linear.Bilinear;
+import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.rewrite.FuseProducts;
+import org.larkspur.planner.rewrite.SeparateSites;
+import org.larkspur.planner.rewrite.SiteGroups;
+
+/** Takes each aggregate of a rehearsal down every route that a {@link PlannedRun} might choose for it. */
+public final class EveryPlan implements Repertoire {
+    private static final GramDecision REPLANNED = GramDecision.at(GramPlace.CENTRE);
+
+    private final Script script;
+    private final Map<String, Object> args;
+    private final Map<CallSite, GramDecision> planned = new HashMap<>();
+
+    /** @throws LarkspurException for whatever can be refused before a row is read */
+    public EveryPlan(Script script, Map<String, Object> args, Catalog catalog) {
+        this.script = script;
+        this.args = args;
+        DryRun typical = new DryRun(script.rehearse(args, catalog), new SiteGroups(catalog), Forcing.NONE);
+        for (GramFamily family : GramFamily.in(typical.forecast())) {
+            family.members().forEach(member -> planned.put(member, family.template()));
+        }
+    }
+
+    @Override
+    public boolean rehearse(Catalog catalog, Scenario scenario, Audience audience) {
+        SiteGroups groups = new SiteGroups(catalog);
+        Lowering rewriting = new Lowering(groups, false);
+        Lowering naive = new Lowering(groups, true);
+        FuseProducts fusing = new FuseProducts();
+        Map<Integer, Integer> turns = new HashMap<>();
+        Rehearsal rehearsal = script.rehearse(args, catalog, Speculation.ON, scenario);
+        try {
+            while (rehearsal.advance() instanceof Progress.Waiting(List<Demand> demands)) {
+                for (Demand demand : demands) {
+                    int turn = turns.merge(demand.line(), 1, Integer::sum);
+                    routes(rewriting, demand, fusing).forEach(fragment -> audience.sees(fragment, turn));
+                    naive.lower(demand).pieces().forEach(piece -> audience.sees(piece.fragment(), turn));
+                    Fragment asked = demand.fragment();
+                    demand.supply(Matrix.filled(asked.resultRows(), asked.resultCols(), 0));
+                }
+            }
+            return !rehearsal.endedEarly();
+        } catch (LarkspurException impossibleScenario) {
+            return false;
+        }
+    }
+
+    private List<Fragment> routes(Lowering lowering, Demand demand, FuseProducts fusing) {
+        Lowering.Lowered lowered = lowering.lower(demand);
+        List<Fragment> fragments = new ArrayList<>();
+        for (SeparateSites.Piece piece : lowered.pieces()) {
+            fragments.add(piece.fragment());
+            fragments.add(fusing.apply(piece.fragment()));
+        }
+        lowered.keptGram().ifPresent(match -> fragments.add(match.fragment()));
+        for (Coverage need : lowered.bilinear().map(Bilinear::needs).orElse(List.of())) {
+            for (GramDecision decision : List.of(REPLANNED, planned.getOrDefault(lowered.origin(), REPLANNED))) {
+                fragments.add(lowering.question(lowering.tableFor(decision, need), lowered.origin())
+                        .fragment());
+            }
+        }
+        return fragments;
+    }
+}

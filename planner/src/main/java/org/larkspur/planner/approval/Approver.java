@@ -1,0 +1,130 @@
+package org.larkspur.planner.approval;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.approval.Approval;
+import org.larkspur.algebra.approval.Spelling;
+import org.larkspur.algebra.approval.Subject;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.Rounding;
+import org.larkspur.language.Scenario;
+
+/**
+ * Drafts the approval of one script. It rehearses the script with loops of several lengths, down both arms of each
+ * branch, and with other placeholders each time. Whatever comes out the same in all of these is the script's own, and is
+ * bound. The rest depends on the data, and only its shape is.
+ */
+public final class Approver {
+    /** Enough for a carried vector to settle into its shape. */
+    private static final int[] LOOP_LENGTHS = {1, 2, 3, 4, 7};
+
+    /** A value that first appears later than this counts a loop's turns, and is left open. */
+    private static final int TURNS_BOUND = 32;
+
+    private static final int ERRATIC_SCENARIOS = 6;
+    private static final Rounding ASKEW = (value, magnitude) -> value + 0x1p-48 * magnitude;
+
+    private final Repertoire repertoire;
+    private final Catalog catalog;
+    private final List<Take> takes = new ArrayList<>();
+    private final Set<Lineage> bound = new HashSet<>();
+    private boolean branches;
+    private int seeds;
+
+    /** @param whole whether any rehearsal reached the script's end. If none did, a real run may be refused late. */
+    public record Draft(Approval approval, boolean whole) {}
+
+    /** A scenario may hold a random generator, so it is made anew for each rehearsal. */
+    private record Take(Catalog catalog, Supplier<Scenario> scenario) {}
+
+    private Approver(Repertoire repertoire, Catalog catalog) {
+        this.repertoire = repertoire;
+        this.catalog = catalog;
+    }
+
+    public static Draft draft(Subject subject, Repertoire repertoire, Catalog catalog) {
+        Approver approver = new Approver(repertoire, catalog);
+        approver.explore();
+        ShapeGrammar grammar = new ShapeGrammar(approver.bound);
+        boolean whole = false;
+        for (Take take : approver.takes) {
+            whole |= repertoire.rehearse(take.catalog, take.scenario.get(), (fragment, _) -> grammar.learn(fragment));
+        }
+        return new Draft(grammar.approval(subject), whole);
+    }
+
+    private void explore() {
+        exploreWith(_ -> {
+            branches = true;
+            return true;
+        });
+        if (branches) {
+            exploreWith(_ -> false);
+        }
+        for (int i = 0; i < ERRATIC_SCENARIOS; i++) {
+            int seed = ++seeds;
+            takes.add(new Take(catalog, () -> {
+                SplittableRandom random = new SplittableRandom(seed);
+                return new Scenario(seed, Rounding.NONE, 12, 1 + seed % 4, seed % 3, _ -> random.nextBoolean());
+            }));
+        }
+    }
+
+    /** Binds what stays the same while everything but the choice of arms changes. */
+    private void exploreWith(IntPredicate arms) {
+        List<Take> variants = new ArrayList<>();
+        for (int length : LOOP_LENGTHS) {
+            variants.add(take(catalog, Rounding.NONE, length, arms));
+        }
+        variants.add(take(catalog, ASKEW, 2, arms));
+        variants.add(take(grown(catalog), Rounding.NONE, 2, arms));
+        Set<Lineage> always = null;
+        for (Take variant : variants) {
+            Set<Lineage> seen = new HashSet<>();
+            boolean whole = repertoire.rehearse(variant.catalog, variant.scenario.get(), (fragment, turn) -> {
+                if (turn <= TURNS_BOUND) {
+                    note(fragment, seen);
+                }
+            });
+            if (always == null) {
+                always = seen;
+            } else if (whole || variant.catalog == catalog) {
+                always.retainAll(seen);
+            }
+        }
+        bound.addAll(always);
+        takes.addAll(variants);
+        takes.add(take(catalog, Rounding.NONE, 0, arms));
+    }
+
+    private Take take(Catalog datasets, Rounding rounding, int length, IntPredicate arms) {
+        Scenario scenario = new Scenario(++seeds, rounding, length, length, length - 1, arms);
+        return new Take(datasets, () -> scenario);
+    }
+
+    private static void note(Fragment fragment, Set<Lineage> seen) {
+        Spelling.broadcastOf(fragment).ifPresent(value -> seen.add(value.lineage()));
+        for (RowExpr node : RowExpr.inputsFirst(fragment.roots(), known -> seen.contains(known.lineage()))) {
+            seen.add(node.lineage());
+            Spelling.broadcastOf(node.op()).ifPresent(value -> seen.add(value.lineage()));
+        }
+    }
+
+    /** The number of rows is data too: an approval should outlast the next version. */
+    private static Catalog grown(Catalog catalog) {
+        return new Catalog(catalog.datasets().stream()
+                .flatMap(map -> map.holdings().stream())
+                .map(old -> new Holding(
+                        old.site(), old.dataset(), old.columns(), 3 * old.rows(), old.meanKey(), old.keys()))
+                .toList());
+    }
+}

@@ -1,0 +1,2 @@
+/** Learns from rehearsals which shapes of fragment a script can send, so that a site's owner can approve them. */
+package org.larkspur.planner.approval;

@@ -1,0 +1,65 @@
+package org.larkspur.site.policy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.approval.Approval;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.site.disk.JsonFile;
+import org.larkspur.site.gate.Verdict;
+
+/** The scripts that a policy admits: all, or those whose approvals it names. */
+public final class Approvals {
+    static final Approvals EVERYTHING = new Approvals(true, Map.of());
+    static final Approvals NOTHING = new Approvals(false, Map.of());
+
+    private final boolean everything;
+    private final Map<Lineage, ApprovedShapes> bySubject;
+
+    private Approvals(boolean everything, Map<Lineage, ApprovedShapes> bySubject) {
+        this.everything = everything;
+        this.bySubject = bySubject;
+    }
+
+    static Approvals in(List<Path> files) throws IOException {
+        Map<Lineage, ApprovedShapes> bySubject = new HashMap<>();
+        for (Path file : files) {
+            Approval approval = JsonFile.read(file, Approval.class);
+            bySubject.put(approval.subject().lineage(), new ApprovedShapes(approval));
+        }
+        return new Approvals(false, bySubject);
+    }
+
+    /** @param subject the lineage of a script with its arguments */
+    public boolean admit(Lineage subject) {
+        return everything || bySubject.containsKey(subject);
+    }
+
+    /**
+     * @param subject empty if the site has restarted since the attempt was opened. Any approval will then do, which
+     *     gives a coordinator nothing that it could not have had by opening another attempt.
+     * @return nothing if the fragment may run
+     */
+    public Optional<Verdict> objectionTo(Optional<Lineage> subject, Fragment fragment) {
+        if (everything) {
+            return Optional.empty();
+        }
+        ApprovedShapes.Fit best = subject.map(known -> Stream.ofNullable(bySubject.get(known)))
+                .orElseGet(() -> bySubject.values().stream())
+                .map(shapes -> shapes.fit(fragment))
+                .max(Comparator.naturalOrder())
+                .orElse(ApprovedShapes.Fit.NONE);
+        return switch (best) {
+            case APPROVED -> Optional.empty();
+            case UNKNOWN -> Optional.of(new Verdict.Forgotten());
+            case NONE -> Optional.of(new Verdict.Refused(Refusal.NOT_ADMITTED));
+        };
+    }
+}
