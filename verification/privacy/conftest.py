@@ -1,10 +1,10 @@
-"""One tapped cluster, on which every script is run once for each plan. The tests then examine what that left."""
+"""A tapped cluster, on which every script is run once for each plan, and another for the tests that leak on purpose."""
 
 import pytest
 
 from ..harness.cluster import running_cluster
 from . import people
-from .corpus import HOSTILE, LAWFUL
+from .corpus import HOSTILE, LAWFUL, UNIMPLEMENTED
 from .tap import tapped
 
 # The first round meets cold sites. The others follow the lawful scripts, which leave X'X in every cache.
@@ -17,13 +17,21 @@ PLANS = {
 }
 
 
-@pytest.fixture(scope="package")
-def cluster(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("privacy")
+def _people_cluster(folder):
     people.write(folder / "data")
     with running_cluster(folder / "run", folder / "data", rtt_ms=1) as running:
         yield running
         assert running.failed_audits() == {}
+
+
+@pytest.fixture(scope="package")
+def cluster(tmp_path_factory):
+    yield from _people_cluster(tmp_path_factory.mktemp("tapped"))
+
+
+@pytest.fixture(scope="package")
+def open_cluster(tmp_path_factory):
+    yield from _people_cluster(tmp_path_factory.mktemp("open"))
 
 
 @pytest.fixture(scope="package")
@@ -35,7 +43,7 @@ def tap(cluster):
 @pytest.fixture(scope="package")
 def outcomes(cluster, tap):
     """By script, and then by plan."""
-    scripts = [*HOSTILE.values(), *LAWFUL.values()]
+    scripts = [*HOSTILE.values(), *UNIMPLEMENTED.values(), *LAWFUL.values()]
     ended = {script.name: {} for script in scripts}
     for plan, force in PLANS.items():
         for script, outcome in zip(scripts, cluster.run_all([(each.text, {}) for each in scripts], force=force)):

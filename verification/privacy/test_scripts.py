@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from .corpus import HOSTILE, LAWFUL
+from .corpus import HOSTILE, LAWFUL, UNIMPLEMENTED
 from .people import SIZES, column
 from .search import values_in
 
@@ -16,6 +16,11 @@ def test_a_hostile_script_is_refused_with_a_privacy_code(outcomes, name):
         if outcome.code not in HOSTILE[name].codes or outcome.outputs
     }
     assert not wrong
+
+
+@pytest.mark.parametrize("name", UNIMPLEMENTED)
+def test_a_hostile_script_that_cannot_run_fails(outcomes, name):
+    assert {outcome.code for outcome in outcomes[name].values()} <= {"UNSUPPORTED", "TOO_FEW_ROWS"}
 
 
 @pytest.mark.parametrize("name", LAWFUL)

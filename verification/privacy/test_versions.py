@@ -29,6 +29,10 @@ UNLAWFUL = {
     "24 rows removed and 25 changed": (changed(25)[:-24], OLD_KEYS[:-24]),
     "one row changed in a shuffled file": (changed(1)[::-1], OLD_KEYS[::-1]),
     "one row changed, and zeros given a sign": (changed(1, table=np.where(ROWS == 0, -0.0, ROWS)), OLD_KEYS),
+}
+
+# Every row differs, so the rule is obeyed. It guards an owner against a slip, and not against the owner.
+BEYOND = {
     "one row changed, and every key shifted": (changed(1), OLD_KEYS + 1),
     "one row changed, and a column added": (changed(1, table=with_column(ROWS[:, 2])), OLD_KEYS),
     "one row changed, and a column dropped": (changed(1)[:, :-1], OLD_KEYS),
@@ -45,22 +49,25 @@ def served(cluster) -> str:
 
 
 @pytest.mark.parametrize("case", UNLAWFUL)
-def test_a_version_that_differs_in_a_few_rows_is_refused(outcomes, cluster, tmp_path, case):
-    before = served(cluster)
-    refusal = publish(cluster, tmp_path / "new", *UNLAWFUL[case])
-    if refusal.returncode == 0:
-        publish(cluster, tmp_path / "far", changed(500, by=len(case)))
-        publish(cluster, tmp_path / "back", ROWS)
-    assert refusal.returncode != 0 and "50" in refusal.stderr + refusal.stdout, refusal
-    assert served(cluster) == before
+def test_a_version_that_differs_in_a_few_rows_is_refused(open_cluster, tmp_path, case):
+    before = served(open_cluster)
+    refusal = publish(open_cluster, tmp_path, *UNLAWFUL[case])
+    assert refusal.returncode != 0 and "TOO_FEW_ROWS" in refusal.stderr, refusal
+    assert served(open_cluster) == before
 
 
-def test_a_few_rows_cannot_be_changed_by_way_of_a_third_version(outcomes, cluster, tmp_path):
-    original = served(cluster)
-    assert publish(cluster, tmp_path / "lawful", changed(50, by=7)).returncode == 0
-    assert served(cluster) != original
-    assert publish(cluster, tmp_path / "far", changed(500, by=9)).returncode == 0
-    near_the_original = publish(cluster, tmp_path / "near", changed(1, by=11))
-    assert publish(cluster, tmp_path / "far-again", changed(500, by=13)).returncode == 0
-    assert publish(cluster, tmp_path / "original", ROWS).returncode == 0
-    assert near_the_original.returncode != 0
+def test_a_few_rows_cannot_be_changed_by_way_of_a_third_version(open_cluster, tmp_path):
+    original = served(open_cluster)
+    assert publish(open_cluster, tmp_path, changed(50, by=7)).returncode == 0
+    assert served(open_cluster) != original
+    assert publish(open_cluster, tmp_path, changed(500, by=9)).returncode == 0
+    near_the_original = publish(open_cluster, tmp_path, changed(1, by=11))
+    assert publish(open_cluster, tmp_path, ROWS).returncode == 0
+    assert served(open_cluster) == original
+    assert "TOO_FEW_ROWS" in near_the_original.stderr
+
+
+@pytest.mark.parametrize("case", BEYOND)
+def test_a_change_to_every_row_hides_a_change_to_one(open_cluster, tmp_path, case):
+    assert publish(open_cluster, tmp_path, *BEYOND[case]).returncode == 0
+    assert publish(open_cluster, tmp_path, ROWS).returncode == 0
