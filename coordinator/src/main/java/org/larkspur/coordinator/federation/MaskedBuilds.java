@@ -1,6 +1,5 @@
 package org.larkspur.coordinator.federation;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,7 +35,11 @@ import org.slf4j.LoggerFactory;
 final class MaskedBuilds {
     private static final Logger LOG = LoggerFactory.getLogger(MaskedBuilds.class);
     private static final long SHELF_BYTES = 64L << 20;
-    private static final int MOST_AT_A_SITE = 20;
+
+    /** A site turns away what its buffers cannot hold, which wastes its peer's call. So builds wait their turn here. */
+    private static final int PLACES_AT_A_SITE = 20;
+
+    private static final int COLUMNS_IN_A_PLACE = 512;
     private static final int MOST_BUILDS = 4096;
 
     /** The sites log a build under the job that began it, with step numbers that no script reaches. */
@@ -165,13 +168,15 @@ final class MaskedBuilds {
 
     private void run(Build build, Pairing pairing, AttemptId first, AnalystId analyst) {
         // Room is taken in the order of the sites' names, so that no two builds can wait for each other.
-        List<Semaphore> held = new ArrayList<>();
+        Map<Semaphore, Integer> held = new HashMap<>();
         try {
-            for (SiteId site :
-                    pairing.parties().stream().map(Pairing.Party::site).sorted().toList()) {
-                Semaphore places = room.computeIfAbsent(site, _ -> new Semaphore(MOST_AT_A_SITE, true));
-                places.acquire();
-                held.add(places);
+            for (Pairing.Party party : pairing.parties().stream()
+                    .sorted(Comparator.comparing(Pairing.Party::site))
+                    .toList()) {
+                Semaphore places = room.computeIfAbsent(party.site(), _ -> new Semaphore(PLACES_AT_A_SITE, true));
+                int needed = 1 + 2 * (party.side().resultRows() / COLUMNS_IN_A_PLACE);
+                places.acquire(needed);
+                held.put(places, needed);
             }
             MaskedBuild.Outcome outcome = build(pairing, first, analyst);
             if (outcome instanceof MaskedBuild.Built(MomentTable table)) {

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
