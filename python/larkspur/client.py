@@ -42,7 +42,7 @@ def connect(
         urls = api.split(",") if isinstance(api, str) else api
         ca = ca or os.environ.get("LARKSPUR_CA")
     else:
-        cluster = _local_cluster(Path(folder or os.environ.get("LARKSPUR_DIR", "run")))
+        cluster = _local_cluster(Path(folder or os.environ.get("LARKSPUR_DIR") or "run"))
         urls, ca = cluster["api"], ca or cluster["ca"]
         token = token or cluster["tokens"].get(analyst or min(cluster["tokens"]))
     if not token:

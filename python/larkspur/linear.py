@@ -121,7 +121,8 @@ class LogisticRegression(_LinearModel):
 
     def predict_proba(self, X: ArrayLike) -> Matrix:
         scores = self._scores(X)
-        return np.exp(-np.logaddexp(0, np.column_stack([scores, -scores])))
+        probabilities: Matrix = np.exp(-np.logaddexp(0, np.column_stack([scores, -scores])))
+        return probabilities
 
     def predict(self, X: ArrayLike) -> NDArray[np.int64]:
         return (self._scores(X) > 0).astype(np.int64)
