@@ -49,9 +49,14 @@ class Usage:
 
 
 def machine_seconds() -> float:
-    """Of all cores, since the machine started. Time that a hypervisor took away counts as used."""
-    user, nice, system, _, _, interrupts, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
-    return (user + nice + system + interrupts + soft + stolen) / TICKS
+    """Of the cores that we may use, since the machine started. Time that a hypervisor took away counts as used."""
+    ours = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    ticks = 0
+    for name, *counts in map(str.split, Path("/proc/stat").read_text().splitlines()):
+        if name in ours:
+            user, nice, system, _, _, interrupts, soft, stolen = map(int, counts[:8])
+            ticks += user + nice + system + interrupts + soft + stolen
+    return ticks / TICKS
 
 
 def _cpu(cluster: Cluster) -> Counter:

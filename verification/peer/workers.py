@@ -85,7 +85,7 @@ class Workers:
 
     @contextmanager
     def running(self, rtt_ms: float, mbit: float, memory_share: float, options: list[str]):
-        """The workers divide this share of the machine's memory by their rows. Larkspur's sites have 64 MiB and 1 GiB."""
+        """The workers divide this share of the machine's memory by their rows."""
         routes = [
             {
                 "from": "coordinator",
