@@ -48,3 +48,18 @@ took, and does not count above 5% of the cores.
 **A known softness.** `0001` stacks the jobs of one cohort. Stacking all 80 over all rows, with masks, reads the data
 once an iteration instead of once a cohort. The benchmark prints the time of that pass; 300 times it is the figure
 that a still better expert would reach. For the unshared mix the gap is wide, since every stack there holds one job.
+
+## The peer's best setting
+
+`verification/peer` runs the same jobs on SystemDS through the same shaper. The shaper charges a round trip for each new
+connection, as a real link does, and SystemDS opens one for each request. The proxy of `0001` did not charge that.
+
+Federated instructions an iteration, from SystemDS's own statistics:
+
+| Script | Unchanged | Tuned, scores stay at the workers | Tuned, scores are gathered |
+|---|---|---|---|
+| Logistic on a cohort | 4, and the scores are gathered | 5 | 2 |
+| CG on a cohort | not counted | 1 | 1 |
+
+Gathering moves 16.8 MB each way an iteration on the stand-in, so which tuned form wins depends on the size. The command
+runs both and counts the better. The tuned scripts also spare SystemDS a copy of the data for each job's columns and cohort.
