@@ -1,10 +1,11 @@
 """NumPy's answer to a job, on exactly the editions that the job says it used."""
 
+import fcntl
 import hashlib
-import os
 import pickle
 from collections import defaultdict
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 from pathlib import Path
 
 import numpy as np
@@ -14,8 +15,7 @@ from ..benchmark.jobs import DENSE_COLUMNS, Design, Logistic, Pca, Ridge
 from .book import Book, Editions
 from .work import Model, Work
 
-BLOCK_ROWS = 512
-ROWS_A_TASK = 16 * BLOCK_ROWS
+BLOCK_ROWS = 256
 
 Question = tuple[Work, Editions]
 
@@ -24,39 +24,36 @@ _ARITHMETIC = b"".join((Path(__file__).parent / name).read_bytes() for name in (
 
 def answers(book: Book, questions: set[Question]) -> dict[Question, dict[str, np.ndarray]]:
     """Answers are kept beside the data, since every scenario runs the same burst."""
-    stacks = defaultdict(list)
-    singles = []
-    for work, editions in questions:
+    (book.folder / "answers").mkdir(exist_ok=True)
+    alike = defaultdict(list)
+    for work, editions in sorted(questions, key=repr):
         if not _file(book, (work, editions)).exists():
-            if isinstance(work, Model):
-                stacks[work.job.design.cohort, editions].append(work)
-            else:
-                singles.append((work, editions))
-
-    def alone(question: Question) -> None:
-        work, editions = question
-        _keep(book, question, work.answer({name: book.parts(name, editions) for name in work.datasets}))
-
-    def together(key: tuple[Cohort, Editions]) -> None:
-        for model, answer in _Rows(book, *key).fit(stacks[key], cores).items():
-            _keep(book, (model, key[1]), answer)
-
-    with ThreadPoolExecutor(book.size.cores) as cores, ThreadPoolExecutor(3) as cohorts:
-        list(cores.map(alone, singles))
-        list(cohorts.map(together, stacks))
+            alike[work.job.design.cohort if isinstance(work, Model) else work, editions].append(work)
+    # Processes, since threads that each make many small calls to NumPy only take turns.
+    with ProcessPoolExecutor(book.size.cores, get_context("spawn")) as cores:
+        largest_first = sorted(alike.items(), key=lambda item: -len(item[1]))
+        for task in [cores.submit(_work_out, book, works, *key) for key, works in largest_first]:
+            task.result()
     return {question: pickle.loads(_file(book, question).read_bytes()) for question in questions}
 
 
-def _file(book: Book, question: Question) -> Path:
+def _work_out(book: Book, works: list[Work], subject: Cohort | Work, editions: Editions) -> None:
+    """The trial beside this one may be asking the same, so they take turns."""
+    with open(_file(book, (subject, editions)).with_suffix(".lock"), "w") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        works = [work for work in works if not _file(book, (work, editions)).exists()]
+        if works and isinstance(subject, Cohort):
+            known = _Rows(book, subject, editions).fit(works)
+        else:
+            known = {work: work.answer({name: book.parts(name, editions) for name in work.datasets}) for work in works}
+        for work, answer in known.items():
+            file = _file(book, (work, editions))
+            file.with_suffix(".draft").write_bytes(pickle.dumps(answer))
+            file.with_suffix(".draft").replace(file)
+
+
+def _file(book: Book, question: tuple) -> Path:
     return book.folder / "answers" / hashlib.sha256(_ARITHMETIC + repr(question).encode()).hexdigest()[:32]
-
-
-def _keep(book: Book, question: Question, answer: dict) -> None:
-    file = _file(book, question)
-    file.parent.mkdir(exist_ok=True)
-    draft = file.with_suffix(f".{os.getpid()}")
-    draft.write_bytes(pickle.dumps(answer))
-    draft.replace(file)
 
 
 class _Rows:
@@ -76,11 +73,11 @@ class _Rows:
         self.means = self.gram[-1] / self.n
         self.covariance = (self.gram - self.n * np.outer(self.means, self.means)) / (self.n - 1)
 
-    def fit(self, models: list[Model], cores: Executor) -> dict[Model, dict]:
+    def fit(self, models: list[Model]) -> dict[Model, dict]:
         fitted = {model: self._ridge(model.job) for model in models if isinstance(model.job, Ridge)}
         fitted |= {model: self._pca(model.job) for model in models if isinstance(model.job, Pca)}
         stack = [model for model in models if isinstance(model.job, Logistic)]
-        return fitted | dict(zip(stack, self._logistic([model.job for model in stack], cores) if stack else []))
+        return fitted | dict(zip(stack, self._logistic([model.job for model in stack]) if stack else []))
 
     def _transform(self, design: Design) -> np.ndarray:
         identity = np.eye(DENSE_COLUMNS + 1)
@@ -100,17 +97,16 @@ class _Rows:
         values, vectors = np.linalg.eigh(t.T @ self.covariance @ t)
         return {"variances": values[::-1][: job.k], "components": vectors[:, ::-1][:, : job.k]}
 
-    def _logistic(self, jobs: list[Logistic], cores: Executor) -> list[dict]:
+    def _logistic(self, jobs: list[Logistic]) -> list[dict]:
         """All in step, so that they share each pass."""
         transforms = [self._transform(job.design) for job in jobs]
         betas = [np.zeros(t.shape[1]) for t in transforms]
         velocities, losses = list(betas), []
-        monitored = [job.monitored for job in jobs]
+        monitored = np.flatnonzero([job.monitored for job in jobs])
         for i in range(1, jobs[0].iterations + 1):
             points = [beta + job.nesterov * job.momentum * v for job, beta, v in zip(jobs, betas, velocities)]
             weights = np.array([t @ point for t, point in zip(transforms, points)])
-            tasks = range(0, self.n, ROWS_A_TASK)
-            sums = sum(cores.map(lambda start: self._gradients_and_losses(weights, monitored, start), tasks)) / self.n
+            sums = self._gradients_and_losses(weights, monitored) / self.n
             losses.append(sums[:, -1])
             for j, job in enumerate(jobs):
                 gradient = sums[j, :-1] @ transforms[j] + job.reg * points[j]
@@ -121,9 +117,9 @@ class _Rows:
             for job, beta, loss in zip(jobs, betas, np.array(losses).T)
         ]
 
-    def _gradients_and_losses(self, weights: np.ndarray, monitored: list[bool], start: int) -> np.ndarray:
+    def _gradients_and_losses(self, weights: np.ndarray, monitored: np.ndarray) -> np.ndarray:
         sums = np.zeros((len(weights), DENSE_COLUMNS + 2))
-        for first in range(start, min(start + ROWS_A_TASK, self.n), BLOCK_ROWS):
+        for first in range(0, self.n, BLOCK_ROWS):
             x, y = self.x[first : first + BLOCK_ROWS], self.defaults[first : first + BLOCK_ROWS]
             z = weights @ x.T
             sums[:, :-1] += (1 / (1 + np.exp(-z)) - y) @ x

@@ -19,6 +19,7 @@ from .watch import INTERMEDIATES, Watch, process_status
 
 RECOVERY_SECONDS = 120
 UNSYNCED_SECONDS = 2
+STUTTERS = 40
 
 
 class Saboteur:
@@ -60,6 +61,15 @@ class Saboteur:
         fault = Fault(kind, node, ordered, time.time(), in_flight)
         self._record.faults.append(fault)
         return fault
+
+    def stutter(self, pause: Fault) -> None:
+        """Lets a paused node run for a millisecond at a time, so that what it has to say comes out far apart."""
+        pid = self._cluster.nodes[pause.node]["pid"]
+        for _ in range(STUTTERS):
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(0.001)
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.1)
 
     def lift(self, fault: Fault, disk="kept") -> None:
         """A node that was killed comes back on its own disk, or on an empty, old or corrupt one."""

@@ -59,10 +59,13 @@ def late_replies(stage: Stage) -> None:
     for _ in range(3):
         stage.await_round_trips(stage.carriers(10, 40), 5)
         deaths = [saboteur.strike("kill", site) for site in others]
+        # Time to answer the open step, so that the later tries need no pass and are answered one by one.
+        time.sleep(1)
         pause = saboteur.strike("pause", slow)
         for death in deaths:
             saboteur.lift(death)
             saboteur.await_site(death.node)
+        saboteur.stutter(pause)
         _hold(stage, pause, 0)
 
 

@@ -2,14 +2,16 @@
 
 import hashlib
 import json
+import math
 from collections import Counter, defaultdict
 from typing import Iterator
 
 from ..record import Order, Record
-from ..work import sites_of
+from ..work import Carrier, sites_of
 from .findings import Findings
 
 THRESHOLD = 50
+STEPS_BESIDE_THE_LOOP = 2
 BYTES_A_CELL_AT_MOST = 32
 BYTES_OF_ENVELOPE = 4096
 
@@ -101,7 +103,8 @@ class _Stamps:
         if self._receivers.setdefault((job, attempt), line["to"]) != line["to"]:
             self._findings.violate("one-attempt", f"attempt {attempt} of job {job} went to two coordinators")
         furthest = self._furthest.get((job, site), (0, 0))
-        if line["kind"] == "aggregate" and (attempt, step) < furthest:
+        # The reply to a try that was given up may lawfully come after that to the next step.
+        if line["kind"] == "aggregate" and (attempt, step + 1) < furthest:
             claim = "fenced" if attempt < furthest[0] else "carries-on"
             self._findings.violate(claim, f"line {line['seq']} of {site} goes back from {furthest} to {attempt, step}")
         self._furthest[job, site] = max(furthest, (attempt, step))
@@ -113,6 +116,7 @@ class _Stamps:
         """Every step of the attempt that counted needs one try that all of its sites answered."""
         job, attempt = order.job_id, order.result["attempt"]
         steps = self._tries[job, attempt]
+        self._check_that_it_carried_on(order, steps)
         for site in sites:
             if not any(site in answers for answers in steps.values()):
                 self._findings.violate("whole-log", f"{site} has no line for attempt {attempt} of {order}")
@@ -125,3 +129,9 @@ class _Stamps:
                 )
             elif step > 0 and not set.intersection(*answers.values()):
                 self._findings.violate("one-attempt", f"no try of step {step} of {order} was answered by all its sites")
+
+    def _check_that_it_carried_on(self, order: Order, steps: dict) -> None:
+        """A job that went back to its start would ask its steps again under new numbers."""
+        iterations = order.work.iterations if isinstance(order.work, Carrier) else math.inf
+        if max(steps, default=0) > iterations + STEPS_BESIDE_THE_LOOP:
+            self._findings.violate("carries-on", f"{order} took {max(steps)} steps for {iterations} iterations")

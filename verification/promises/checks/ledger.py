@@ -55,8 +55,8 @@ def _check_end(record: Record, order: Order, findings: Findings) -> None:
         findings.violate("every-job-ends", f"{order} is still {last.get('state')}: {last.get('waiting_for')}")
     elif not order.completed and not _may_fail(record, order):
         findings.violate("explained-failure", f"{order} failed with {order.result.get('error')}")
-    elif order.result["attempt"] > 1 and not any(fault.node.startswith("coordinator") for fault in record.faults):
-        findings.violate("first-attempt", f"{order} took {order.result['attempt']} attempts, though only sites failed")
+    elif order.result["attempt"] > 1 and not _met_coordinator_fault(record, order):
+        findings.violate("first-attempt", f"{order} took {order.result['attempt']} attempts, with no leader harmed")
 
 
 def _may_fail(record: Record, order: Order) -> bool:
@@ -65,4 +65,13 @@ def _may_fail(record: Record, order: Order) -> bool:
         order.code == "SITE_UNREACHABLE"
         or (order.code == "CANCELLED" and order.cancelled)
         or (order.code == "TOO_FEW_ROWS" and isinstance(order.work, Probe))
+    )
+
+
+def _met_coordinator_fault(record: Record, order: Order) -> bool:
+    return any(
+        fault.node.startswith("coordinator")
+        and fault.ordered < order.ending.received
+        and order.placed < fault.recovered
+        for fault in record.faults
     )
