@@ -12,7 +12,7 @@ import jdk.incubator.vector.DoubleVector;
  * rows go by. The blocks are unrolled by hand, since the compiler keeps only named vectors in registers.
  */
 public final class ColumnProducts {
-    /** The columns in a strip. A panel's stride is a multiple of it. */
+    /** The columns in a strip, unless registers are few. */
     static final int STRIP = 5 * LANES;
 
     private static final long STRIP_BYTES = (long) STRIP * Double.BYTES;
@@ -25,21 +25,30 @@ public final class ColumnProducts {
     /** Adds row {@code rows[i]}, times the i-th of each vector's weights, to its results, which are one a column. */
     public static void accumulate(RowPanel panel, int[] rows, int count, VectorStack stack) {
         int height = stack.height();
+        boolean narrow = Lanes.FEW_REGISTERS && height > 2;
+        int strip = narrow ? NarrowStrips.STRIP : STRIP;
         int end = stack.endCol();
-        int strips = Math.ceilDiv(end - stack.firstCol(), STRIP);
-        int start = Math.max(0, end - strips * STRIP);
+        int start = Math.max(0, end - Math.ceilDiv(end - stack.firstCol(), strip) * strip);
         int batch = height > VectorStack.TALLEST_BLOCK ? ROWS_IN_FIRST_CACHE : count;
         for (int from = 0; from < count; from += batch) {
             int to = Math.min(count, from + batch);
-            for (int col = start; col < end; col += STRIP) {
-                for (int j = 0; j < height; j += stack.blockAt(j)) {
-                    switch (stack.blockAt(j)) {
-                        case 1 -> stripByOne(panel, rows, from, to, col, stack, j);
-                        case 2 -> stripByTwo(panel, rows, from, to, col, stack, j);
-                        case 3 -> stripByThree(panel, rows, from, to, col, stack, j);
-                        default -> stripByFour(panel, rows, from, to, col, stack, j);
-                    }
+            for (int col = start; col < end; col += strip) {
+                if (narrow) {
+                    NarrowStrips.accumulate(panel, rows, from, to, col, stack);
+                } else {
+                    accumulate(panel, rows, from, to, col, stack);
                 }
+            }
+        }
+    }
+
+    private static void accumulate(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack) {
+        for (int j = 0; j < stack.height(); j += stack.blockAt(j)) {
+            switch (stack.blockAt(j)) {
+                case 1 -> stripByOne(panel, rows, from, to, col, stack, j);
+                case 2 -> stripByTwo(panel, rows, from, to, col, stack, j);
+                case 3 -> stripByThree(panel, rows, from, to, col, stack, j);
+                default -> stripByFour(panel, rows, from, to, col, stack, j);
             }
         }
     }

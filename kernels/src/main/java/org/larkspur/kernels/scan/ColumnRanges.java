@@ -23,6 +23,12 @@ public final class ColumnRanges {
         Arrays.fill(greatest, Double.NEGATIVE_INFINITY);
     }
 
+    public static ColumnRanges of(RowPanel panel, int[] rows, int count) {
+        ColumnRanges ranges = new ColumnRanges(panel.cols());
+        ranges.add(panel, rows, count);
+        return ranges;
+    }
+
     public void add(RowPanel panel, int[] rows, int count) {
         for (int col = 0; col < least.length; col += LANES) {
             add(panel, rows, count, col);

@@ -13,6 +13,10 @@ public final class Lanes {
     static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
     static final int LANES = SPECIES.length();
 
+    /** Before AVX-512, an x86 has sixteen vector registers. Other processors have thirty-two. */
+    static final boolean FEW_REGISTERS =
+            LANES < 8 && System.getProperty("os.arch").matches("amd64|x86.*");
+
     private Lanes() {}
 
     /** The length rounded up to whole vectors. */

@@ -33,7 +33,9 @@ public final class RowPanel implements AutoCloseable {
 
     /** The length of the vectors that go with a panel of so many columns. */
     public static int strideFor(int cols) {
-        return Math.ceilDiv(cols, ColumnProducts.STRIP) * ColumnProducts.STRIP;
+        // Two strips of short vectors are whole narrow strips too, and whole cache lines.
+        int whole = Lanes.FEW_REGISTERS ? 2 * ColumnProducts.STRIP : ColumnProducts.STRIP;
+        return Math.ceilDiv(cols, whole) * whole;
     }
 
     /** Makes ready for rows of another width. What the panel held is lost. */

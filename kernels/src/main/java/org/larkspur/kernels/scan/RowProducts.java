@@ -26,8 +26,16 @@ public final class RowProducts {
             int height = stack.blockAt(j);
             int from = stack.from(j, j + height);
             int to = stack.to(j, j + height);
-            for (int k = 0; k < height; k++) {
-                panel.packWeights(k, stack.weights[j + k], from, to);
+            boolean narrow = Lanes.FEW_REGISTERS && height > 2;
+            int last = j + height - 1;
+            for (int k = 0; k < (narrow ? VectorStack.TALLEST_BLOCK : height); k++) {
+                panel.packWeights(k, stack.weights[Math.min(j + k, last)], from, to);
+            }
+            if (narrow) {
+                for (int i = 0; i < count; i += 2) {
+                    twoByFour(panel, rows, i, from, to - from, stack.results, j, last);
+                }
+                continue;
             }
             for (int i = 0; i < count; i += ROW_STEP) {
                 switch (height) {
@@ -92,6 +100,42 @@ public final class RowProducts {
         out[j + 3][i + 3] = d3.reduceLanes(ADD);
     }
 
+    /** Fits sixteen registers, for as long as it is not unrolled: the compiler leaves a loop that ends on != alone. */
+    private static void twoByFour(
+            RowPanel panel, int[] rows, int i, int from, int width, double[][] out, int j, int last) {
+        MemorySegment row0 = panel.window(rows[i], from);
+        MemorySegment row1 = panel.window(rows[i + 1], from);
+        MemorySegment weights = panel.packedWeights();
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector a0 = zero, a1 = zero;
+        DoubleVector b0 = zero, b1 = zero;
+        DoubleVector c0 = zero, c1 = zero;
+        DoubleVector d0 = zero, d1 = zero;
+        for (int col = 0; col != width; col += LANES) {
+            DoubleVector x0 = load(row0, col), x1 = load(row1, col);
+            DoubleVector w = loadPacked(weights, col, 0);
+            a0 = x0.fma(w, a0);
+            a1 = x1.fma(w, a1);
+            w = loadPacked(weights, col, 1);
+            b0 = x0.fma(w, b0);
+            b1 = x1.fma(w, b1);
+            w = loadPacked(weights, col, 2);
+            c0 = x0.fma(w, c0);
+            c1 = x1.fma(w, c1);
+            w = loadPacked(weights, col, 3);
+            d0 = x0.fma(w, d0);
+            d1 = x1.fma(w, d1);
+        }
+        out[j][i] = a0.reduceLanes(ADD);
+        out[j][i + 1] = a1.reduceLanes(ADD);
+        out[j + 1][i] = b0.reduceLanes(ADD);
+        out[j + 1][i + 1] = b1.reduceLanes(ADD);
+        out[j + 2][i] = c0.reduceLanes(ADD);
+        out[j + 2][i + 1] = c1.reduceLanes(ADD);
+        out[last][i] = d0.reduceLanes(ADD);
+        out[last][i + 1] = d1.reduceLanes(ADD);
+    }
+
     private static void fourByThree(RowPanel panel, int[] rows, int i, int from, int width, double[][] out, int j) {
         MemorySegment row0 = panel.window(rows[i], from);
         MemorySegment row1 = panel.window(rows[i + 1], from);
@@ -103,22 +147,25 @@ public final class RowProducts {
         DoubleVector b0 = zero, b1 = zero, b2 = zero, b3 = zero;
         DoubleVector c0 = zero, c1 = zero, c2 = zero, c3 = zero;
         for (int col = 0; col < width; col += LANES) {
-            DoubleVector x0 = load(row0, col), x1 = load(row1, col), x2 = load(row2, col), x3 = load(row3, col);
-            DoubleVector w = loadPacked(weights, col, 0);
-            a0 = x0.fma(w, a0);
-            a1 = x1.fma(w, a1);
-            a2 = x2.fma(w, a2);
-            a3 = x3.fma(w, a3);
-            w = loadPacked(weights, col, 1);
-            b0 = x0.fma(w, b0);
-            b1 = x1.fma(w, b1);
-            b2 = x2.fma(w, b2);
-            b3 = x3.fma(w, b3);
-            w = loadPacked(weights, col, 2);
-            c0 = x0.fma(w, c0);
-            c1 = x1.fma(w, c1);
-            c2 = x2.fma(w, c2);
-            c3 = x3.fma(w, c3);
+            DoubleVector a = loadPacked(weights, col, 0);
+            DoubleVector b = loadPacked(weights, col, 1);
+            DoubleVector c = loadPacked(weights, col, 2);
+            DoubleVector x = load(row0, col);
+            a0 = x.fma(a, a0);
+            b0 = x.fma(b, b0);
+            c0 = x.fma(c, c0);
+            x = load(row1, col);
+            a1 = x.fma(a, a1);
+            b1 = x.fma(b, b1);
+            c1 = x.fma(c, c1);
+            x = load(row2, col);
+            a2 = x.fma(a, a2);
+            b2 = x.fma(b, b2);
+            c2 = x.fma(c, c2);
+            x = load(row3, col);
+            a3 = x.fma(a, a3);
+            b3 = x.fma(b, b3);
+            c3 = x.fma(c, c3);
         }
         out[j][i] = a0.reduceLanes(ADD);
         out[j][i + 1] = a1.reduceLanes(ADD);
@@ -143,7 +190,7 @@ public final class RowProducts {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector a0 = zero, a1 = zero, a2 = zero, a3 = zero;
         DoubleVector b0 = zero, b1 = zero, b2 = zero, b3 = zero;
-        for (int col = 0; col < width; col += LANES) {
+        for (int col = 0; col != width; col += LANES) {
             DoubleVector x0 = load(row0, col), x1 = load(row1, col), x2 = load(row2, col), x3 = load(row3, col);
             DoubleVector w = loadPacked(weights, col, 0);
             a0 = x0.fma(w, a0);

@@ -21,13 +21,13 @@ public class ScanKernelBenchmark {
 
     private final Random random = new Random(1);
     private final double[][] cells = matrix(ROWS, COLS);
-    private final double[][] weights = matrix(16, COLS);
+    private final double[][] weights = matrix(16, RowPanel.strideFor(COLS));
     private final double[][] scores = matrix(16, ROWS);
-    private final double[][] sums = matrix(16, COLS);
+    private final double[][] sums = matrix(16, RowPanel.strideFor(COLS));
     private final double[] out = new double[ROWS];
     private final int[] rows = IntStream.range(0, ROWS).toArray();
     private final RowPanel panel = new RowPanel(ROWS);
-    private final RunningSums running = new RunningSums(COLS);
+    private final RunningSums running = new RunningSums(RowPanel.strideFor(COLS));
     private final ColumnRanges ranges = new ColumnRanges(COLS);
     private final Magnitudes magnitudes = new Magnitudes();
 

@@ -19,13 +19,14 @@ public final class SideEvidence {
         Arrays.setAll(varieties, _ -> new Variety(rules.threshold()));
     }
 
-    public void add(RowPanel panel, int[] panelRows, int count) {
+    /** @param ofTile the ranges of these very rows */
+    public void add(RowPanel panel, int[] panelRows, int count, ColumnRanges ofTile) {
         rows += count;
-        ranges.add(panel, panelRows, count);
+        ranges.merge(ofTile);
         for (int col = 0; col < varieties.length; col++) {
             Variety variety = varieties[col];
-            if (ranges.least(col) == ranges.greatest(col)) {
-                variety.add(ranges.least(col), count);
+            if (ofTile.least(col) == ofTile.greatest(col)) {
+                variety.add(ofTile.least(col), count);
             } else {
                 for (int i = 0; i < count && !variety.varied(); i++) {
                     variety.add(panel.get(panelRows[i], col), 1);

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.scan.ColumnProducts;
+import org.larkspur.kernels.scan.ColumnRanges;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.VectorStack;
 import org.larkspur.site.gate.Certificate;
@@ -16,6 +17,7 @@ import org.larkspur.site.gate.Rules;
 import org.larkspur.site.gate.SideEvidence;
 import org.larkspur.site.gate.StackedEvidence;
 import org.larkspur.site.memory.CohortName;
+import org.larkspur.site.store.Table;
 
 /** All the cells of {@code t(wide) %*% narrow}, at the speed of a matrix product, for the gate to clear by certificate. */
 final class StackedSum implements Summation {
@@ -181,6 +183,7 @@ final class StackedSum implements Summation {
                 RowPanel panel = tile.panel(wideValues.apply(tile), wide.panelCols());
                 ColumnProducts.accumulate(
                         panel, Tile.IN_ORDER, tile.count(), VectorStack.of(weights, batches, panel.cols()));
+                seen.add(panel, Tile.IN_ORDER, tile.count(), ColumnRanges.of(panel, Tile.IN_ORDER, tile.count()));
                 record(panel, Tile.IN_ORDER, tile.count());
             }
         }
@@ -188,11 +191,12 @@ final class StackedSum implements Summation {
         @Override
         public void complete(Tile tile) {
             if (wide instanceof WideSide.Folded(FoldedView view)) {
-                // The side's evidence will serve other jobs, so it is of all the table's columns.
-                RowPanel panel = seen == null
-                        ? tile.panel(view.table(), view.firstCol(), view.endCol())
-                        : tile.panel(view.table(), 0, wide.panelCols());
-                record(panel, tile.panelRows(), tile.count());
+                Table table = view.table();
+                if (seen != null) {
+                    // The side's evidence will serve other jobs, so it is of all the table's columns.
+                    seen.add(tile.panel(table, 0, table.cols()), tile.panelRows(), tile.count(), tile.ranges(table));
+                }
+                record(tile.panel(table, view.firstCol(), view.endCol()), tile.panelRows(), tile.count());
             }
         }
 
@@ -210,9 +214,6 @@ final class StackedSum implements Summation {
         }
 
         private void record(RowPanel panel, int[] rows, int count) {
-            if (seen != null) {
-                seen.add(panel, rows, count);
-            }
             for (int k = 0; k < stacks.length; k++) {
                 stacks[k].add(panel, rows, count, weights[k]);
             }

@@ -3,6 +3,7 @@ package org.larkspur.site.scan;
 import java.lang.foreign.MemorySegment;
 import java.util.stream.IntStream;
 import org.larkspur.kernels.scan.ColumnProducts;
+import org.larkspur.kernels.scan.ColumnRanges;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.RowProducts;
 import org.larkspur.kernels.scan.VectorStack;
@@ -13,8 +14,8 @@ import org.larkspur.site.store.Table;
  * until {@link #flush}, and are then taken together.
  */
 public final class Tile {
-    /** The most rows in a tile. */
-    public static final int ROWS = 256;
+    /** The most rows in a tile: 64, 128 or 256, so that some hundreds of columns fill less than half of the cache. */
+    public static final int ROWS = Math.clamp(Long.highestOneBit(SecondCache.bytes() / 8192), Long.SIZE, 256);
 
     static final int WORDS = ROWS / Long.SIZE;
 
@@ -30,6 +31,8 @@ public final class Tile {
     private Table stacked;
     private int count;
     private int earlier;
+    private Table ranged;
+    private ColumnRanges ranges;
 
     Tile(TileCache cache) {
         this.cache = cache;
@@ -55,6 +58,7 @@ public final class Tile {
         }
         count = found;
         earlier = before;
+        ranged = null;
         products.clear();
         sums.clear();
     }
@@ -92,6 +96,15 @@ public final class Tile {
     /** Some columns of the table's rows, as {@link PanelLayout} has them, at {@link #panelRows}. */
     RowPanel panel(Table table, int firstCol, int endCol) {
         return cache.panel(table, members, firstCol, endCol);
+    }
+
+    /** The ranges of all the table's columns on these rows, found once for the riders that all start together. */
+    ColumnRanges ranges(Table table) {
+        if (ranged != table) {
+            ranges = ColumnRanges.of(panel(table, 0, table.cols()), panelRows, count);
+            ranged = table;
+        }
+        return ranges;
     }
 
     int[] panelRows() {

@@ -24,6 +24,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.gate.Cleared;
 import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.warmup.WarmUp;
 
 /**
  * One lender in a burst: logistic jobs with their own columns, on cohorts of Zipf popularity (or one each), each sending its next
@@ -53,6 +54,8 @@ public final class ScanBenchmark {
 
     public static void main(String[] args) throws IOException, InterruptedException {
         int[] given = Arrays.stream(args).mapToInt(Integer::parseInt).toArray();
+        WarmUp.run(Files.createTempDirectory("spill"));
+        System.out.printf("warmed up in %.1f processor seconds%n", processorSeconds());
         new ScanBenchmark(given[0], given[1]).run(given[2], given[3], given[4]);
     }
 
