@@ -32,7 +32,7 @@ final class TableFile implements AutoCloseable {
         Arena arena = Arena.ofShared();
         Optional<TableFile> file;
         try (FileChannel channel = FileChannel.open(path)) {
-            MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            MemorySegment bytes = plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
             file = Footer.of(bytes).map(footer -> new TableFile(path, edition, arena, bytes, footer));
         } catch (IOException e) {
             file = Optional.empty();
@@ -41,6 +41,17 @@ final class TableFile implements AutoCloseable {
             arena.close();
         }
         return file;
+    }
+
+    /**
+     * The same bytes with the same lifetime, in the class of segment that the kernels use. Once the JDK has seen two
+     * classes sliced, the compiler allocates every slice in the kernels' inner loops, which triples their cost.
+     */
+    @SuppressWarnings("restricted")
+    private static MemorySegment plain(MemorySegment mapped, Arena arena) {
+        return MemorySegment.ofAddress(mapped.address())
+                .reinterpret(mapped.byteSize(), arena, null)
+                .asReadOnly();
     }
 
     Footer footer() {
