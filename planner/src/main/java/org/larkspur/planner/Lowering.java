@@ -30,12 +30,13 @@ final class Lowering {
     private final boolean naive;
     private final RowMemo<RowTraits> traits = RowTraits.memo();
     private final PushFilter pushFilter = new PushFilter(traits);
-    private final HoistGram hoistGram = new HoistGram(traits);
+    private final HoistGram hoistGram;
     private final SeparateSites separateSites;
 
     Lowering(SiteGroups groups, boolean naive) {
         this.groups = groups;
         this.naive = naive;
+        this.hoistGram = new HoistGram(traits, groups);
         this.separateSites = new SeparateSites(groups);
     }
 
@@ -150,6 +151,10 @@ final class Lowering {
 
     private Optional<Bilinear> bilinearOf(Lowered illegal) {
         return hoistGram.apply(SplitFactors.apply(illegal.fragment, groups));
+    }
+
+    boolean isLocal(Fragment fragment) {
+        return groups.localize(fragment).isPresent();
     }
 
     private boolean isLocal(Coverage need) {

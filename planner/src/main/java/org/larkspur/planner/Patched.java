@@ -23,7 +23,8 @@ record Patched(Route.Central central, List<GramTable> tables, List<Patch> patche
         List<GramTable> tables = central.order().tables();
         List<Patch> patches =
                 refusal.isPresent() ? List.of() : central.bilinear().patches(tables);
-        if (patches.isEmpty()) {
+        // A masked product lacks no cell, so a block of one is NaN only if the model is.
+        if (patches.isEmpty() || !patches.stream().allMatch(patch -> lowering.isLocal(patch.fragment()))) {
             central.demand().refuse(refusal.orElseGet(Patched::cancellation));
             return Optional.empty();
         }

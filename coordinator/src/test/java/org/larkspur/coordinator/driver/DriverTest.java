@@ -178,6 +178,61 @@ class DriverTest {
     }
 
     @Test
+    void twoDatasetsOfDifferentLengthsDoNotShareACountOfRows() throws InterruptedException {
+        consortium.atPartner("T", new Matrix(300, 2, random.doubles(600).toArray()));
+        everyAlternativeGivesThePooledAnswer(
+                "P = X * y + 1; T = read('T'); Q = T * T[,1] + mean(t(P) %*% P) / n; B = t(Q) %*% Q");
+    }
+
+    @Test
+    void aSmallDifferenceOfLargeColumnsKeepsItsDigits() throws InterruptedException {
+        double[] opened = random.doubles(ROWS, 1e9, 2e9).map(Math::rint).toArray();
+        consortium.atLenders("T", table(2, (row, col) -> opened[row] + col * random.nextInt(5)));
+        consortium.atLenders("closed", table(1, (row, _) -> opened[row] + random.nextInt(5)));
+        for (String closed : List.of("T[,2]", "read('closed')")) {
+            everyAlternativeGivesThePooledAnswer(
+                    "T = read('T'); D = (" + closed + " - T[,1]) / 60; B = t(cbind(d, 1 - d)) %*% cbind(D, 2 * D)");
+        }
+    }
+
+    @Test
+    void aMaskHidesNoMissingValueFromATestForIt() throws InterruptedException {
+        consortium.atLenders("N", table(2, (row, _) -> row % 3 == 0 ? Double.NaN : random.nextGaussian()));
+        everyAlternativeGivesThePooledAnswer("B = colSums(is.nan(read('N') * (y > 0)))");
+        everyAlternativeGivesThePooledAnswer("B = colSums(ifelse(read('N') * (y > 0), 2, 0))");
+    }
+
+    @Test
+    void aJoinedModelGivesThePooledAnswer() throws InterruptedException {
+        consortium.optingIn();
+        for (String joined : List.of("X = cbind(X, Z)", "X = cbind(Z - colMeans(Z), X[,2:5]); y = y - Z[,1]")) {
+            String script = joined + "\n" + CG.replace("PRODUCT", "t(X) %*% (X %*% p)");
+            assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-11);
+        }
+    }
+
+    @Test
+    void aJoinedModelThatIsNotFiniteIsRefusedByName() {
+        consortium.optingIn();
+        assertFails("J = cbind(X, Z); B = t(J) %*% (J %*% matrix(0 / 0, 11, 1))", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    /** The linear forms of all its steps would hold twenty billion coefficients. */
+    @Test
+    void aLongRecipeOfWideProductsIsPlannedInBoundedMemory() {
+        consortium.atLenders("W", table(400, (_, _) -> 1));
+        String script = """
+                V = read('W') %*% matrix(1, 400, 2500)
+                for (i in 1:20000) { V = V * 1.00001 }
+                B = colSums(V)
+                """;
+        assertThat(new Driver(consortium)
+                        .explain(submission(script), RunOptions.DEFAULT)
+                        .operators())
+                .isNotEmpty();
+    }
+
+    @Test
     void aResultThatIsNotFiniteIsRefused() {
         assertFails("B = colSums(X) / 0", ErrorCode.NUMERICALLY_UNSTABLE);
     }

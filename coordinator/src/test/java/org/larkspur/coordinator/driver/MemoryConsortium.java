@@ -16,6 +16,7 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
@@ -41,6 +42,7 @@ final class MemoryConsortium implements Consortium {
     private final Map<DatasetName, Matrix> pooled = new HashMap<>();
     private final Map<SiteId, Map<DatasetName, Matrix>> sites = new TreeMap<>();
     private final List<Holding> holdings = new ArrayList<>();
+    private final Map<SiteId, MaskedTerms> optIns = new HashMap<>();
 
     final Map<SiteId, Map<Lineage, RowExpr>> kept = new HashMap<>();
     final Map<SiteId, List<Fragment>> received = new HashMap<>();
@@ -59,7 +61,12 @@ final class MemoryConsortium implements Consortium {
 
     MemoryConsortium atPartner(String name, Matrix data) {
         pooled.put(new DatasetName(name), data);
-        hold(PARTNER, name, data, 0, ROWS);
+        hold(PARTNER, name, data, 0, data.rows());
+        return this;
+    }
+
+    MemoryConsortium optingIn() {
+        sites.keySet().forEach(site -> optIns.put(site, new MaskedTerms(Set.of("*"), site.equals(PARTNER), 1)));
         return this;
     }
 
@@ -83,7 +90,7 @@ final class MemoryConsortium implements Consortium {
 
     @Override
     public Catalog catalog() {
-        return new Catalog(holdings);
+        return new Catalog(holdings, optIns);
     }
 
     @Override
@@ -144,6 +151,9 @@ final class MemoryConsortium implements Consortium {
     }
 
     private Answer answer(SiteId site, Fragment fragment, Map<Lineage, RowExpr> before, Map<Lineage, RowExpr> held) {
+        if (!sites.get(site).keySet().containsAll(RowExpr.datasetsOf(fragment.roots()))) {
+            return maskedProduct((Fragment.Moments) fragment, site);
+        }
         Map<RowExpr, RowExpr> whole = new IdentityHashMap<>();
         List<RowExpr> recipe = RowExpr.inputsFirst(fragment.operands());
         largestRecipe = Math.max(largestRecipe, recipe.size());
@@ -166,6 +176,13 @@ final class MemoryConsortium implements Consortium {
         return partial instanceof MomentTable table
                 ? withholdRareCells((Fragment.Moments) plain, table, site)
                 : partial;
+    }
+
+    /** The partner answers for all the rows, and the lenders with zeros. */
+    private MomentTable maskedProduct(Fragment.Moments moments, SiteId site) {
+        MomentTable table = (MomentTable) PlainEvaluator.evaluate(moments, pooled);
+        Matrix zeros = Matrix.filled(moments.resultRows(), moments.resultCols(), 0);
+        return site.equals(PARTNER) ? table : new MomentTable(table.leftPivot(), table.rightPivot(), zeros);
     }
 
     private MomentTable withholdRareCells(Fragment.Moments moments, MomentTable table, SiteId site) {

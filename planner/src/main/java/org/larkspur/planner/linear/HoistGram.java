@@ -14,6 +14,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.planner.rewrite.Factors;
 import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
+import org.larkspur.planner.rewrite.SiteGroups;
 
 /** Recognizes the aggregates that follow from tables of moments. */
 public final class HoistGram {
@@ -22,9 +23,9 @@ public final class HoistGram {
     private final RowMemo<RowTraits> traits;
     private final LinearForms forms;
 
-    public HoistGram(RowMemo<RowTraits> traits) {
+    public HoistGram(RowMemo<RowTraits> traits, SiteGroups groups) {
         this.traits = traits;
-        this.forms = new LinearForms(traits);
+        this.forms = new LinearForms(traits, groups);
     }
 
     public Optional<Bilinear> apply(Fragment fragment) {

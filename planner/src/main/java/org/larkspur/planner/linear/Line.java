@@ -20,8 +20,12 @@ record Line(int[] index, double[] coef, double[] shift, double offset) {
         return new Line(new int[] {index}, new double[] {1}, new double[] {0}, 0);
     }
 
+    boolean isUnscaled() {
+        return index.length == 1 && Math.abs(coef[0]) == 1;
+    }
+
     Line plus(double value) {
-        boolean bare = index.length == 1 && Math.abs(coef[0]) == 1 && shift[0] == 0 && offset == 0;
+        boolean bare = isUnscaled() && shift[0] == 0 && offset == 0;
         return bare
                 ? new Line(index, coef, new double[] {-value * coef[0]}, 0)
                 : new Line(index, coef, shift, offset + value);

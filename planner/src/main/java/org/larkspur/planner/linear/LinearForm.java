@@ -37,6 +37,23 @@ record LinearForm(Map<Term, Line[]> terms, int cols) {
         return terms.size() == 1 && terms.containsKey(Term.CONSTANT);
     }
 
+    /** Whether it is some columns of one atom, none of them weighted or scaled. */
+    boolean isPlain() {
+        return terms.size() == 1
+                && terms.keySet().stream().allMatch(term -> term.weights().isEmpty())
+                && terms.values().stream().flatMap(Arrays::stream).allMatch(Line::isUnscaled);
+    }
+
+    long coefficients() {
+        long count = 0;
+        for (Line[] lines : terms.values()) {
+            for (Line line : lines) {
+                count += line.coef().length + 1;
+            }
+        }
+        return count;
+    }
+
     LinearForm select(int[] columns) {
         return rebuilt(columns.length, (_, lines, col) -> lines[columns[col]]);
     }

@@ -11,6 +11,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.planner.rewrite.Factors;
 import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
+import org.larkspur.planner.rewrite.SiteGroups;
 
 /** Finds the {@link LinearForm} of a row expression, where it has one. */
 final class LinearForms {
@@ -19,10 +20,13 @@ final class LinearForms {
     private static final long MOST_COEFFICIENTS = 1 << 20;
 
     private final RowMemo<RowTraits> traits;
-    private final RowMemo<Optional<LinearForm>> forms = new RowMemo<>(this::formOf);
+    private final SiteGroups groups;
+    private final RowMemo<Optional<LinearForm>> forms = new RowMemo<>(
+            this::formOf, form -> form.map(LinearForm::coefficients).orElse(0L));
 
-    LinearForms(RowMemo<RowTraits> traits) {
+    LinearForms(RowMemo<RowTraits> traits, SiteGroups groups) {
         this.traits = traits;
+        this.groups = groups;
     }
 
     Optional<LinearForm> of(RowExpr expr) {
@@ -51,7 +55,7 @@ final class LinearForms {
             case RowOp.Source _, RowOp.Unary _, RowOp.Fold _, RowOp.Choose _, RowOp.Keep _, RowOp.Recall _ ->
                 Optional.empty();
         };
-        return form.filter(LinearForms::isSmall)
+        return form.filter(found -> isSmall(found) && (forms.hasRoom() || found.isConstant()))
                 .or(() -> traits.of(node).fitted() ? Optional.empty() : Optional.of(LinearForm.atom(node)));
     }
 
@@ -60,8 +64,8 @@ final class LinearForms {
         Optional<LinearForm> left = first.map(form -> form.widenedTo(node.cols()));
         Optional<LinearForm> right = second.map(form -> form.widenedTo(node.cols()));
         return switch (function) {
-            case ADD -> left.flatMap(form -> right.map(form::plus));
-            case SUBTRACT -> left.flatMap(form -> right.map(LinearForm::negated).map(form::plus));
+            case ADD -> sum(node, left, right);
+            case SUBTRACT -> sum(node, left, right.map(LinearForm::negated));
             case MULTIPLY ->
                 scaled(function, left, right)
                         .or(() -> scaled(function, right, left))
@@ -75,6 +79,18 @@ final class LinearForms {
                                 .map(form -> form.weightedBy(List.of(RowExpr.ONE.zip(function, node.input(1))))));
             default -> Optional.empty();
         };
+    }
+
+    /**
+     * Two plain columns are added in the rows, where one site has both. A row's end less its start is exact, but the
+     * same difference of their sums may lose most of its digits, and alike in every twin.
+     */
+    private Optional<LinearForm> sum(RowExpr node, Optional<LinearForm> left, Optional<LinearForm> right) {
+        boolean inTheRows = !traits.of(node).fitted()
+                && left.filter(LinearForm::isPlain).isPresent()
+                && right.filter(LinearForm::isPlain).isPresent()
+                && groups.together(node.datasets());
+        return inTheRows ? Optional.empty() : left.flatMap(form -> right.map(form::plus));
     }
 
     private static Optional<LinearForm> scaled(BinaryOp function, Optional<LinearForm> form, Optional<LinearForm> by) {

@@ -37,14 +37,17 @@ public record TableKey(Cohort cohort, RowExpr left, RowExpr right, RowExpr weigh
         return new TableKey(cohort, left, left, weight);
     }
 
-    // The base dataset only says where to count the rows, and jobs that name another still share the table.
+    // The base dataset only says where to count the rows, so it matters only to a table that reads no dataset.
     @Override
     public boolean equals(Object other) {
         return other instanceof TableKey that
                 && left.equals(that.left)
                 && right.equals(that.right)
                 && weight.equals(that.weight)
-                && cohort.filters().equals(that.cohort.filters());
+                && cohort.filters().equals(that.cohort.filters())
+                && (!left.datasets().isEmpty()
+                        || cohort.base().equals(that.cohort.base())
+                        || !datasets().isEmpty());
     }
 
     @Override

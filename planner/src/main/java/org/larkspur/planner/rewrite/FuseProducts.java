@@ -15,7 +15,8 @@ import org.larkspur.algebra.rows.RowOp;
  * one product however many iterations made it, and need not exist between passes at all.
  */
 public final class FuseProducts {
-    private final RowMemo<Sum> sums = new RowMemo<>(FuseProducts::sumOf);
+    private final RowMemo<Sum> sums =
+            new RowMemo<>(this::sumOf, sum -> sum.product == null ? 0 : sum.product.factor.values().length);
 
     public RowExpr apply(RowExpr expr) {
         return sums.of(expr).expr;
@@ -39,7 +40,7 @@ public final class FuseProducts {
      */
     private record Sum(RowExpr expr, Product product, Rest rest, boolean fused) {}
 
-    private static Sum sumOf(RowExpr node, List<Sum> inputs) {
+    private Sum sumOf(RowExpr node, List<Sum> inputs) {
         List<RowExpr> rewritten = inputs.stream().map(Sum::expr).toList();
         RowExpr plain = rewritten.equals(node.inputs()) ? node : node.with(rewritten);
         Optional<Sum> linear = switch (node.op()) {
@@ -59,7 +60,7 @@ public final class FuseProducts {
                 };
             default -> Optional.empty();
         };
-        return linear.orElseGet(() -> new Sum(plain, null, new Rest(plain, 1), false));
+        return linear.filter(_ -> sums.hasRoom()).orElseGet(() -> new Sum(plain, null, new Rest(plain, 1), false));
     }
 
     private static Optional<Sum> scaled(RowExpr plain, Sum sum, double by) {

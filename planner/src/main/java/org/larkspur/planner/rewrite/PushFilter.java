@@ -73,7 +73,7 @@ public final class PushFilter {
                         && !traits.of(operand).fitted());
     }
 
-    /** The filters outside which the node is zero. */
+    /** The filters outside which the node is zero or NaN. They do not pass through a test, which tells the two apart. */
     private Set<RowExpr> filtersOf(RowExpr node, List<Set<RowExpr>> inputs) {
         RowTraits own = traits.of(node);
         if (node.cols() == 1
@@ -86,8 +86,12 @@ public final class PushFilter {
             case RowOp.Select _, RowOp.Product _ -> inputs.getFirst();
             case RowOp.Concat _ -> common(inputs);
             case RowOp.Fold(RowFold function) -> function == RowFold.SUM ? inputs.getFirst() : Set.of();
-            case RowOp.Unary(UnaryOp function) -> function.apply(0) == 0 ? inputs.getFirst() : Set.of();
-            case RowOp.Choose _ -> node.input(2).equals(ZERO) ? union(inputs.get(0), inputs.get(1)) : Set.of();
+            case RowOp.Unary(UnaryOp function) ->
+                function.apply(0) == 0 && !function.isLogical() ? inputs.getFirst() : Set.of();
+            case RowOp.Choose _ ->
+                node.input(2).equals(ZERO)
+                        ? union(traits.of(node.input(0)).logical() ? inputs.get(0) : Set.of(), inputs.get(1))
+                        : Set.of();
             case RowOp.Binary(BinaryOp function) ->
                 switch (function) {
                     case MULTIPLY -> union(inputs.get(0), inputs.get(1));

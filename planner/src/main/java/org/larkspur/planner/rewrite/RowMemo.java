@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
 import org.larkspur.algebra.rows.RowExpr;
 
 /**
@@ -13,28 +14,46 @@ import org.larkspur.algebra.rows.RowExpr;
  */
 public final class RowMemo<T> {
     private static final int GENERATION = 256;
+    private static final long CELLS_OF_A_GENERATION = 2 << 20;
+    private static final long MOST_CELLS = 4 * CELLS_OF_A_GENERATION;
 
     private final BiFunction<RowExpr, List<T>, T> rule;
+    private final ToLongFunction<T> size;
     private Map<RowExpr, T> young = new HashMap<>();
     private Map<RowExpr, T> old = Map.of();
+    private long youngCells;
 
     /** @param rule is given a node and the results for its inputs, and never returns null */
     public RowMemo(BiFunction<RowExpr, List<T>, T> rule) {
+        this(rule, _ -> 0);
+    }
+
+    /** @param size the cells that a result holds, for results that can be large */
+    public RowMemo(BiFunction<RowExpr, List<T>, T> rule, ToLongFunction<T> size) {
         this.rule = rule;
+        this.size = size;
+    }
+
+    /** Nothing is forgotten on the way up one recipe, so a rule with large results must ask before it gives one. */
+    public boolean hasRoom() {
+        return youngCells < MOST_CELLS;
     }
 
     public T of(RowExpr root) {
         if (remembers(root)) {
             return young.get(root);
         }
-        if (young.size() > GENERATION) {
+        if (young.size() > GENERATION || youngCells > CELLS_OF_A_GENERATION) {
             old = young;
             young = new HashMap<>();
+            youngCells = 0;
         }
         for (RowExpr node : RowExpr.inputsFirst(List.of(root), this::remembers)) {
             List<T> inputs = new ArrayList<>(node.inputs().size());
             node.inputs().forEach(input -> inputs.add(young.get(input)));
-            young.put(node, rule.apply(node, inputs));
+            T result = rule.apply(node, inputs);
+            young.put(node, result);
+            youngCells += size.applyAsLong(result);
         }
         return young.get(root);
     }
