@@ -21,11 +21,14 @@ public final class Elementwise {
             case EXP -> exp(in, out, count);
             case LOG -> log(in, out, count);
             case SIGMOID -> sigmoid(in, out, count);
-            default -> {
-                for (int i = 0; i < count; i++) {
-                    out[i] = function.apply(in[i]);
-                }
-            }
+            default -> mapByDefinition(function, in, out, count);
+        }
+    }
+
+    /** Gives the same bits every time. The last bits of the vector functions change once they have been compiled. */
+    public static void mapByDefinition(UnaryOp function, double[] in, double[] out, int count) {
+        for (int i = 0; i < count; i++) {
+            out[i] = function.apply(in[i]);
         }
     }
 

@@ -26,8 +26,7 @@ public record Assignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment.
         if (work.fragments().size() != 1
                 || !(work.fragments().getFirst() instanceof Fragment.Moments side)
                 || !side.right().equals(RowExpr.ONE)
-                || RowExpr.inputsFirst(side.roots()).stream()
-                        .anyMatch(node -> node.op() instanceof RowOp.Keep || node.op() instanceof RowOp.Recall)
+                || !RowExpr.inputsFirst(side.roots()).stream().allMatch(Assignment::isRepeatable)
                 || deal.getSeed().size() != Masks.SEED_BYTES
                 || deal.getFirstRow() < 0
                 || deal.getRows() < 0
@@ -38,6 +37,13 @@ public record Assignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment.
         Stamp logged = new Stamp(
                 new AttemptId(new JobId(deal.getJob()), stamp.attempt().number()), stamp.step(), stamp.tryNumber());
         return new Assignment(stamp, new Purpose(step.analyst(), logged, step.version()), deal, side);
+    }
+
+    /** Masks cancel only if every pass sees the same bits. A product's sums are taken in no fixed order. */
+    private static boolean isRepeatable(RowExpr node) {
+        return !(node.op() instanceof RowOp.Keep
+                || node.op() instanceof RowOp.Recall
+                || node.op() instanceof RowOp.Product);
     }
 
     public SiteId peer() {

@@ -26,9 +26,14 @@ final class RowCompiler {
     /** What a cell of element-wise work costs, in the flops of a stacked product. */
     private static final int FLOPS_PER_CELL = 8;
 
+    interface Mapping {
+        void map(UnaryOp function, double[] in, double[] out, int count);
+    }
+
     private final Request request;
     private final CohortName cohort;
     private final RowGraph graph;
+    private final Mapping mapping;
     private final Registers registers = new Registers();
     private final Map<Value, Integer> registerOf = new IdentityHashMap<>();
     private final List<Step.Unbound> steps = new ArrayList<>();
@@ -38,7 +43,8 @@ final class RowCompiler {
     private long bufferBytes;
     private long scratchBytes;
 
-    RowCompiler(Request request, CohortName cohort, RowGraph graph) {
+    RowCompiler(Request request, CohortName cohort, RowGraph graph, Mapping mapping) {
+        this.mapping = mapping;
         this.graph = graph;
         this.request = request;
         this.cohort = cohort;
@@ -133,7 +139,7 @@ final class RowCompiler {
             case RowOp.Fold(RowFold function) ->
                 steps.add(r -> CellSteps.fold(function, r[in], node.input(0).cols(), r[out]));
             case RowOp.Unary(UnaryOp function) ->
-                steps.add(r -> tile -> Elementwise.map(function, r[in], r[out], tile.count() * cols));
+                steps.add(r -> tile -> mapping.map(function, r[in], r[out], tile.count() * cols));
             case RowOp.Binary(BinaryOp function) -> zip(value, function, out);
             case RowOp.Choose _ ->
                 overWidened(

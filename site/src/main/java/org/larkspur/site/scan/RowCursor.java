@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.Optional;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.store.Table;
 
@@ -28,7 +27,7 @@ public final class RowCursor implements AutoCloseable {
     RowCursor(Request request, DatasetName base, List<RowExpr> roots, long firstRow, long rows, ScanMeter meter) {
         Objects.checkFromIndexSize(firstRow, rows, request.table(base).rows());
         this.roots = roots;
-        this.program = RowProgram.compile(request, Cohort.allOf(base), roots);
+        this.program = RowProgram.repeatable(request, base, roots);
         this.frame = program.newFrame();
         this.meter = meter;
         this.next = firstRow;

@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.scan.Elementwise;
 import org.larkspur.site.gate.FilterEvidence;
 import org.larkspur.site.gate.Rules;
 
@@ -52,7 +54,16 @@ public final class RowProgram {
 
     /** @param alongside expressions whose values are not wanted, but whose keeps and filters are */
     public static RowProgram compile(Request request, Cohort cohort, List<RowExpr> roots, List<RowExpr> alongside) {
-        return new RowCompiler(request, request.nameOf(cohort), new RowGraph(request, roots, alongside)).compile(roots);
+        return new RowCompiler(
+                        request, request.nameOf(cohort), new RowGraph(request, roots, alongside), Elementwise::map)
+                .compile(roots);
+    }
+
+    /** For all the rows of a dataset. It is slower, but unless it has a product, every lap gives the same bits. */
+    static RowProgram repeatable(Request request, DatasetName base, List<RowExpr> roots) {
+        RowGraph graph = new RowGraph(request, roots, List.of());
+        return new RowCompiler(request, request.nameOf(Cohort.allOf(base)), graph, Elementwise::mapByDefinition)
+                .compile(roots);
     }
 
     public long flopsPerRow() {
