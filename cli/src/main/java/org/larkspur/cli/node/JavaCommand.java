@@ -29,6 +29,15 @@ public final class JavaCommand {
             "-XX:+PerfDisableSharedMem",
             "-XX:TrimNativeHeapInterval=5000");
 
+    /**
+     * The kernels slice a segment for each row, which is free only if the slice is inlined. Left to its profile, the
+     * compiler often decides against that, and the site then stays slow for life ({@code journal/0073}).
+     */
+    private static final List<String> INLINE_SLICES = List.of(
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=inline,jdk.internal.foreign.AbstractMemorySegmentImpl::asSlice*",
+            "-XX:CompileCommand=inline,jdk.internal.foreign.NativeMemorySegmentImpl::dup");
+
     private JavaCommand() {}
 
     public static List<String> site(Path file, SiteConfig config) throws IOException {
@@ -39,6 +48,7 @@ public final class JavaCommand {
         flags.add("-XX:ActiveProcessorCount=" + Math.max(2, config.scanThreads()));
         flags.add("-XX:CICompilerCount=2");
         flags.addAll(heap <= SMALL_HEAP ? List.of("-XX:+UseSerialGC", "-Xms192m", "-Xmn96m") : List.of("-XX:+UseG1GC"));
+        flags.addAll(INLINE_SLICES);
         flags.addAll(operatorFlags("LARKSPUR_SITE_JAVA_OPTIONS"));
         return command(flags, "site", "org.larkspur.site.SiteMain", file);
     }

@@ -44,8 +44,8 @@ final class TableFile implements AutoCloseable {
     }
 
     /**
-     * The same bytes with the same lifetime, in the class of segment that the kernels use. Once the JDK has seen two
-     * classes sliced, the compiler allocates every slice in the kernels' inner loops, which triples their cost.
+     * The same bytes with the same lifetime, in the class of segment that the kernels use. All slicing shares one call
+     * in the JDK, and a second class there would put a test of the class into every inner loop.
      */
     @SuppressWarnings("restricted")
     private static MemorySegment plain(MemorySegment mapped, Arena arena) {
