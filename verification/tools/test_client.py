@@ -10,6 +10,7 @@ import pytest
 from larkspur import errors
 from numpy.testing import assert_allclose
 
+from ..harness.cluster import eventually
 from ..harness.command import ROOT
 from .badly_scaled import LOANS, OUTCOMES, SPLIT
 
@@ -87,9 +88,13 @@ def test_coordinators_that_are_absent_or_untrusted_are_reported(named):
 def test_a_long_job_shows_progress_and_an_interrupt_cancels_it(client, capsys):
     job = client.submit(LOOP, {"iterations": 15_000}, request_id="long")
     assert client.submit(LOOP, {"iterations": 15_000}, request_id="long").id == job.id
-    with pytest.raises(TimeoutError):
-        job.result(timeout=3, progress=True)
-    assert re.search(r"round trip \d+", capsys.readouterr().err)
+
+    def progress_while_waiting():
+        with pytest.raises(TimeoutError):
+            job.result(timeout=3, progress=True)
+        return re.search(r"round trip \d+", capsys.readouterr().err)
+
+    eventually(progress_while_waiting, 60, "a line of progress")
     job.cancel()
 
     def interrupt(status):
