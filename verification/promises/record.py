@@ -75,6 +75,9 @@ class Order:
     def cancelled(self) -> bool:
         return any(exchange.method == "DELETE" for exchange in self.exchanges)
 
+    def met(self, fault: "Fault") -> bool:
+        return fault.ordered < self.ending.received and self.placed < fault.recovered
+
     def readings(self, output: str) -> list[Exchange]:
         return [each for each in self.exchanges if each.status == 200 and each.path.endswith(f"/outputs/{output}")]
 

@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-import math
 from collections import Counter, defaultdict
 from typing import Iterator
 
@@ -29,6 +28,7 @@ def check(record: Record, findings: Findings) -> None:
         if order.completed:
             stamps.check_result(order, sites_of(order.work, record.book))
             _check_rows_behind_result(record, order, findings)
+            _check_that_it_carried_on(record, order, stamps.last_step(order), findings)
     for site, complaint in record.failed_audits.items():
         findings.violate("whole-log", f"the audit of {site} says: {complaint}")
     findings.figures.append(
@@ -90,6 +90,15 @@ def _check_rows_behind_result(record: Record, order: Order, findings: Findings) 
             findings.violate("fifty-rows", f"{order} completed, though it rests on {rows} rows of {site}")
 
 
+def _check_that_it_carried_on(record: Record, order: Order, steps: int, findings: Findings) -> None:
+    """A site that has lost a vector may cost one step, in which it is told the recipe. Starting over costs many."""
+    if isinstance(order.work, Carrier):
+        sites = sites_of(order.work, record.book)
+        losses = sum(fault.node in sites and order.met(fault) for fault in record.faults)
+        if steps > order.work.iterations + STEPS_BESIDE_THE_LOOP + losses:
+            findings.violate("carries-on", f"{order} took {steps} steps for {order.work.iterations} iterations")
+
+
 class _Stamps:
     def __init__(self, findings: Findings):
         self._findings = findings
@@ -112,11 +121,13 @@ class _Stamps:
         if step > 0 and line["version"] is not None:
             self._versions[job, attempt, site].add(line["version"])
 
+    def last_step(self, order: Order) -> int:
+        return max(self._tries[order.job_id, order.result["attempt"]], default=0)
+
     def check_result(self, order: Order, sites: set[str]) -> None:
         """Every step of the attempt that counted needs one try that all of its sites answered."""
         job, attempt = order.job_id, order.result["attempt"]
         steps = self._tries[job, attempt]
-        self._check_that_it_carried_on(order, steps)
         for site in sites:
             if not any(site in answers for answers in steps.values()):
                 self._findings.violate("whole-log", f"{site} has no line for attempt {attempt} of {order}")
@@ -129,9 +140,3 @@ class _Stamps:
                 )
             elif step > 0 and not set.intersection(*answers.values()):
                 self._findings.violate("one-attempt", f"no try of step {step} of {order} was answered by all its sites")
-
-    def _check_that_it_carried_on(self, order: Order, steps: dict) -> None:
-        """A job that went back to its start would ask its steps again under new numbers."""
-        iterations = order.work.iterations if isinstance(order.work, Carrier) else math.inf
-        if max(steps, default=0) > iterations + STEPS_BESIDE_THE_LOOP:
-            self._findings.violate("carries-on", f"{order} took {max(steps)} steps for {iterations} iterations")

@@ -69,9 +69,4 @@ def _may_fail(record: Record, order: Order) -> bool:
 
 
 def _met_coordinator_fault(record: Record, order: Order) -> bool:
-    return any(
-        fault.node.startswith("coordinator")
-        and fault.ordered < order.ending.received
-        and order.placed < fault.recovered
-        for fault in record.faults
-    )
+    return any(fault.node.startswith("coordinator") and order.met(fault) for fault in record.faults)
