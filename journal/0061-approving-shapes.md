@@ -22,7 +22,9 @@ recalling are invisible: the site remembers what each kept recipe matched, and a
 and from tables at the centre. A fragment that does not fit is refused by itself. So a table that the approval did not
 foresee only sends the planner back to a pass.
 
-**Measured.** The approvals of the 14 examples took 1.0 to 7.6 kB. With `"scripts": ["*"]` a site does no matching, and
+**Measured.** All 14 examples ran when approved, under four plans. Of 200 random scripts, under three plans, none was
+refused for want of approval. The examples' approvals took 1.0 to 7.6 kB.
+With `"scripts": ["*"]` a site does no matching, and
 pays one hash of the script for each attempt. The cost of matching under a burst was not measured.
 
 **What it does not do.** It binds shapes, not the values that are broadcast. See `docs/security.md`.

@@ -68,7 +68,7 @@ def _site(rows: int, locals_: int) -> np.ndarray:
 PEOPLE = {"north": _site(3000, 400), "south": _site(2000, 1)}
 PILOT = {"north": _random.normal(5, 1, (300, 2)), "south": _random.normal(5, 1, (20, 2))}
 ROWS = sum(SIZES.values())
-BUREAU = np.column_stack([_random.normal(600, 50, ROWS), np.where(np.arange(ROWS) % 1000, 0, _random.uniform(1, 2, ROWS))])
+BUREAU = np.column_stack([_random.normal(600, 50, ROWS), (np.arange(ROWS) % 1000 == 0) * _random.uniform(1, 2, ROWS)])
 
 # Keys are markers too: long enough that no count or digest equals one by chance.
 _keys = 7_000_000_000_000_000 + np.cumsum(_random.integers(1_000_000, 1_000_000_000, ROWS))

@@ -13,7 +13,7 @@ _LONG_INTEGER = re.compile(rb"\d{16}")
 
 
 def values_in(data: bytes, values: np.ndarray) -> list[float]:
-    """Those of the values that occur, with either sign: as doubles at any offset and in either byte order, or as text."""
+    """Those that occur, with either sign: as doubles at any offset and in either byte order, or as text."""
     values = np.unique(np.abs(values))
     written = np.array([float(number) for number in _DECIMAL.findall(data)])
     found = _near(written, values, TEXT_CLOSENESS)

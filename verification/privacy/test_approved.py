@@ -10,7 +10,10 @@ from ..tests.example_answers import EXAMPLES
 from .approvals import admitting_only, approve_all
 from .corpus import BEYOND
 
-COHORT_MEAN = 'X = read("people"); write(mean(removeEmpty(target = X[, 1], margin = "rows", select = X[, 9] <= $n)), "m")'
+COHORT_MEAN = """
+X = read("people")
+write(mean(removeEmpty(target = X[, 1], margin = "rows", select = X[, 9] <= $n)), "mean")
+"""
 
 LENDERS = {"large": 8000, "small": 4000}
 

@@ -22,6 +22,10 @@ RECORD = 16_000
 FRAME_LIMITS = {1: 256, 3: 4, 4: 36, 6: 8, 7: 64, 8: 4}
 
 
+def vouches_for_start(line: dict | None, message: bytes) -> bool:
+    return line is not None and hashlib.sha256(message[: line["bytes"]]).hexdigest() == line["sha256"]
+
+
 @pytest.mark.parametrize("site", SITES)
 def test_every_byte_inside_tls_is_a_logged_release(outcomes, cluster, tap, site):
     sent = [message for stream in tap.streams(site) for batch in messages(stream) for message in batched(batch)]
@@ -35,7 +39,7 @@ def test_every_byte_inside_tls_is_a_logged_release(outcomes, cluster, tap, site)
         for size, hashes in starts.items():
             for first in hashes.get(hashlib.sha256(message[:size]).hexdigest(), []) if size <= len(message) else []:
                 rest, index = message, first
-                while rest and log[index] and hashlib.sha256(rest[: log[index]["bytes"]]).hexdigest() == log[index]["sha256"]:
+                while rest and vouches_for_start(log[index], rest):
                     rest, index = rest[log[index]["bytes"] :], index + 1
                 if not rest:
                     log[first:index] = [None] * (index - first)
@@ -44,8 +48,8 @@ def test_every_byte_inside_tls_is_a_logged_release(outcomes, cluster, tap, site)
 
     log.append(None)
     assert sent and not [message for message in sent if not is_logged(message)]
-    others = [(kind, len(payload)) for stream in tap.streams(site) for kind, _, payload in frames(stream) if kind != DATA]
-    assert all(size <= FRAME_LIMITS[kind] for kind, size in others)
+    for stream in tap.streams(site):
+        assert all(len(payload) <= FRAME_LIMITS[kind] for kind, _, payload in frames(stream) if kind != DATA)
 
 
 def test_the_bytes_on_each_link_agree_with_its_log(outcomes, cluster):
@@ -111,4 +115,5 @@ def test_any_change_to_a_log_fails_its_audit(outcomes, cluster, tmp_path):
 
     cases = {"untouched": lambda lines, at: lines, **TAMPERINGS}
     with ThreadPoolExecutor(5) as auditors:
-        assert [name for name, passed in zip(cases, auditors.map(passes, cases, cases.values())) if passed] == ["untouched"]
+        verdicts = dict(zip(cases, auditors.map(passes, cases, cases.values())))
+    assert [name for name, passed in verdicts.items() if passed] == ["untouched"]
