@@ -15,8 +15,6 @@ public final class ColumnProducts {
     /** The columns in a strip, unless registers are few. */
     static final int STRIP = 5 * LANES;
 
-    private static final long STRIP_BYTES = (long) STRIP * Double.BYTES;
-
     /** A tall stack goes over a strip several times, so it takes only as many rows as stay in the first cache. */
     private static final int ROWS_IN_FIRST_CACHE = 64;
 
@@ -82,12 +80,12 @@ public final class ColumnProducts {
         DoubleVector d3 = DoubleVector.fromArray(SPECIES, dSums, col3);
         DoubleVector d4 = DoubleVector.fromArray(SPECIES, dSums, col4);
         for (int i = from; i < to; i++) {
-            MemorySegment strip = cells.asSlice(panel.offsetOf(rows[i]) + (long) col * Double.BYTES, STRIP_BYTES);
-            DoubleVector x0 = load(strip, 0);
-            DoubleVector x1 = load(strip, LANES);
-            DoubleVector x2 = load(strip, 2 * LANES);
-            DoubleVector x3 = load(strip, 3 * LANES);
-            DoubleVector x4 = load(strip, 4 * LANES);
+            long row = panel.offsetOf(rows[i]);
+            DoubleVector x0 = load(cells, row, col);
+            DoubleVector x1 = load(cells, row, col1);
+            DoubleVector x2 = load(cells, row, col2);
+            DoubleVector x3 = load(cells, row, col3);
+            DoubleVector x4 = load(cells, row, col4);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);
@@ -156,12 +154,12 @@ public final class ColumnProducts {
         DoubleVector c3 = DoubleVector.fromArray(SPECIES, cSums, col3);
         DoubleVector c4 = DoubleVector.fromArray(SPECIES, cSums, col4);
         for (int i = from; i < to; i++) {
-            MemorySegment strip = cells.asSlice(panel.offsetOf(rows[i]) + (long) col * Double.BYTES, STRIP_BYTES);
-            DoubleVector x0 = load(strip, 0);
-            DoubleVector x1 = load(strip, LANES);
-            DoubleVector x2 = load(strip, 2 * LANES);
-            DoubleVector x3 = load(strip, 3 * LANES);
-            DoubleVector x4 = load(strip, 4 * LANES);
+            long row = panel.offsetOf(rows[i]);
+            DoubleVector x0 = load(cells, row, col);
+            DoubleVector x1 = load(cells, row, col1);
+            DoubleVector x2 = load(cells, row, col2);
+            DoubleVector x3 = load(cells, row, col3);
+            DoubleVector x4 = load(cells, row, col4);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);
@@ -214,12 +212,12 @@ public final class ColumnProducts {
         DoubleVector b3 = DoubleVector.fromArray(SPECIES, bSums, col3);
         DoubleVector b4 = DoubleVector.fromArray(SPECIES, bSums, col4);
         for (int i = from; i < to; i++) {
-            MemorySegment strip = cells.asSlice(panel.offsetOf(rows[i]) + (long) col * Double.BYTES, STRIP_BYTES);
-            DoubleVector x0 = load(strip, 0);
-            DoubleVector x1 = load(strip, LANES);
-            DoubleVector x2 = load(strip, 2 * LANES);
-            DoubleVector x3 = load(strip, 3 * LANES);
-            DoubleVector x4 = load(strip, 4 * LANES);
+            long row = panel.offsetOf(rows[i]);
+            DoubleVector x0 = load(cells, row, col);
+            DoubleVector x1 = load(cells, row, col1);
+            DoubleVector x2 = load(cells, row, col2);
+            DoubleVector x3 = load(cells, row, col3);
+            DoubleVector x4 = load(cells, row, col4);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);
@@ -256,12 +254,12 @@ public final class ColumnProducts {
         DoubleVector a3 = DoubleVector.fromArray(SPECIES, aSums, col3);
         DoubleVector a4 = DoubleVector.fromArray(SPECIES, aSums, col4);
         for (int i = from; i < to; i++) {
-            MemorySegment strip = cells.asSlice(panel.offsetOf(rows[i]) + (long) col * Double.BYTES, STRIP_BYTES);
-            DoubleVector x0 = load(strip, 0);
-            DoubleVector x1 = load(strip, LANES);
-            DoubleVector x2 = load(strip, 2 * LANES);
-            DoubleVector x3 = load(strip, 3 * LANES);
-            DoubleVector x4 = load(strip, 4 * LANES);
+            long row = panel.offsetOf(rows[i]);
+            DoubleVector x0 = load(cells, row, col);
+            DoubleVector x1 = load(cells, row, col1);
+            DoubleVector x2 = load(cells, row, col2);
+            DoubleVector x3 = load(cells, row, col3);
+            DoubleVector x4 = load(cells, row, col4);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);

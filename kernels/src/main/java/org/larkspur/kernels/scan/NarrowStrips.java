@@ -11,8 +11,6 @@ import jdk.incubator.vector.DoubleVector;
 final class NarrowStrips {
     static final int STRIP = 2 * LANES;
 
-    private static final long STRIP_BYTES = (long) STRIP * Double.BYTES;
-
     private NarrowStrips() {}
 
     /** Adds some rows to one strip of the sums of a stack of at least three. */
@@ -43,8 +41,8 @@ final class NarrowStrips {
         DoubleVector d0 = DoubleVector.fromArray(SPECIES, dSums, col);
         DoubleVector d1 = DoubleVector.fromArray(SPECIES, dSums, col1);
         for (int i = from; i < to; i++) {
-            MemorySegment strip = cells.asSlice(panel.offsetOf(rows[i]) + (long) col * Double.BYTES, STRIP_BYTES);
-            DoubleVector x0 = load(strip, 0), x1 = load(strip, LANES);
+            long row = panel.offsetOf(rows[i]);
+            DoubleVector x0 = load(cells, row, col), x1 = load(cells, row, col1);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);
@@ -82,8 +80,8 @@ final class NarrowStrips {
         DoubleVector c0 = DoubleVector.fromArray(SPECIES, cSums, col);
         DoubleVector c1 = DoubleVector.fromArray(SPECIES, cSums, col1);
         for (int i = from; i < to; i++) {
-            MemorySegment strip = cells.asSlice(panel.offsetOf(rows[i]) + (long) col * Double.BYTES, STRIP_BYTES);
-            DoubleVector x0 = load(strip, 0), x1 = load(strip, LANES);
+            long row = panel.offsetOf(rows[i]);
+            DoubleVector x0 = load(cells, row, col), x1 = load(cells, row, col1);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);

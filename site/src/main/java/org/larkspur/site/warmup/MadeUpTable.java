@@ -1,8 +1,18 @@
 package org.larkspur.site.warmup;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -22,15 +32,28 @@ final class MadeUpTable implements Table {
     private final Holding holding;
     private final MemorySegment cells;
 
-    MadeUpTable(String name, int cols) {
+    MadeUpTable(String name, int cols, Path folder) {
         List<String> columns =
                 IntStream.range(0, cols).mapToObj(col -> "c" + col).toList();
         holding = new Holding(new SiteId("nobody"), new DatasetName(name), columns, ROWS, 0, KeyDigest.EMPTY);
         SplittableRandom random = new SplittableRandom(cols);
         double[] values = new double[ROWS * cols];
         Arrays.setAll(values, cell -> flag(cell % cols) ? random.nextInt(4) / 3 : random.nextDouble(-1, 1));
-        cells = Arena.ofAuto().allocate((long) values.length * Double.BYTES, 64);
-        MemorySegment.copy(values, 0, cells, ValueLayout.JAVA_DOUBLE, 0, values.length);
+        cells = mapped(values, folder.resolve(name));
+    }
+
+    /** Mapped as real tables are: code compiled for another kind of memory would be thrown away at the first job. */
+    private static MemorySegment mapped(double[] values, Path file) {
+        try (FileChannel channel = FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
+            ByteBuffer bytes = ByteBuffer.allocate(values.length * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+            bytes.asDoubleBuffer().put(values);
+            while (bytes.hasRemaining()) {
+                channel.write(bytes);
+            }
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static boolean flag(int col) {

@@ -27,27 +27,32 @@ import org.larkspur.site.store.Snapshot;
  * tables of moments and stacked gradients through an evaluator of its own, so the site's caches and metrics see nothing.
  */
 public final class WarmUp {
-    private static final int ROUNDS = 12;
+    private static final int FRESH_ROUNDS = 12;
+    private static final int ROUNDS = 250;
+    private static final int THREADS = 2;
     private static final int COHORTS = 4;
     private static final int GRADIENTS_PER_COHORT = 7;
     private static final int THRESHOLD = 50;
     private static final long MEMORY_BYTES = 1 << 20;
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final MadeUpTable features = new MadeUpTable("features", 100);
-    private final MadeUpTable labels = new MadeUpTable("labels", 1);
+    private final MadeUpTable features;
+    private final MadeUpTable labels;
 
-    private WarmUp() {}
+    private WarmUp(Path folder) {
+        features = new MadeUpTable("features", 100, folder);
+        labels = new MadeUpTable("labels", 1, folder);
+    }
 
     /**
-     * Takes a few seconds of one core.
+     * Takes a few processor seconds.
      *
      * @return the last round's verdicts
      */
     public static List<Verdict> run(Path spillFolder) {
-        WarmUp warmUp = new WarmUp();
         List<Verdict> verdicts = List.of();
-        try (Evaluator evaluator = new Evaluator(1, MEMORY_BYTES, spillFolder)) {
+        try (Evaluator evaluator = new Evaluator(THREADS, MEMORY_BYTES, spillFolder)) {
+            WarmUp warmUp = new WarmUp(spillFolder);
             for (int round = 0; round < ROUNDS; round++) {
                 verdicts = warmUp.round(evaluator, round);
             }
@@ -55,13 +60,17 @@ public final class WarmUp {
         return verdicts;
     }
 
-    /** Each round has a version of its own, so that nothing comes from a cache. */
+    /**
+     * The first rounds have versions of their own, so that nothing comes from a cache. The rest are like the iterations
+     * of a descent, and every other one has a single cohort, whose short stacks share no sweep.
+     */
     private List<Verdict> round(Evaluator evaluator, int round) {
         Snapshot snapshot = new Snapshot(
-                new DataVersion("v" + round),
+                new DataVersion("v" + Math.min(round, FRESH_ROUNDS)),
                 Map.of(features.holding().dataset(), features, labels.holding().dataset(), labels));
         List<CompletableFuture<List<Verdict>>> steps = new ArrayList<>();
-        for (int cohort = 0; cohort < COHORTS; cohort++) {
+        int cohorts = round > FRESH_ROUNDS && round % 2 == 0 ? 1 : COHORTS;
+        for (int cohort = 0; cohort < cohorts; cohort++) {
             for (Fragment fragment : fragments(cohort(cohort), 1 + (round + cohort) % GRADIENTS_PER_COHORT)) {
                 AttemptId attempt = new AttemptId(new JobId("job-" + steps.size()), 1);
                 Work work = new Work(List.of(fragment), Set.of());

@@ -1,8 +1,16 @@
 package org.larkspur.site.scan;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -28,11 +36,22 @@ public final class MemoryTable implements Table {
         List<String> columns =
                 IntStream.range(0, values.cols()).mapToObj(col -> "c" + col).toList();
         holding = new Holding(new SiteId("site"), name, columns, values.rows(), 0, new KeyDigest(0, values.rows()));
-        cells = Arena.ofAuto().allocate((long) values.values().length * Double.BYTES, 64);
-        MemorySegment.copy(values.values(), 0, cells, ValueLayout.JAVA_DOUBLE, 0, values.values().length);
+        cells = mapped(values.values());
         statistics = IntStream.range(0, values.cols())
                 .mapToObj(col -> summarize(values, col))
                 .toList();
+    }
+
+    /** Mapped as real tables are, which changes the code that the compiler makes. */
+    private static MemorySegment mapped(double[] values) {
+        try (FileChannel file = FileChannel.open(Files.createTempFile("table", null), READ, WRITE, DELETE_ON_CLOSE)) {
+            MemorySegment cells =
+                    file.map(FileChannel.MapMode.READ_WRITE, 0, (long) values.length * Double.BYTES, Arena.ofAuto());
+            MemorySegment.copy(values, 0, cells, ValueLayout.JAVA_DOUBLE, 0, values.length);
+            return cells.asReadOnly();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public static Snapshot snapshot(String version, Map<DatasetName, Matrix> datasets) {
