@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -217,19 +218,26 @@ class DriverTest {
         assertFails("J = cbind(X, Z); B = t(J) %*% (J %*% matrix(0 / 0, 11, 1))", ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
-    /** The linear forms of all its steps would hold twenty billion coefficients. */
-    @Test
-    void aLongRecipeOfWideProductsIsPlannedInBoundedMemory() {
+    /** Were all kept that is known of each step, each of these would take gigabytes. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "V = read('W') %*% matrix(1, 400, 2500); for (i in 1:2000) { V = V * 1.00001 }",
+                "u = matrix(1, 1, 10000); R = y * u; V = (rowSums(abs(R)) + rowSums(sin(R)) + rowSums(cos(R))) %*% u"
+            })
+    void aHugeRecipeIsPlannedInBoundedMemory(String recipe) {
         consortium.atLenders("W", table(400, (_, _) -> 1));
-        String script = """
-                V = read('W') %*% matrix(1, 400, 2500)
-                for (i in 1:20000) { V = V * 1.00001 }
-                B = colSums(V)
-                """;
-        assertThat(new Driver(consortium)
-                        .explain(submission(script), RunOptions.DEFAULT)
-                        .operators())
+        Submission script = submission(recipe + "; B = colSums(V)");
+        assertThat(new Driver(consortium).explain(script, RunOptions.DEFAULT).operators())
                 .isNotEmpty();
+    }
+
+    @Test
+    void onlySoManyMasksBecomeFilters() throws InterruptedException {
+        String script = "for (i in 1:200) { X = X * (y > -i / 100) }; B = colSums(X)";
+        assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-12);
+        assertThat(consortium.received.get(MemoryConsortium.lender(3)))
+                .allSatisfy(fragment -> assertThat(fragment.cohort().filters()).hasSizeBetween(1, 32));
     }
 
     @Test

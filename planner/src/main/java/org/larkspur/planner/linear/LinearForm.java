@@ -54,6 +54,12 @@ record LinearForm(Map<Term, Line[]> terms, int cols) {
         return count;
     }
 
+    long mostColumnsInUse() {
+        return Math.min(
+                coefficients(),
+                terms.keySet().stream().mapToLong(term -> term.atom().cols()).sum());
+    }
+
     LinearForm select(int[] columns) {
         return rebuilt(columns.length, (_, lines, col) -> lines[columns[col]]);
     }

@@ -18,6 +18,7 @@ final class LinearForms {
     private static final int MOST_TERMS = 8;
     private static final int MOST_WEIGHTS = 8;
     private static final long MOST_COEFFICIENTS = 1 << 20;
+    private static final long LARGEST_FORM = 4 * MOST_COEFFICIENTS;
 
     private final RowMemo<RowTraits> traits;
     private final SiteGroups groups;
@@ -44,7 +45,8 @@ final class LinearForms {
                         : Optional.empty();
             case RowOp.Product(Matrix factor) ->
                 inputs.getFirst()
-                        .filter(_ -> factor.values().length <= MOST_COEFFICIENTS)
+                        .filter(input -> factor.values().length <= MOST_COEFFICIENTS
+                                && input.mostColumnsInUse() * factor.cols() <= LARGEST_FORM)
                         .map(input -> input.times(factor));
             case RowOp.Fold(RowFold function)
             when function == RowFold.SUM ->
@@ -61,8 +63,10 @@ final class LinearForms {
 
     private Optional<LinearForm> binary(
             BinaryOp function, RowExpr node, Optional<LinearForm> first, Optional<LinearForm> second) {
-        Optional<LinearForm> left = first.map(form -> form.widenedTo(node.cols()));
-        Optional<LinearForm> right = second.map(form -> form.widenedTo(node.cols()));
+        Optional<LinearForm> left =
+                first.map(form -> form.widenedTo(node.cols())).filter(LinearForms::isSmall);
+        Optional<LinearForm> right =
+                second.map(form -> form.widenedTo(node.cols())).filter(LinearForms::isSmall);
         return switch (function) {
             case ADD -> sum(node, left, right);
             case SUBTRACT -> sum(node, left, right.map(LinearForm::negated));
@@ -105,6 +109,7 @@ final class LinearForms {
 
     private static boolean isSmall(LinearForm form) {
         return form.terms().size() <= MOST_TERMS
+                && form.coefficients() <= LARGEST_FORM
                 && form.terms().keySet().stream()
                         .allMatch(term -> term.weights().size() <= MOST_WEIGHTS);
     }

@@ -26,6 +26,9 @@ public final class PushFilter {
     static final RowExpr ZERO = RowExpr.constant(0);
     private static final int COHORTS_REMEMBERED = 32;
 
+    /** Further masks stay weights. Each step of a recipe has a set of filters, so n masks would take n^2 of memory. */
+    private static final int MOST_FILTERS = 32;
+
     private final RowMemo<RowTraits> traits;
     private final RowMemo<Set<RowExpr>> filters = new RowMemo<>(this::filtersOf);
     private final Map<List<RowExpr>, RowMemo<RowExpr>> simplified = new HashMap<>();
@@ -123,7 +126,7 @@ public final class PushFilter {
     }
 
     private static Set<RowExpr> union(Set<RowExpr> some, Set<RowExpr> others) {
-        if (some.containsAll(others)) {
+        if (some.containsAll(others) || some.size() + others.size() > MOST_FILTERS) {
             return some;
         }
         Set<RowExpr> all = new HashSet<>(some);
