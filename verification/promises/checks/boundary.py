@@ -113,7 +113,10 @@ class _Stamps:
             self._findings.violate("one-attempt", f"attempt {attempt} of job {job} went to two coordinators")
         furthest = self._furthest.get((job, site), (0, 0))
         # The reply to a try that was given up may lawfully come after that to the next step.
-        if line["kind"] == "aggregate" and (attempt, step + 1) < furthest:
+        given_up = (attempt, step + 1) == furthest and line["try"] < max(
+            self._tries[job, attempt][step][site], default=0
+        )
+        if line["kind"] == "aggregate" and (attempt, step) < furthest and not given_up:
             claim = "fenced" if attempt < furthest[0] else "carries-on"
             self._findings.violate(claim, f"line {line['seq']} of {site} goes back from {furthest} to {attempt, step}")
         self._furthest[job, site] = max(furthest, (attempt, step))
