@@ -30,13 +30,17 @@ public final class JavaCommand {
             "-XX:TrimNativeHeapInterval=5000");
 
     /**
-     * The kernels slice a segment for each row, which is free only if the slice is inlined. Left to its profile, the
+     * The kernels take slices and vectors from small methods, which is free only if those are inlined. Left to its profile, the
      * compiler often decides against that, and the site then stays slow for life ({@code journal/0073}).
      */
     private static final List<String> INLINE_SLICES = List.of(
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=inline,jdk.internal.foreign.AbstractMemorySegmentImpl::asSlice*",
-            "-XX:CompileCommand=inline,jdk.internal.foreign.NativeMemorySegmentImpl::dup");
+            "-XX:CompileCommand=inline,jdk.internal.foreign.NativeMemorySegmentImpl::dup",
+            "-XX:CompileCommand=inline,org.larkspur.kernels.scan.Lanes::*",
+            "-XX:CompileCommand=inline,org.larkspur.kernels.scan.*::at",
+            "-XX:CompileCommand=inline,org.larkspur.kernels.scan.RowPanel::window",
+            "-XX:CompileCommand=inline,org.larkspur.kernels.scan.RowPanel::packedWeights");
 
     private JavaCommand() {}
 

@@ -52,6 +52,17 @@ public final class Elementwise {
         }
     }
 
+    /** Turns one row, which starts at {@code from} and needs no padding, into {@code scale * (cell - shift)}. */
+    public static void standardize(double[] cells, int from, double[] shifts, double[] scales) {
+        int whole = SPECIES.loopBound(shifts.length);
+        for (int j = 0; j < whole; j += LANES) {
+            at(cells, from + j).sub(at(shifts, j)).mul(at(scales, j)).intoArray(cells, from + j);
+        }
+        for (int j = whole; j < shifts.length; j++) {
+            cells[from + j] = (cells[from + j] - shifts[j]) * scales[j];
+        }
+    }
+
     /** {@code ifTrue} where the condition is not zero, and {@code ifFalse} elsewhere. */
     public static void choose(double[] condition, double[] ifTrue, double[] ifFalse, double[] out, int count) {
         for (int i = 0; i < count; i += LANES) {

@@ -3,6 +3,7 @@ package org.larkspur.kernels.scan;
 import static org.larkspur.kernels.scan.Lanes.LANES;
 import static org.larkspur.kernels.scan.Lanes.SPECIES;
 
+import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 
 /**
@@ -16,7 +17,7 @@ public final class RunningSums {
     private final double[] carries;
     private final double[] mass;
     private final double[] rawMass;
-    private final double[] hits;
+    private final long[] hits;
 
     public RunningSums(int stride) {
         batch = new double[stride];
@@ -24,7 +25,7 @@ public final class RunningSums {
         carries = new double[stride];
         mass = new double[stride];
         rawMass = new double[stride];
-        hits = new double[stride];
+        hits = new long[stride];
     }
 
     /** Where {@link ColumnProducts} adds the open batch's {@code cell * weight}. */
@@ -69,12 +70,11 @@ public final class RunningSums {
     }
 
     private void countHitsAndClear() {
-        DoubleVector zero = DoubleVector.zero(SPECIES);
-        DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
-        for (int col = 0; col < batch.length; col += LANES) {
-            at(hits, col).add(one.blend(zero, at(batch, col).eq(zero))).intoArray(hits, col);
-            zero.intoArray(batch, col);
+        for (int col = 0; col < batch.length; col++) {
+            long magnitude = Double.doubleToRawLongBits(batch[col]) & Long.MAX_VALUE;
+            hits[col] += -magnitude >>> (Long.SIZE - 1);
         }
+        Arrays.fill(batch, 0);
     }
 
     /** Adds the closed batches of other rows. */
@@ -103,7 +103,7 @@ public final class RunningSums {
 
     /** How many batches had a {@code cell * weight} that is not zero, at least. */
     public long hits(int col) {
-        return (long) hits[col];
+        return hits[col];
     }
 
     private static DoubleVector at(double[] values, int col) {

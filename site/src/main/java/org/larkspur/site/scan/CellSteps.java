@@ -24,11 +24,10 @@ final class CellSteps {
     }
 
     static Step gather(Table table, ColumnView view, double[] out) {
-        long rowBytes = (long) table.cols() * Double.BYTES;
         if (view.cols() == 1) {
             return tile -> gatherColumn(tile, table, view, 0, out);
         }
-        return tile -> gatherRows(tile, tile.cells(table), rowBytes, view, out);
+        return new GatherStep(table, view, out);
     }
 
     static void gatherColumn(Tile tile, Table table, ColumnView view, int col, double[] out) {
@@ -44,21 +43,6 @@ final class CellSteps {
         double shift = view.shifts()[col];
         for (int i = 0, count = tile.count(); i < count; i++) {
             out[i] = scale * (cells.get(CELL, rows[i] * rowBytes + offset) - shift);
-        }
-    }
-
-    private static void gatherRows(Tile tile, MemorySegment cells, long rowBytes, ColumnView view, double[] out) {
-        int[] columns = view.columns();
-        double[] shifts = view.shifts();
-        double[] scales = view.scales();
-        for (int i = 0; i < tile.count(); i++) {
-            long row = tile.rows()[i] * rowBytes;
-            int at = i * columns.length;
-            for (int j = 0; j < columns.length; j++) {
-                out[at + j] = columns[j] == ColumnView.CONSTANT
-                        ? scales[j]
-                        : scales[j] * (cells.get(CELL, row + (long) columns[j] * Double.BYTES) - shifts[j]);
-            }
         }
     }
 

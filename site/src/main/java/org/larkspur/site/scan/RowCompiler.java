@@ -73,7 +73,7 @@ final class RowCompiler {
         boolean scalar = cols == 1 && value.view != null && value.view.columns()[0] == ColumnView.CONSTANT;
         boolean stacked =
                 cols == 1 && value.split != null && value.split.folded().isPresent();
-        boolean inPlace = cols == 1 && value.view == null && cellByCell(value.node.op());
+        boolean inPlace = value.view == null && cellByCell(value);
         if (inPlace) {
             releaseInputs(value);
         }
@@ -102,8 +102,16 @@ final class RowCompiler {
     }
 
     /** Such a step may write over its inputs. All the riders' registers must fit in the cache beside the tile. */
-    private static boolean cellByCell(RowOp op) {
-        return op instanceof RowOp.Unary || op instanceof RowOp.Binary || op instanceof RowOp.Choose;
+    private boolean cellByCell(Value value) {
+        RowOp op = value.node.op();
+        return (op instanceof RowOp.Unary || op instanceof RowOp.Binary || op instanceof RowOp.Choose)
+                && (square(value) || value.inputs.stream().allMatch(input -> input.node.cols() == value.node.cols()));
+    }
+
+    private boolean square(Value value) {
+        return value.node.op() instanceof RowOp.Binary(BinaryOp function)
+                && function == BinaryOp.POWER
+                && constants.getOrDefault(registerOf.get(value.inputs.get(1)), 0.0) == 2;
     }
 
     private void releaseInputs(Value value) {
@@ -156,8 +164,7 @@ final class RowCompiler {
 
     private void zip(Value value, BinaryOp function, int out) {
         int cols = value.node.cols();
-        Double exponent = constants.get(registerOf.get(value.inputs.get(1)));
-        if (function == BinaryOp.POWER && exponent != null && exponent == 2) {
+        if (square(value)) {
             int in = registerOf.get(value.inputs.getFirst());
             steps.add(r -> tile -> Elementwise.zip(BinaryOp.MULTIPLY, r[in], r[in], r[out], tile.count() * cols));
         } else {

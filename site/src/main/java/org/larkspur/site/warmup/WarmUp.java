@@ -108,6 +108,9 @@ public final class WarmUp {
                 fragments.add(new Fragment.Sums(cohort, odds.map(UnaryOp.LOG).zip(BinaryOp.ADD, hinge)));
             }
         }
+        if (gradients == 1) {
+            fragments.add(new Fragment.Sums(cohort, standardized(x).zip(BinaryOp.POWER, RowExpr.constant(2))));
+        }
         return fragments;
     }
 
