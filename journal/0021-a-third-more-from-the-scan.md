@@ -18,7 +18,7 @@ figures on one line compare, and all are GFLOP a processor second.
 
 **The first line should have been the gain.** Its 4 by 4 block took 14 to 17 µs on a tile where a prototype took 6.
 With a start that it could not see, the compiler made a far slower loop; from 0 it took 7.8 µs, and with one address for
-the weights 6.0. Time a kernel in place, and not only as a prototype. One 40-byte slice a call still escapes to the heap.
+the weights 6.0. Time a kernel in place, and not only as a prototype. `0022` corrects a fault in this round.
 
 **What failed.**
 - Copying 16 rows at once, to keep more streams from memory open (`a5f6fa2`). Alone it took 325 ns a row against 413.
