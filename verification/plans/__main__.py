@@ -5,7 +5,7 @@ import math
 import statistics
 import sys
 import tempfile
-from collections import Counter
+from collections import Counter, deque
 from itertools import count
 from pathlib import Path
 
@@ -27,13 +27,16 @@ def median_seconds(api: Api, pair: Pair, repeats: int) -> dict[str, float]:
     """The plans take turns, after a round that warms the nodes. One that is refused or hopeless takes for ever."""
     plans = {CHOSEN: {}} | {value: force for force in pair.alternatives for value in force.values()}
     seconds = {name: [] for name in plans}
+    order = deque(plans.items())
     for _ in range(repeats + 1):
-        for name, force in plans.items():
+        for name, force in order:
             if seconds[name][1:2] == [math.inf]:
                 continue
             patience = 600 if name == CHOSEN else min(600, 1 + HOPELESS * seconds[CHOSEN][-1])
             outcome = api.run(pair.script, pair.args | {"limit": next(_limits)}, timeout=patience, force=force)
             seconds[name].append(outcome.seconds if outcome.completed else math.inf)
+        # The nodes are still getting faster, so no plan may always go first.
+        order.rotate(-1)
     return {name: statistics.median(runs[1:]) for name, runs in seconds.items()}
 
 
