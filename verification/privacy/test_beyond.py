@@ -1,4 +1,4 @@
-"""What exact answers cannot prevent. Each attack here obeys all seven rules, and works.
+"""What exact answers cannot prevent. Each attack here gets past the gate, and works.
 
 If one of these tests fails because the attack is refused, move its script to `scripts/` and mend `docs/security.md`.
 """

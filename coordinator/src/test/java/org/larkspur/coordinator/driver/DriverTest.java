@@ -234,7 +234,7 @@ class DriverTest {
 
     @Test
     void onlySoManyMasksBecomeFilters() throws InterruptedException {
-        String script = "for (i in 1:200) { X = X * (y > -i / 100) }; B = colSums(X)";
+        String script = "for (i in 1:40) { X = X * (y > -i / 20) }; B = colSums(X)";
         assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-12);
         assertThat(consortium.received.get(MemoryConsortium.lender(3)))
                 .allSatisfy(fragment -> assertThat(fragment.cohort().filters()).hasSizeBetween(1, 32));

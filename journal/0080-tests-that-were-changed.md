@@ -1,0 +1,25 @@
+# Tests that their authors changed
+
+A test that is changed must stay as strict, in the judgement of someone who did not change it.
+
+| Change | Verdict |
+|---|---|
+| `Simulation.settle` stops after six hops a tick | **As strict.** It was there at the file's first commit, so it was judged by taking it out. All 33 cases of `OutageTest`, `StampsTest` and `GatewayTest` passed, and none needed a seventh hop. It binds only jobs that never stop, whose test could not otherwise move the clock |
+| An empty group's mean is 0 in the reference (`03c636f`) | **As strict.** SystemDS's source returns a running mean that starts at 0. The reference had no finite answer for such a script, and now has one to match |
+| `d26d26b`: a scenario and the breaks | **Stricter.** A trial that breaks down still fails |
+| `191db64`: any coordinator fault in a trial excused a second attempt | **Weaker.** Undone in `213ff13`. Its other change, to the number of clusters at once, alters no trial |
+| `b33f64f`: process ids, and vectors in flight at each random fault | **Stricter.** The seed draws the same faults |
+| `213ff13`: any line may go back one step | **Weaker.** Since `d4dbeb9`, only the line of a try that had been given up may |
+| `213ff13`: late replies stutter, the broken gate also lies, and steps are counted | **Stricter** |
+| `f3f7d36`: the new count of steps allows one more for each site fault that the job met | **Right.** A replay costs one step (`0020`). It is looser than the bound that failed, and stricter than the first checker, which had none |
+
+## The privacy suite, since `bb27917`
+
+| Change | Verdict |
+|---|---|
+| Two clamps moved to `beyond/` | **They obey the rules as written.** Each summed vector has two common values, so it is not constant on all but a few rows. They do reveal a row. By `0018` the first would be refused if its mask were written as a cohort, so the line depends on spelling |
+| Three versions with new keys or another column count as lawful | **They obey rule 7 as written,** since every row differs. But adding a column while correcting one borrower is a likely slip, and is not caught |
+| The mean keys in `TableTest` and `RecoveryTest` | **As strict.** They are exact, and were worked out again by hand. The rounded mean stays within the keys' range |
+| `prod` over rows may fail as unsupported | **As strict** for privacy: it must still fail. It no longer tests the gate |
+| The lawful slice of a whole site was deleted | **Weaker.** `0004` allows that slice, and the engine refuses it. `0060` says so |
+| `size-of-tiny-dataset` is new in `beyond/` | **It does not obey rule 3.** A count of 20 rows is a cell with 20 contributors. The federation map needs it, and `docs/security.md` lists it |
