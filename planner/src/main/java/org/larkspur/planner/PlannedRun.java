@@ -125,6 +125,9 @@ public final class PlannedRun {
         List<Question> questions = order.missing().stream()
                 .map(table -> lowering.question(table, lowered.origin()))
                 .toList();
+        if (rounding != Rounding.NONE) {
+            bilinear.disturb(rounding);
+        }
         // If the gate withholds a cell, the sites have built their tables by then, and may as well use them.
         return Optional.of(new Route.Central(
                 lowered.demand(),

@@ -197,6 +197,16 @@ class DriverTest {
     }
 
     @Test
+    void digitsLostToTheCoefficientsOfExactTablesAreNoticed() throws InterruptedException {
+        double[] opened = random.doubles(ROWS, 1e9, 2e9).map(Math::rint).toArray();
+        consortium.atLenders("T", table(2, (row, col) -> opened[row] + col * random.nextInt(5)));
+        String script = "T = read('T'); D = T[,2] / 60 - T[,1] / 60; B = t(cbind(d, 1 - d)) %*% cbind(D, 2 * D)";
+        assertThatThrownBy(() -> run(script, new RunOptions(1e-9, Map.of("gram", "centre"))))
+                .hasMessageContaining("drift");
+        assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-12);
+    }
+
+    @Test
     void aMaskHidesNoMissingValueFromATestForIt() throws InterruptedException {
         consortium.atLenders("N", table(2, (row, _) -> row % 3 == 0 ? Double.NaN : random.nextGaussian()));
         everyAlternativeGivesThePooledAnswer("B = colSums(is.nan(read('N') * (y > 0)))");

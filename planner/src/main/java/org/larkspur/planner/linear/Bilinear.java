@@ -7,10 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.Rounding;
 import org.larkspur.planner.rewrite.Factors;
 
 /** An aggregate as {@code t(left) %*% right} over a cohort, with both sides linear in their atoms. */
@@ -54,6 +56,17 @@ public final class Bilinear {
                         blocks.add(block(cohort, l, leftLines, r, rightLines));
                     }
                 }));
+    }
+
+    /**
+     * Gives the coefficients a twin's rounding errors. Tables of whole numbers have none of their own, so digits that
+     * cancel between the terms would otherwise be lost alike in every run.
+     */
+    public void disturb(Rounding rounding) {
+        UnaryOperator<Line[]> disturbed = lines ->
+                Arrays.stream(lines).map(line -> line.disturbed(rounding)).toArray(Line[]::new);
+        blocks.replaceAll(block ->
+                new Block(block.needs, disturbed.apply(block.left), disturbed.apply(block.right), block.swapped));
     }
 
     /** The tables that it needs, one for each pair of terms. */

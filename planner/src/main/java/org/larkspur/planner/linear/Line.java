@@ -3,6 +3,7 @@ package org.larkspur.planner.linear;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.language.Rounding;
 
 /**
  * One column as a function of an atom's columns: the sum of {@code coef * (atom[index] - shift)}, plus an offset. The
@@ -36,6 +37,17 @@ record Line(int[] index, double[] coef, double[] shift, double offset) {
         double[] scaled = new double[coef.length];
         Arrays.setAll(scaled, i -> function.apply(coef[i], value));
         return new Line(index, scaled, shift, function.apply(offset, value));
+    }
+
+    /** Whole numbers are exact, and stay as they are. */
+    Line disturbed(Rounding rounding) {
+        double[] rounded = new double[coef.length];
+        Arrays.setAll(rounded, i -> disturbed(coef[i], rounding));
+        return new Line(index, rounded, shift, disturbed(offset, rounding));
+    }
+
+    private static double disturbed(double value, Rounding rounding) {
+        return value == Math.rint(value) ? value : rounding.disturb(value, Math.abs(value));
     }
 
     /** The sum of the lines, each times its weight. */
