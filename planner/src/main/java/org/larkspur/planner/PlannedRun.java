@@ -43,12 +43,18 @@ public final class PlannedRun {
     private long rounds;
     private boolean reordered;
 
-    PlannedRun(Plan plan, Execution execution, Rounding rounding, SiteGroups groups, Conditions conditions) {
+    PlannedRun(
+            Plan plan,
+            Execution execution,
+            Rounding rounding,
+            SiteGroups groups,
+            Conditions conditions,
+            Windfalls windfalls) {
         this.plan = plan;
         this.execution = execution;
         this.rounding = rounding;
         this.lowering = new Lowering(groups, plan.forcing().naive());
-        this.replanning = new Replanning(plan, lowering, new CostModel(groups, conditions));
+        this.replanning = new Replanning(plan, lowering, new CostModel(groups, conditions), windfalls);
     }
 
     /**

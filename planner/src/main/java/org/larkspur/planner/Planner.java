@@ -19,12 +19,14 @@ public final class Planner {
     private final Map<String, Object> args;
     private final Catalog catalog;
     private final Conditions conditions;
+    private final Windfalls windfalls;
 
     public Planner(Script script, Map<String, Object> args, Catalog catalog, Conditions conditions) {
         this.script = script;
         this.args = args;
         this.catalog = catalog;
         this.conditions = conditions;
+        this.windfalls = new Windfalls(conditions);
     }
 
     /** @throws LarkspurException for whatever can be refused before a row is read */
@@ -45,7 +47,7 @@ public final class Planner {
     public PlannedRun start(Plan plan, Rounding rounding) {
         Execution execution =
                 script.start(args, catalog, rounding, plan.forcing().speculation());
-        return new PlannedRun(plan, execution, rounding, new SiteGroups(catalog), conditions);
+        return new PlannedRun(plan, execution, rounding, new SiteGroups(catalog), conditions, windfalls);
     }
 
     private DryRun rehearse(SiteGroups groups, Forcing forcing) {

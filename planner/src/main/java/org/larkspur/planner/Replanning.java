@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.CostModel;
 import org.larkspur.planner.cost.GramDecision;
@@ -24,13 +25,15 @@ final class Replanning {
     private final Plan plan;
     private final Lowering lowering;
     private final CostModel costs;
+    private final Windfalls windfalls;
     private final Map<CallSite, Long> runs = new HashMap<>();
     private final Map<TableKey, Double> secondsSpent = new HashMap<>();
 
-    Replanning(Plan plan, Lowering lowering, CostModel costs) {
+    Replanning(Plan plan, Lowering lowering, CostModel costs, Windfalls windfalls) {
         this.plan = plan;
         this.lowering = lowering;
         this.costs = costs;
+        this.windfalls = windfalls;
     }
 
     GramDecision decide(Lowering.Lowered lowered, Bilinear bilinear) {
@@ -40,11 +43,25 @@ final class Replanning {
             return planned.movedTo(GramPlace.CENTRE);
         }
         boolean foreseen = runs.merge(origin, 1L, Long::sum) <= plan.timesAt(origin);
-        if (planned.place() == GramPlace.CENTRE
-                || foreseen
-                || plan.forcing().gram().isPresent()) {
+        if (planned.place() == GramPlace.CENTRE || plan.forcing().gram().isPresent()) {
             return planned;
         }
+        // A lone sum has no decision, and stays as it was written whatever is shared.
+        if (plan.decisions().containsKey(origin) && windfalls.at(origin, () -> tablesFor(origin, planned, bilinear))) {
+            return planned.movedTo(GramPlace.CENTRE);
+        }
+        return foreseen ? planned : onceTheTableWouldHavePaid(lowered, bilinear, planned);
+    }
+
+    private List<Fragment.Moments> tablesFor(CallSite origin, GramDecision decision, Bilinear bilinear) {
+        return bilinear.needs().stream()
+                .map(need -> (Fragment.Moments) lowering.question(lowering.tableFor(decision, need), origin)
+                        .fragment())
+                .toList();
+    }
+
+    private GramDecision onceTheTableWouldHavePaid(Lowering.Lowered lowered, Bilinear bilinear, GramDecision planned) {
+        CallSite origin = lowered.origin();
         if (secondsSpent.size() > TABLES_WATCHED) {
             secondsSpent.clear();
         }

@@ -18,6 +18,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -204,6 +205,18 @@ class DriverTest {
         assertThatThrownBy(() -> run(script, new RunOptions(1e-9, Map.of("gram", "centre"))))
                 .hasMessageContaining("drift");
         assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-12);
+    }
+
+    @Test
+    void aTableThatOthersAskForAfterThePlanWasMadeIsUsed() throws InterruptedException {
+        consortium.rates = new SiteRates(1e-6, 10, 1e9, 1e9, 1 << 20, 0);
+        String script = "B = colSds(X)";
+        run(script);
+        assertThat(consortium.received.get(MemoryConsortium.lender(0))).hasOnlyElementsOfType(Fragment.Sums.class);
+        consortium.beforeEachTrip = () -> consortium.sharesTables = true;
+        assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-12);
+        assertThat(consortium.received.get(MemoryConsortium.lender(0)))
+                .hasAtLeastOneElementOfType(Fragment.Moments.class);
     }
 
     @Test

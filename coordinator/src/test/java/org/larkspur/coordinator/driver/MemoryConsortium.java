@@ -46,6 +46,8 @@ final class MemoryConsortium implements Consortium {
 
     final Map<SiteId, Map<Lineage, RowExpr>> kept = new HashMap<>();
     final Map<SiteId, List<Fragment>> received = new HashMap<>();
+    boolean sharesTables;
+    SiteRates rates = SiteRates.ASSUMED;
     int roundTrips;
     int mostKept;
     int largestRecipe;
@@ -95,12 +97,12 @@ final class MemoryConsortium implements Consortium {
 
     @Override
     public SiteRates rates(SiteId site) {
-        return SiteRates.ASSUMED;
+        return rates;
     }
 
     @Override
     public boolean shares(Fragment.Moments moments) {
-        return false;
+        return sharesTables;
     }
 
     @Override
