@@ -20,10 +20,12 @@ public final class Convoys {
     private static final int TRIPS_ALONE = 3;
 
     private final Consortium consortium;
+    private final Timetable timetable;
     private final Map<Set<SiteId>, Shuttle> shuttles = new ConcurrentHashMap<>();
 
-    public Convoys(Consortium consortium) {
+    public Convoys(Consortium consortium, Timetable timetable) {
         this.consortium = consortium;
+        this.timetable = timetable;
     }
 
     /** The same federation, whose round trips travel with other jobs'. Closing it closes both. */
@@ -62,9 +64,9 @@ public final class Convoys {
                 }
                 seat.awaitDeparture(lastTrip, onTheWire);
             }
-            long start = System.nanoTime();
+            long start = timetable.nanos();
             Map<SiteId, List<Answer>> answers = alone.exchange(work);
-            lastTrip = System.nanoTime() - start;
+            lastTrip = timetable.nanos() - start;
             return answers;
         }
 
@@ -74,7 +76,7 @@ public final class Convoys {
                             .mapToDouble(site -> consortium.rates(site).roundTripSeconds())
                             .max()
                             .orElseThrow());
-            seat = shuttles.computeIfAbsent(sites, _ -> new Shuttle()).join(cohort.lineage());
+            seat = shuttles.computeIfAbsent(sites, _ -> new Shuttle(timetable)).join(cohort.lineage());
         }
 
         private void getOff() {

@@ -18,7 +18,8 @@ final class Shuttle {
 
     private final ReentrantLock lock = new ReentrantLock();
     private final List<Lane> lanes = List.of(new Lane(), new Lane());
-    private final long origin = System.nanoTime();
+    private final Timetable timetable;
+    private final long origin;
 
     private final class Lane {
         final Convoy<Seat> convoy = new Convoy<>();
@@ -28,6 +29,11 @@ final class Shuttle {
         boolean carries(Lineage cohort) {
             return seats.stream().anyMatch(seat -> seat.cohort.equals(cohort));
         }
+    }
+
+    Shuttle(Timetable timetable) {
+        this.timetable = timetable;
+        this.origin = timetable.nanos();
     }
 
     Seat join(Lineage cohort) {
@@ -51,7 +57,7 @@ final class Shuttle {
     }
 
     private long now() {
-        return System.nanoTime() - origin;
+        return timetable.nanos() - origin;
     }
 
     /** One job's place in a convoy. */
@@ -83,7 +89,7 @@ final class Shuttle {
                         lane.convoy.depart(now);
                         lane.changed.signalAll();
                     } else {
-                        lane.changed.awaitNanos(Math.min(due, arrived + trip) - now);
+                        timetable.await(lock, lane.changed, Math.min(due, arrived + trip) - now);
                     }
                 }
             } finally {

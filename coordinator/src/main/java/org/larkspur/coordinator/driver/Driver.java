@@ -11,6 +11,7 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.convoy.Convoys;
+import org.larkspur.coordinator.convoy.Timetable;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.language.Script;
@@ -28,8 +29,12 @@ public final class Driver implements Engine {
     private final Combine combine = new Combine();
 
     public Driver(Consortium consortium) {
+        this(consortium, Timetable.SYSTEM);
+    }
+
+    public Driver(Consortium consortium, Timetable timetable) {
         this.consortium = consortium;
-        this.convoys = new Convoys(consortium);
+        this.convoys = new Convoys(consortium, timetable);
         this.conditions = new Conditions() {
             @Override
             public SiteRates rates(SiteId site) {
