@@ -210,7 +210,8 @@ class DriverTest {
     @Test
     void aTableThatOthersAskForAfterThePlanWasMadeIsUsed() throws InterruptedException {
         consortium.rates = new SiteRates(1e-6, 10, 1e9, 1e9, 1 << 20, 0);
-        String script = "B = colSds(X)";
+        consortium.atLenders("wide", table(40, (_, _) -> random.nextGaussian()));
+        String script = "B = colSds(read('wide'))";
         run(script);
         assertThat(consortium.received.get(MemoryConsortium.lender(0))).hasOnlyElementsOfType(Fragment.Sums.class);
         consortium.beforeEachTrip = () -> consortium.sharesTables = true;
