@@ -25,7 +25,7 @@ import org.larkspur.planner.cost.CallSite;
  */
 final class SampleSites {
     private static final double SHARE_OF_ROWS = 1.0 / 16;
-    private static final double LARGEST_USEFUL_SHARE = 0;
+    private static final double LARGEST_USEFUL_SHARE = 1.0 / 3;
     /** A sample that answers too weakly could hide a drift. One that answers too strongly only raises suspicion. */
     private static final double WEAKEST_RESPONSE = 0.6;
 
