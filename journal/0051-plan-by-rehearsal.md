@@ -44,3 +44,7 @@ aggregate goes to the sites as it was written. A lone sum never uses a table, so
   them there always wins.
 
 **Left.** A loop whose length depends on the data is guessed at 50 iterations, and a cohort at all the rows.
+
+**Added later.** In a burst every plan is made before any table is asked for, so a logistic job that only standardizes
+chose to scan, and its deviations cost as much as 20 gradients (`0022`). `Windfalls` looks again when the aggregate comes
+up. Its gain was not timed by itself.

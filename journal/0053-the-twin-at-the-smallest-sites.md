@@ -1,0 +1,39 @@
+# The twin of a loop that scans runs at the smallest sites
+
+**Problem.** `0003` chose to measure each job's sensitivity with a twin. For a loop that scans, the twin doubles the
+arithmetic, and the burst is bound by arithmetic. The aim is under 25%.
+
+**The twin** is the whole script, run again with every inexact sum disturbed by up to two units in its last place. It takes
+its own branches, and shares round trips with the script. A result is returned if 30 times the twin's drift is within the
+tolerance. A plan of at most 20 passes gets two twins, and a longer one gets one. Counts and extremes are not disturbed.
+
+**Options for a loop that scans.**
+- *The full twin* (`a23dffc`): its fragment goes to every site.
+- *A sample of blocks at each site.* The difference between twin and script would then be an aggregate over the sampled
+  rows, which the gate would have to judge, and rare categories would fail it. Not built.
+- *The difference in single precision.* It would save half at best, and needs a second set of kernels. Not built.
+- *A sample of sites.* **Chosen.** The twin's aggregate is the script's, plus the difference at the smallest sites, scaled
+  up. They hold 5% of the stand-in's rows. Its fragments are ordinary ones, so sites know nothing of it.
+
+Lenders differ, so the sample is used only while both of these hold, and the full twin takes over otherwise:
+- The twin's broadcast values are within 1e-12 of the script's. That is 30 times closer than a refusal.
+- Between the last two iterations, the script's own aggregate moved at the sample, scaled up, at least 0.6 times as far as
+  it did overall. `DriverTest` has a loop that is chaotic at one large lender only, and it is refused.
+
+**What it could miss:** a mode that only the large lenders have, which grows from 1e-16 to 1e-9 without ever moving the
+script's own aggregate more than the others do.
+
+TIMINGS
+
+The sweep of `0050` ran with sampling on. It was not repeated with the full twin. No run was made with no twin at all, so
+the check's whole cost is an estimate: 5% more products, three full iterations at the start, and the central work thrice.
+
+**A failed check is not yet a refusal.** If X'X or a fused product had changed the order of operations, the script runs
+once more as written. An unstable job therefore takes longer to be refused than a stable one takes to complete.
+
+**Wrong guesses.**
+- *That disturbing the sums was enough.* Where an output is one cancelling difference, the twin often landed on the very
+  same double, and 23 of 300 such results were returned wrong (`0050`). And tables of whole numbers have no rounding to
+  disturb, so digits lost between their coefficients went unseen (`0079`). Both places are now disturbed too.
+- *That noise could come from a generator.* A sum that is taken twice then differs from itself, and X'X is not symmetric.
+  The noise is now a hash of the value.
