@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import socket
 import subprocess
 from contextlib import ExitStack, contextmanager
@@ -88,3 +89,15 @@ def test_enrolled_nodes_run_a_job_until_the_token_is_revoked(tmp_path, access):
         assert larkspur(*run, cwd=tmp_path, check=False).returncode == 4
 
     assert larkspur("doctor", tmp_path / "site.json", check=False).returncode == 1, "SIGTERM must reach the node"
+
+
+def test_a_coordinator_comes_back_by_itself_after_a_write_to_its_disk_fails(tmp_path, access):
+    """No test can fill a disk, so this one takes away the folder in which the first job's script will be kept."""
+    (tmp_path / "total.dml").write_text("write(sum(read($X)), $B)")
+    with node("coordinator", tmp_path / "coordinator.json"), node("site", tmp_path / "site.json"):
+        eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
+        (packs,) = (tmp_path / HUB).rglob("sm")
+        shutil.rmtree(packs)
+        larkspur("run", *access, "total.dml", "X=loans", "B=total", cwd=tmp_path, timeout=180)
+    assert np.loadtxt(tmp_path / "total.csv") == sum(range(1000, 1200))
+    assert "could not write to its disk" in (tmp_path / "coordinator.log").read_text()

@@ -16,12 +16,11 @@ public final class CoordinatorMain {
         }
         System.getProperties().putIfAbsent(LOG_SETTINGS, "org/larkspur/coordinator/logback.xml");
         try {
-            new CoordinatorNode(CoordinatorConfig.read(Path.of(args[0])));
+            // There is no orderly way out: all that matters is in the ledger, so a stop may as well be a crash.
+            CoordinatorNode.serve(CoordinatorConfig.read(Path.of(args[0])));
         } catch (IOException | RuntimeException e) {
             System.err.println("error: the coordinator cannot start: " + e);
             System.exit(1);
         }
-        // There is no orderly way out: all that matters is in the ledger, so a stop may as well be a crash.
-        Thread.currentThread().join();
     }
 }

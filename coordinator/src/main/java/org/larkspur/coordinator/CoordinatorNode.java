@@ -8,6 +8,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -36,7 +37,10 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
 
+    private static final Duration DISK_WATCH_PERIOD = Duration.ofSeconds(1);
+
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+    private Ledger ledger;
 
     public CoordinatorNode(CoordinatorConfig config) throws IOException {
         try {
@@ -44,6 +48,38 @@ public final class CoordinatorNode implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
+        }
+    }
+
+    /**
+     * Runs a coordinator until the thread is interrupted. A write that fails, as on a full disk, stops the ledger for
+     * good, so the coordinator is then put together anew. To the others that is only a restart.
+     *
+     * @throws IOException if it cannot start the first time
+     */
+    public static void serve(CoordinatorConfig config) throws IOException, InterruptedException {
+        for (CoordinatorNode next = new CoordinatorNode(config); ; next = startOnceAble(config)) {
+            try (CoordinatorNode node = next) {
+                while (node.ledger.standing().role() != Standing.Role.STOPPED) {
+                    Thread.sleep(DISK_WATCH_PERIOD);
+                }
+                LOG.error("the ledger could not write to its disk; the coordinator will start again once it can");
+            }
+        }
+    }
+
+    private static CoordinatorNode startOnceAble(CoordinatorConfig config) throws InterruptedException {
+        String trouble = null;
+        while (true) {
+            Thread.sleep(DISK_WATCH_PERIOD);
+            try {
+                return new CoordinatorNode(config);
+            } catch (IOException | RuntimeException e) {
+                if (!e.toString().equals(trouble)) {
+                    LOG.warn("the coordinator cannot start yet: {}", e.toString());
+                }
+                trouble = e.toString();
+            }
         }
     }
 
@@ -68,7 +104,7 @@ public final class CoordinatorNode implements AutoCloseable {
         Metrics.addRegistry(meters);
         parts.push(() -> Metrics.removeRegistry(meters));
 
-        Ledger ledger = own(new Ledger(config.ledger(credentials)));
+        ledger = own(new Ledger(config.ledger(credentials)));
         LedgerRegister register = own(new LedgerRegister(ledger));
         Hub hub = own(new Hub(config.sites().stream().map(SiteId::new).toList(), register, Scheduler.system()));
         own(LinkServer.listen(new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub));

@@ -48,7 +48,7 @@ public final class Ledger implements Closeable {
         Optional<String> leader = Optional.ofNullable(raft.getLeaderId())
                 .map(RaftPeerId::toString)
                 .filter(config.peers()::containsKey);
-        if (!raft.isAlive()) {
+        if (!raft.isAlive() || replica.machine().hasLogFailed()) {
             return new Standing(Standing.Role.STOPPED, Optional.empty());
         }
         if (!replica.hasCaughtUp()) {

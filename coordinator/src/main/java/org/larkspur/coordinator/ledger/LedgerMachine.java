@@ -26,6 +26,7 @@ final class LedgerMachine extends BaseStateMachine {
     private volatile Packs packs;
     private volatile JobTable table;
     private boolean receivingSnapshot;
+    private volatile boolean logFailed;
 
     LedgerMachine(Retention retention, Probation probation) {
         this.retention = retention;
@@ -92,6 +93,16 @@ final class LedgerMachine extends BaseStateMachine {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Ratis stays up after this, but fails every later write. */
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        logFailed = true;
+    }
+
+    boolean hasLogFailed() {
+        return logFailed;
     }
 
     @Override

@@ -36,6 +36,8 @@ final class Replica implements Closeable {
     private static final RaftGroupId GROUP =
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("larkspur".getBytes(StandardCharsets.UTF_8)));
 
+    private static final long LEAST_ROOM_BYTES = 64 << 20;
+
     private final LedgerConfig config;
     private final Deque<Closeable> opened = new ArrayDeque<>();
     private final Map<String, PeerLine> lines = new HashMap<>();
@@ -48,6 +50,7 @@ final class Replica implements Closeable {
 
     Replica(LedgerConfig config) throws IOException {
         this.config = config;
+        requireRoom(config.stateDir());
         mark = own(new Mark(config.markDir()));
         probation = new Probation(mark);
         try {
@@ -108,6 +111,13 @@ final class Replica implements Closeable {
     public void close() throws IOException {
         while (!opened.isEmpty()) {
             opened.pop().close();
+        }
+    }
+
+    /** Opening the log writes to it, so on a full disk a sound log would be taken for a damaged one and set aside. */
+    private static void requireRoom(Path folder) throws IOException {
+        if (Files.getFileStore(Files.createDirectories(folder)).getUsableSpace() < LEAST_ROOM_BYTES) {
+            throw new IOException("the disk of " + folder + " is full");
         }
     }
 
