@@ -3,7 +3,9 @@ package org.larkspur.site;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
@@ -17,6 +19,7 @@ import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.scan.Evaluator;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.RowSource;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -42,16 +45,8 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Ga
             throw new IOException(tls.certificate() + " is not the certificate of the site " + config.name());
         }
         PolicyFile policy = new PolicyFile(config.policyFile());
-        StoreSettings settings = new StoreSettings(
-                config.site(),
-                config.stateDir().resolve("store"),
-                config.markDir().resolve("store"),
-                new Secret(config.keyDigestSecret()),
-                new Secret(config.siteSecret()),
-                () -> policy.current().threshold(),
-                GRACE);
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
-        SiteStore store = SiteStore.open(settings, config.sourceDir());
+        SiteStore store = SiteStore.open(storeSettings(config, policy), config.sourceDir());
         Evaluator evaluator = new Evaluator(
                 config.scanThreads(), config.memoryBytes(), config.stateDir().resolve("spill"));
         MaskedJoins joins = new MaskedJoins(
@@ -72,6 +67,24 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Ga
                         .map(at -> new Endpoint(at.name(), at.host(), at.port()))
                         .toList());
         return new SiteNode(store, evaluator, log, gateway);
+    }
+
+    /** Takes the first version from a program, for data too large to hold twice. A site that has one keeps it. */
+    public static void stock(SiteConfig config, Map<DatasetName, RowSource> datasets)
+            throws IOException, ImportException {
+        SiteStore.open(storeSettings(config, new PolicyFile(config.policyFile())), datasets)
+                .close();
+    }
+
+    private static StoreSettings storeSettings(SiteConfig config, PolicyFile policy) throws IOException {
+        return new StoreSettings(
+                config.site(),
+                config.stateDir().resolve("store"),
+                config.markDir().resolve("store"),
+                new Secret(config.keyDigestSecret()),
+                new Secret(config.siteSecret()),
+                () -> policy.current().threshold(),
+                GRACE);
     }
 
     /** Does the store's upkeep on the calling thread, and returns only if the store can no longer be trusted. */

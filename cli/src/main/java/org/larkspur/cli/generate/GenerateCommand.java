@@ -2,7 +2,13 @@ package org.larkspur.cli.generate;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.SiteConfig;
+import org.larkspur.site.SiteNode;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.RowSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -24,7 +30,7 @@ public final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--seed", defaultValue = "1", paramLabel = "S", description = "The same seed gives the same data.")
     private long seed;
 
-    @Option(names = "--out", required = true, paramLabel = "DATA", description = "Gets one folder for each site.")
+    @Option(names = "--out", paramLabel = "DATA", description = "Gets one folder for each site.")
     private Path out;
 
     @Option(names = "--csv", description = "Write CSV instead of Parquet.")
@@ -33,16 +39,50 @@ public final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--npy", paramLabel = "FOLDER", description = "Also write the pooled matrices there, for NumPy.")
     private Path npy;
 
+    @Option(
+            names = "--slice",
+            arity = "2",
+            paramLabel = "I N",
+            hideParamSyntax = true,
+            description = "Write only the I-th of N runs of rows for NumPy.")
+    private int[] slice = {1, 1};
+
+    @Option(
+            names = "--store",
+            paramLabel = "SITE.json",
+            description = "Put that site's share straight into its store, before its first start.")
+    private Path store;
+
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, ImportException {
         if (rows < LoanBook.FEWEST_ROWS) {
             throw new ParameterException(command.commandLine(), "--rows is at least " + LoanBook.FEWEST_ROWS);
         }
+        if (out == null && npy == null && store == null) {
+            throw new ParameterException(command.commandLine(), "Say where to: --out, --npy or --store");
+        }
+        if (slice.length != 2 || slice[0] < 1 || slice[0] > slice[1]) {
+            throw new ParameterException(command.commandLine(), "--slice takes I and N, with I from 1 to N");
+        }
         LoanBook book = new LoanBook(rows, seed);
-        new DataFolder(book, csv ? FileFormat.CSV : FileFormat.PARQUET).write(out);
+        if (out != null) {
+            new DataFolder(book, csv ? FileFormat.CSV : FileFormat.PARQUET).write(out);
+        }
         if (npy != null) {
-            new PooledCopy(book).write(npy);
+            PooledCopy.slice(book, slice[0], slice[1]).write(npy);
+        }
+        if (store != null) {
+            stock(SiteConfig.read(store), book);
         }
         return 0;
+    }
+
+    private void stock(SiteConfig site, LoanBook book) throws IOException, ImportException {
+        Map<DatasetName, RowSource> datasets = GeneratedRows.of(book, site.name());
+        if (datasets.isEmpty()) {
+            throw new ParameterException(
+                    command.commandLine(), "The sites are lender-01 to lender-14 and partner-1 to partner-3");
+        }
+        SiteNode.stock(site, datasets);
     }
 }

@@ -29,7 +29,7 @@ public final class LoanBook {
     private static final List<String> PARTNER_DATASETS = List.of("bureau", "telco", "payroll");
 
     /** One site's part of a dataset. The file's i-th line holds the book's row {@code order(i)}. */
-    record Share(String site, Dataset dataset, long rows, LongUnaryOperator order) {}
+    record Share(String site, Dataset dataset, long firstRow, long rows, LongUnaryOperator order) {}
 
     private final long rows;
     private final long seed;
@@ -79,11 +79,12 @@ public final class LoanBook {
             String site = String.format(Locale.ROOT, "lender-%02d", lender + 1);
             long first = firstRows[lender];
             for (Dataset dataset : lenderDatasets) {
-                shares.add(new Share(site, dataset, rowsOf(lender), line -> first + line));
+                shares.add(new Share(site, dataset, first, rowsOf(lender), line -> first + line));
             }
         }
         for (int partner = 0; partner < partnerDatasets.size(); partner++) {
-            shares.add(new Share("partner-" + (partner + 1), partnerDatasets.get(partner), rows, scrambled(partner)));
+            shares.add(
+                    new Share("partner-" + (partner + 1), partnerDatasets.get(partner), 0, rows, scrambled(partner)));
         }
         return shares;
     }

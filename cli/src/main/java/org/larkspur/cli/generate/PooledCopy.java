@@ -20,11 +20,21 @@ import org.larkspur.cli.generate.Dataset.Column;
  * A loan book as if pooling were allowed, for computing reference answers: one NumPy file for each dataset, in key
  * order, and {@code lender.npy} with the number of the lender that holds each row.
  */
-record PooledCopy(LoanBook book) {
+record PooledCopy(LoanBook book, long firstRow, long rows) {
     private static final int HEADER_BYTES = 128;
     private static final int CHUNK_ROWS = 1024;
     private static final Dataset LENDER =
             new Dataset("lender", List.of(new Column("lender", (borrower, _, _) -> borrower.lender() + 1)));
+
+    PooledCopy(LoanBook book) {
+        this(book, 0, book.rows());
+    }
+
+    /** One of so many equal runs of rows, counted from 1. */
+    static PooledCopy slice(LoanBook book, int number, int slices) {
+        long first = book.rows() * (number - 1) / slices;
+        return new PooledCopy(book, first, book.rows() * number / slices - first);
+    }
 
     void write(Path folder) throws IOException {
         Files.createDirectories(folder);
@@ -38,7 +48,7 @@ record PooledCopy(LoanBook book) {
         try (FileChannel file =
                 FileChannel.open(folder.resolve(dataset.name() + ".npy"), CREATE, WRITE, TRUNCATE_EXISTING)) {
             writeAt(file, 0, header(dataset));
-            LongStream.range(0, Math.ceilDiv(book.rows(), CHUNK_ROWS))
+            LongStream.range(0, Math.ceilDiv(rows, CHUNK_ROWS))
                     .map(chunk -> chunk * CHUNK_ROWS)
                     .parallel()
                     .forEach(first -> writeAt(
@@ -52,19 +62,19 @@ record PooledCopy(LoanBook book) {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         header.put("\u0093NUMPY\1\0".getBytes(StandardCharsets.ISO_8859_1));
         header.putShort((short) (header.remaining() - Short.BYTES));
-        String layout =
-                "{'descr': '<f8', 'fortran_order': False, 'shape': (" + book.rows() + ", " + dataset.width() + ")}";
+        String layout = "{'descr': '<f8', 'fortran_order': False, 'shape': (" + rows + ", " + dataset.width() + ")}";
         String padded = layout + " ".repeat(header.remaining() - layout.length() - 1) + "\n";
         return header.put(padded.getBytes(StandardCharsets.US_ASCII)).flip();
     }
 
     private ByteBuffer chunk(Dataset dataset, long first) {
-        int rows = (int) Math.min(CHUNK_ROWS, book.rows() - first);
+        int lines = (int) Math.min(CHUNK_ROWS, rows - first);
         double[] row = new double[dataset.width()];
-        ByteBuffer bytes = ByteBuffer.allocate(rows * row.length * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer bytes =
+                ByteBuffer.allocate(lines * row.length * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         var doubles = bytes.asDoubleBuffer();
-        for (int i = 0; i < rows; i++) {
-            dataset.fill(book.borrower(first + i), row);
+        for (int i = 0; i < lines; i++) {
+            dataset.fill(book.borrower(firstRow + first + i), row);
             doubles.put(row);
         }
         return bytes;

@@ -2,6 +2,7 @@ package org.larkspur.cli.generate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.DoubleBuffer;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.id.DatasetName;
 
 class LoanBookTest {
     @TempDir
@@ -31,12 +33,28 @@ class LoanBookTest {
         new PooledCopy(book).write(folder);
 
         for (String dataset : List.of("loans", "telco")) {
-            ByteBuffer npy = ByteBuffer.wrap(Files.readAllBytes(folder.resolve(dataset + ".npy")));
-            DoubleBuffer pooled =
-                    npy.position(128).order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer();
             assertThat(inKeyOrder(folder + "/sites/*/" + dataset + "." + format.extension))
-                    .isEqualTo(pooled);
+                    .isEqualTo(pooled(dataset));
         }
+    }
+
+    @Test
+    void slicesAndTheRowsForAStoreAreThePooledMatrixToo() throws Exception {
+        LoanBook book = new LoanBook(9_001, 7);
+        DoubleBuffer sliced = DoubleBuffer.allocate(9_001 * 400);
+        for (int slice = 1; slice <= 3; slice++) {
+            PooledCopy.slice(book, slice, 3).write(folder);
+            sliced.put(pooled("loans"));
+        }
+        DoubleBuffer stored = DoubleBuffer.allocate(sliced.capacity());
+        for (int lender = 1; lender <= LoanBook.LENDERS; lender++) {
+            GeneratedRows.of(book, "lender-%02d".formatted(lender))
+                    .get(new DatasetName("loans"))
+                    .sendTo((_, cells, from) -> stored.put(cells, from, 400));
+        }
+
+        new PooledCopy(book).write(folder);
+        assertThat(sliced.flip()).isEqualTo(stored.flip()).isEqualTo(pooled("loans"));
     }
 
     @Test
@@ -64,6 +82,11 @@ class LoanBookTest {
         }
         assertThat(Math.min(channel, collateral)).isGreaterThanOrEqualTo(50);
         assertThat(both).isBetween(1, 49);
+    }
+
+    private DoubleBuffer pooled(String dataset) throws IOException {
+        ByteBuffer npy = ByteBuffer.wrap(Files.readAllBytes(folder.resolve(dataset + ".npy")));
+        return npy.position(128).order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer();
     }
 
     private static double[] loan(LoanBook book, long row) {
