@@ -33,21 +33,34 @@ class Burst:
 
 
 def run_burst(cluster: Cluster, arrivals: list[Arrival], kill: str | None, timeout: float) -> Burst:
-    """A wait runs from the appointed time, so it includes connecting and any delay in this client."""
-    analysts = [_Analyst(cluster.analyst(number + 1), arrival) for number, arrival in enumerate(arrivals)]
-    clock = _Clock(len(analysts))
+    analysts = Analysts(cluster, arrivals)
     before = Usage.before(cluster)
-    with ThreadPoolExecutor(len(analysts) + 1) as threads:
-        waits = [threads.submit(analyst.run, clock, timeout) for analyst in analysts]
-        killing = threads.submit(_kill_midway, cluster, kill, analysts, clock) if kill else None
-        outcomes = [wait.result() for wait in waits]
-        seconds = clock.now()
-        killed = killing.result() if killing else None
+    outcomes, seconds, killed = analysts.run(timeout, kill)
     after = Usage.after(cluster)
-    for analyst, outcome in zip(analysts, outcomes):
-        with analyst.api as api:
-            outcome.outputs = api.outputs(outcome.job)
+    analysts.fetch_outputs(outcomes)
     return Burst(outcomes, seconds, (after + killed.used if killed else after) - before, killed)
+
+
+class Analysts:
+    """A wait runs from the appointed time, so it includes connecting and any delay in this client."""
+
+    def __init__(self, cluster: Cluster, arrivals: list[Arrival]):
+        self._cluster = cluster
+        self._all = [_Analyst(cluster.analyst(number + 1), arrival) for number, arrival in enumerate(arrivals)]
+
+    def run(self, timeout: float, kill: str | None = None) -> tuple[list[Outcome], float, Kill | None]:
+        """Returns the outcomes, the seconds that they took together, and what was killed."""
+        clock = _Clock(len(self._all))
+        with ThreadPoolExecutor(len(self._all) + 1) as threads:
+            waits = [threads.submit(analyst.run, clock, timeout) for analyst in self._all]
+            killing = threads.submit(_kill_midway, self._cluster, kill, self._all, clock) if kill else None
+            outcomes = [wait.result() for wait in waits]
+            return outcomes, clock.now(), killing.result() if killing else None
+
+    def fetch_outputs(self, outcomes: list[Outcome]) -> None:
+        for analyst, outcome in zip(self._all, outcomes):
+            with analyst.api as api:
+                outcome.outputs = api.outputs(outcome.job)
 
 
 class _Clock:

@@ -5,6 +5,7 @@ from collections import Counter
 
 import numpy as np
 
+from ..harness.api import Outcome
 from ..harness.data import LoanData
 from ..harness.error import TOLERANCE, worst_error
 from .burst import LARGEST_LENDER, Burst
@@ -18,7 +19,8 @@ def percentile(waits: list[float], share: float) -> float:
     return sorted(waits)[math.ceil(share * len(waits)) - 1]
 
 
-def figures(arrivals: list[Arrival], burst: Burst, pooled: PooledBatch, data: LoanData, violations: dict) -> dict:
+def of_jobs(arrivals: list[Arrival], outcomes: list[Outcome], answers: list[dict]) -> dict:
+    """What the analysts saw: waits, failures and errors."""
     jobs = [
         {
             "kind": arrival.job.kind,
@@ -30,13 +32,11 @@ def figures(arrivals: list[Arrival], burst: Burst, pooled: PooledBatch, data: Lo
             "stats": outcome.job.get("stats"),
             "job": repr(arrival.job),
         }
-        for arrival, outcome, answer in zip(arrivals, burst.outcomes, pooled.answers, strict=True)
+        for arrival, outcome, answer in zip(arrivals, outcomes, answers, strict=True)
     ]
     errors = [job["error"] for job in jobs if job["error"] is not None]
     groups = {"all": KINDS, **{kind: (kind,) for kind in KINDS}, "cg+pca": ("cg", "pca")}
     waits = {name: [job["wait"] for job in jobs if job["kind"] in kinds] for name, kinds in groups.items()}
-    # A pass reads the loans and one label, though a site that skips rows or columns reads less.
-    pass_bytes = int(np.count_nonzero(data["lender"] == 1)) * (data["loans"].shape[1] + 1) * 8
     return {
         "waits": {
             name: {
@@ -48,19 +48,28 @@ def figures(arrivals: list[Arrival], burst: Burst, pooled: PooledBatch, data: Lo
             for name, each in waits.items()
             if each
         },
-        "ratio": percentile(waits["all"], 0.99) / pooled.seconds,
-        "jobs_per_hour": len(errors) / burst.seconds * 3600,
+        "failures": dict(Counter(job["failure"]["code"] for job in jobs if job["failure"])),
+        "wrong_answers": sum(error > TOLERANCE for error in errors),
+        "worst_error": max(errors, default=math.nan),
+        "jobs": jobs,
+    }
+
+
+def figures(arrivals: list[Arrival], burst: Burst, pooled: PooledBatch, data: LoanData, violations: dict) -> dict:
+    seen = of_jobs(arrivals, burst.outcomes, pooled.answers)
+    # A pass reads the loans and one label, though a site that skips rows or columns reads less.
+    pass_bytes = int(np.count_nonzero(data["lender"] == 1)) * (data["loans"].shape[1] + 1) * 8
+    return {
+        "ratio": seen["waits"]["all"]["p99"] / pooled.seconds,
+        "jobs_per_hour": sum(outcome.completed for outcome in burst.outcomes) / burst.seconds * 3600,
         "pooled": {name: value for name, value in vars(pooled).items() if name != "answers"} | {"valid": pooled.valid},
         "passes_over_largest_lender": burst.usage.scanned[LARGEST_LENDER] / pass_bytes,
         "bytes_read": burst.usage.scanned.total(),
         "cpu_seconds": burst.usage.cpu_by_group(),
         "wan_bytes": {way: burst.usage.wan[way] for way in ("sent", "received")},
         "kill": burst.kill and {"node": burst.kill.node, "at": burst.kill.at, "downtime": burst.kill.downtime},
-        "failures": dict(Counter(job["failure"]["code"] for job in jobs if job["failure"])),
-        "wrong_answers": sum(error > TOLERANCE for error in errors),
-        "worst_error": max(errors, default=math.nan),
         "boundary_violations": violations,
-        "jobs": jobs,
+        **seen,
     }
 
 
@@ -68,11 +77,15 @@ def is_clean(result: dict) -> bool:
     return not (result["failures"] or result["wrong_answers"] or result["boundary_violations"])
 
 
-def troubles(result: dict) -> list[str]:
-    """A line for each job that failed or is wrong, and for each log that fails its audit."""
+def troubled_jobs(result: dict) -> list[str]:
+    """A line for each job that failed or is wrong."""
     lines = [f"failed: {job['failure']} {job['job']}" for job in result["jobs"] if job["failure"]]
-    lines += [f"off by {job['error']:.1e}: {job['job']}" for job in result["jobs"] if (job["error"] or 0) > TOLERANCE]
-    return lines + [f"audit of {site}: {text}" for site, text in result["boundary_violations"].items()]
+    wrong = [job for job in result["jobs"] if (job["error"] or 0) > TOLERANCE]
+    return lines + [f"off by {job['error']:.1e}: {job['job']}" for job in wrong]
+
+
+def troubles(result: dict) -> list[str]:
+    return troubled_jobs(result) + [f"audit of {site}: {text}" for site, text in result["boundary_violations"].items()]
 
 
 def summary(result: dict) -> list[str]:

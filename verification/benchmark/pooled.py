@@ -12,6 +12,7 @@ import time
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Callable
 
 import numpy as np
 
@@ -138,6 +139,21 @@ def _logistic(jobs: list[Logistic], cohort: _Selected, cores: Cores, block_rows:
     ]
 
 
+def pooled_answers(cores: Cores, jobs: list[Job], block_rows: Callable[[int], int]) -> list[dict]:
+    """`block_rows` says how many rows to take at a time, for a stack of so many jobs."""
+    by_cohort, answers = defaultdict(list), {}
+    for job in jobs:
+        by_cohort[job.design.cohort].append(job)
+    for cohort, members in by_cohort.items():
+        selected = _Selected(cores, cohort, members)
+        answers |= {job: _ridge(job, selected) for job in members if isinstance(job, Ridge)}
+        answers |= {job: _pca(job, selected) for job in members if isinstance(job, Pca)}
+        stack = sorted((job for job in members if isinstance(job, Logistic)), key=lambda job: not job.monitored)
+        if stack:
+            answers |= dict(zip(stack, _logistic(stack, selected, cores, block_rows(len(stack)))))
+    return [answers[job] for job in jobs]
+
+
 def _tune(cores: Cores) -> dict[int, tuple[float, int]]:
     """For each width of stack, the best (seconds, block rows) of a pass over all rows. It is not charged."""
     cores.each(Slice.select, Cohort(), list(range(DENSE_COLUMNS)))
@@ -158,23 +174,16 @@ def _run(data: LoanData, jobs: list[Job]) -> dict:
     cores = Cores(data, max(len(jobs), *STACK_WIDTHS))
     tuned = _tune(cores)
 
+    def best_block_rows(stacked: int) -> int:
+        return tuned[min(STACK_WIDTHS, key=lambda width: abs(np.log(width / stacked)))][1]
+
     foreign, started = _foreign_seconds(cores), time.perf_counter()
-    by_cohort, answers = defaultdict(list), {}
-    for job in jobs:
-        by_cohort[job.design.cohort].append(job)
-    for cohort, members in by_cohort.items():
-        selected = _Selected(cores, cohort, members)
-        answers |= {job: _ridge(job, selected) for job in members if isinstance(job, Ridge)}
-        answers |= {job: _pca(job, selected) for job in members if isinstance(job, Pca)}
-        stack = sorted((job for job in members if isinstance(job, Logistic)), key=lambda job: not job.monitored)
-        if stack:
-            _, block_rows = tuned[min(STACK_WIDTHS, key=lambda width: abs(np.log(width / len(stack))))]
-            answers |= dict(zip(stack, _logistic(stack, selected, cores, block_rows)))
+    answers = pooled_answers(cores, jobs, best_block_rows)
     seconds = time.perf_counter() - started
 
     passes, widest = {width: best[0] for width, best in tuned.items()}, max(STACK_WIDTHS)
     return {
-        "answers": [answers[job] for job in jobs],
+        "answers": answers,
         "seconds": seconds,
         "cores": cores.count,
         "disturbance": max(0, _foreign_seconds(cores) - foreign) / (seconds * cores.count),

@@ -1,6 +1,10 @@
 """The benchmark must be the job that journal/0001 defines, and its referee must be right."""
 
 import hashlib
+import shutil
+import socket
+import subprocess
+import sys
 from collections import Counter
 from dataclasses import replace
 from random import Random
@@ -15,6 +19,7 @@ from ..benchmark.jobs import Logistic, Pca, Ridge
 from ..benchmark.mixes import MIXES, mix
 from ..benchmark.pooled import pooled_batch
 from ..benchmark.scripts import submission
+from ..harness.command import ROOT
 from ..harness.data import LoanData
 from ..harness.error import worst_error
 from . import references
@@ -82,3 +87,21 @@ def test_a_short_burst_has_every_answer_right_and_the_referee_notices_a_wrong_on
 
     nudged = [{name: value * (1 + 1e-8) for name, value in pooled.answers[0].items()}, *pooled.answers[1:]]
     assert figures.figures(arrivals, burst, replace(pooled, answers=nudged), book, {})["wrong_answers"] == 1
+
+
+def test_a_running_consortium_agrees_with_a_reference_from_two_machines(tmp_path, request, consortium, seed):
+    def step(*args):
+        common = ["--seed", seed, "--jobs", 3, "--iterations", 3]
+        return subprocess.Popen(map(str, [sys.executable, "-m", "verification.deployed", *args, *common]), cwd=ROOT)
+
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        meeting = ["--meet", f"127.0.0.1:{free.getsockname()[1]}", "--rows", request.config.getoption("--rows")]
+    answers = [tmp_path / f"answers-{i}" for i in (1, 2)]
+    machines = [
+        step("reference", *meeting, "--machine", i, 2, "--data", tmp_path / str(i), "--answers", file)
+        for i, file in enumerate(answers, 1)
+    ]
+    assert [machine.wait(600) for machine in machines] == [0, 0]
+    assert step("burst", "--cluster", consortium.folder / "cluster.json", "--answers", answers[1]).wait(600) == 0
+    for i in (1, 2):
+        shutil.rmtree(tmp_path / str(i))
