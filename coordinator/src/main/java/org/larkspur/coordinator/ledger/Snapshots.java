@@ -35,8 +35,9 @@ final class Snapshots implements StateMachineStorage {
     private volatile SnapshotInfo latest;
 
     @Override
-    public void init(RaftStorage storage) {
-        folder = storage.getStorageDir().getStateMachineDir().toPath();
+    public void init(RaftStorage storage) throws IOException {
+        folder = Files.createDirectories(
+                storage.getStorageDir().getStateMachineDir().toPath());
     }
 
     Path folder() {
