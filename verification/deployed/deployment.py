@@ -21,7 +21,6 @@ class Deployment(Cluster):
     def __init__(self, file: Path):
         super().__init__(file.parent)
         self._description = json.loads(file.read_text())
-        self._tokens = [token for _, token in sorted(self._description["tokens"].items())]
 
     @property
     def description(self) -> dict:
@@ -32,7 +31,8 @@ class Deployment(Cluster):
         return [name for name in self.nodes if not name.startswith("coordinator")]
 
     def analyst(self, number=1) -> Api:
-        return Api(self._description["api"], self.trust, self._tokens[(number - 1) % len(self._tokens)])
+        tokens = self._description["tokens"]
+        return Api(self._description["api"], self.trust, tokens[f"analyst-{(number - 1) % len(tokens) + 1:03d}"])
 
     def counters(self) -> dict[str, Counter]:
         """By site."""
