@@ -36,3 +36,19 @@ Reading fell by 41%, and p99 by 5%. That is less than was hoped: the first 25 s 
 
 **What it costs.** A lone job never waits. A job that joins, or that misses a departure, waits for at most one round trip
 of its own. One with long central work between passes can do so in every iteration.
+
+**They do not stay apart.** On a 32-core Xeon with AVX-512, the boundary logs of the full burst showed both convoys ending
+their laps together, and a quarter of the cores idle. Longer headways were tried on one warm cluster, with the burst's 80
+logistic jobs at 40 iterations, in this order:
+
+| Headway | Seconds | Lenders' CPU seconds |
+|---|---|---|
+| One WAN round trip, as built | 18.0 | 439 |
+| Half of the last round trip | 18.9 | 486 |
+| Two WAN round trips | 16.4 | 406 |
+| None | 15.8 | 359 |
+| Half of the last round trip | 17.7 | 446 |
+| One WAN round trip | 15.5 | 371 |
+
+Keeping them apart fills the idle time only with a second copy of every row, so nothing was changed. The cluster was still
+warming, and the differences are within that drift. The copy has to get cheaper before the idle time can be had.
