@@ -25,7 +25,7 @@ Estimated seconds on the stand-in for `t(X) %*% (X %*% v)` in a loop, from the e
 | 2 iterations, another job has built X'X | 0.58 | 0.24 | **0.16** |
 | 30 iterations, 1 ms and 2 Mbit/s | 16.3 | **12.2** | 37.0 |
 | 8 iterations, 1 ms, alone | 1.37 | **0.99** | 1.05 |
-| 8 iterations, 1 ms, 80 others scanning | **0.10** | 0.83 | 0.89 |
+| 8 iterations, 1 ms, 80 others scanning | **0.73** | 0.91 | 0.97 |
 
 **One algebra for all the linear cases.** Weights, cohorts, centring, scaling, an intercept, column subsets and a
 carried residual are not separate rules. Each side of an aggregate is written as a sum of weighted atoms, and each pair
@@ -48,3 +48,7 @@ aggregate goes to the sites as it was written. A lone sum never uses a table, so
 **Added later.** In a burst every plan is made before any table is asked for, so a logistic job that only standardizes
 chose to scan, and its deviations cost as much as 20 gradients (`0022`). `Windfalls` looks again when the aggregate comes
 up. Its gain was not timed by itself.
+
+**A wrong guess found at 21 million rows** (`0076`): that a shared pass costs a job its share. Six CG jobs chose a pass for
+each iteration and set the p99, because each pass is a whole lap of waiting however many ride. A shared pass is now charged
+half of a lone one and half of its share, which raised the first figure in the table's last row from 0.10. That run was not repeated.

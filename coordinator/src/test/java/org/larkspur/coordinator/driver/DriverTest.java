@@ -135,6 +135,14 @@ class DriverTest {
     }
 
     @Test
+    void aCarriedVectorIsKeptThoughTheScriptHasRunPastIt() throws InterruptedException {
+        String script = CARRIED.replace("tanh(v -", "tanh(0.9 * v + y -");
+        assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-12);
+        assertThat(consortium.mostKept).isBetween(1, 4);
+        assertThat(consortium.largestRecipe).isLessThan(30);
+    }
+
+    @Test
     void aSiteThatLosesItsKeptValuesCostsOneRoundTrip() throws InterruptedException {
         consortium.beforeEachTrip = () -> {
             if (consortium.roundTrips == 25) {

@@ -7,7 +7,8 @@ import org.larkspur.algebra.catalog.SiteRates;
 /**
  * How fast a group of sites works. A round trip ends with its slowest site, so each figure is the worst of the group.
  *
- * @param secondsPerColumn to read one column; a job that shares a pass is charged its share
+ * @param secondsPerColumn to read one column. Half of the charge is the job's wait, which is a whole lap however many
+ *     ride, and half is its share of the work
  * @param secondsPerFlop for one operation on every row
  */
 record Pace(
@@ -35,7 +36,7 @@ record Pace(
             boolean spills = columnBytes * (rates.riders() + 1) > rates.memoryBytes();
             roundTrip = Math.max(roundTrip, rates.roundTripSeconds());
             perByte = Math.max(perByte, 1 / rates.linkBytesPerSecond());
-            perColumn = Math.max(perColumn, alone / (rates.riders() + 1));
+            perColumn = Math.max(perColumn, alone * (1 + 1.0 / (rates.riders() + 1)) / 2);
             perFlop = Math.max(perFlop, holding.rows() / rates.flopsPerSecond());
             perKept = Math.max(perKept, 2 * alone * (spills ? SPILL_PENALTY : 1));
             mostRows = Math.max(mostRows, holding.rows());

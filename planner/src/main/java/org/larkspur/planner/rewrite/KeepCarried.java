@@ -39,7 +39,7 @@ public final class KeepCarried {
     /**
      * The fragments of one round trip, with what is held recalled, and what is worth holding kept.
      *
-     * @param live the values that the script can still name; nothing else is kept
+     * @param live the values that the script can still name; only what they are made of is kept
      */
     public List<Fragment> apply(List<Fragment> fragments, Supplier<Collection<RowExpr>> live) {
         keptLast.clear();
@@ -52,7 +52,7 @@ public final class KeepCarried {
         Map<Cohort, Cut> cuts = new HashMap<>();
         List<Fragment> result = new ArrayList<>();
         for (Fragment fragment : fragments) {
-            result.add(cuts.computeIfAbsent(fragment.cohort(), cohort -> new Cut(cohort, live))
+            result.add(cuts.computeIfAbsent(fragment.cohort(), cohort -> new Cut(cohort, fragments, live))
                     .apply(fragment));
         }
         cuts.values().forEach(Cut::commit);
@@ -136,13 +136,15 @@ public final class KeepCarried {
     /** One cohort's fragments in one round trip. */
     private final class Cut {
         private final Cohort cohort;
+        private final List<Fragment> fragments;
         private final Supplier<Collection<RowExpr>> live;
         private final Set<RowExpr> before;
         private final Set<RowExpr> added = new HashSet<>();
         private final Map<RowExpr, Sent> sent = new HashMap<>();
         private Map<RowExpr, RowExpr> asWritten;
 
-        Cut(Cohort cohort, Supplier<Collection<RowExpr>> live) {
+        Cut(Cohort cohort, List<Fragment> fragments, Supplier<Collection<RowExpr>> live) {
+            this.fragments = fragments;
             this.cohort = cohort;
             this.live = live;
             this.before = held.getOrDefault(cohort, Set.of());
@@ -207,10 +209,26 @@ public final class KeepCarried {
                     || (residence == Residence.KEEP_ALL && !value.dear.isEmpty());
         }
 
+        /**
+         * The nodes of this round trip at which live values' recipes first meet it, each with such a value. The script
+         * has run ahead, so what it names may be a step or two beyond what is being computed.
+         */
         private Map<RowExpr, RowExpr> asWritten() {
             if (asWritten == null) {
                 asWritten = new HashMap<>();
-                live.get().forEach(value -> asWritten.put(asSent(cohort, value), value));
+                List<RowExpr> operands = fragments.stream()
+                        .filter(fragment -> fragment.cohort().equals(cohort))
+                        .flatMap(fragment -> fragment.operands().stream())
+                        .toList();
+                Set<RowExpr> computed = new HashSet<>(RowExpr.inputsFirst(operands, before::contains));
+                for (RowExpr value : live.get()) {
+                    RowExpr.inputsFirst(List.of(asSent(cohort, value)), node -> {
+                        if (computed.contains(node)) {
+                            asWritten.putIfAbsent(node, value);
+                        }
+                        return computed.contains(node) || before.contains(node);
+                    });
+                }
             }
             return asWritten;
         }
