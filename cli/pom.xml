@@ -40,4 +40,31 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>seeded</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- A seed replays only without C2, which changes the last bits of the vector kernels' results. -->
+          <execution>
+            <id>seeded</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>seeded</groups>
+              <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.lang=ALL-UNNAMED -XX:TieredStopAtLevel=1 -Xmx1g</argLine>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,176 @@
+package org.larkspur.cli.simulation;
+
+import static org.larkspur.cli.simulation.Timeline.seconds;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.driver.RunOptions;
+import org.larkspur.coordinator.federation.SiteRegister;
+
+/** Stands for Raft: it knows who leads and which jobs are open. It also judges how each attempt ends. */
+final class SimulatedLedger {
+    private final Timeline timeline;
+    private final List<SimulatedSite> sites;
+    private final Map<String, byte[]> register = new HashMap<>();
+    private final Map<JobId, Entry> open = new LinkedHashMap<>();
+    private final List<Throwable> violations = new ArrayList<>();
+    private SimulatedCoordinator leader;
+    private long term;
+    private boolean outagePlanned;
+
+    private final class Entry {
+        final JobId job;
+        final Workload workload;
+        final RunOptions options;
+        AttemptId attempt;
+
+        Entry(JobId job, Workload workload, RunOptions options) {
+            this.job = job;
+            this.workload = workload;
+            this.options = options;
+        }
+
+        void begin() {
+            attempt = new AttemptId(job, attempt == null ? 1 : attempt.number() + 1);
+            leader.run(attempt, workload, options, new Judge(this, attempt));
+        }
+    }
+
+    private final class Judge implements SimulatedCoordinator.Outcome {
+        private final Entry entry;
+        private final AttemptId attempt;
+        private final long begunIn = term;
+
+        Judge(Entry entry, AttemptId attempt) {
+            this.entry = entry;
+            this.attempt = attempt;
+        }
+
+        /** Even a deposed leader's result, which nobody will read, must be right. */
+        @Override
+        public void completed(Map<SiteId, DataVersion> versions, Matrix result) {
+            List<Integer> editions = sites.stream()
+                    .map(site -> site.editionOf(versions.get(site.id)))
+                    .toList();
+            timeline.note(attempt + " completes at editions " + editions);
+            double error = error(result, entry.workload.pooled(editions));
+            if (Double.isNaN(error) || error > RunOptions.DEFAULT_TOLERANCE) {
+                throw new AssertionError("%s is off by %.1e against the pooled run".formatted(attempt, error));
+            }
+            if (begunIn == term) {
+                open.remove(entry.job);
+            }
+        }
+
+        @Override
+        public void failed(Throwable failure) {
+            boolean unreachable =
+                    failure instanceof LarkspurException known && known.code() == ErrorCode.SITE_UNREACHABLE;
+            timeline.note(attempt + " fails: " + failure.getMessage());
+            if (!(unreachable && outagePlanned && timeline.now() >= seconds(120))) {
+                violations.add(failure);
+            } else if (begunIn == term) {
+                open.remove(entry.job);
+            }
+        }
+    }
+
+    SimulatedLedger(Timeline timeline, List<SimulatedSite> sites) {
+        this.timeline = timeline;
+        this.sites = sites;
+    }
+
+    /** Only the leader can write to it. */
+    SiteRegister registerOf(String coordinator) {
+        return new SiteRegister() {
+            @Override
+            public Map<String, byte[]> withPrefix(String prefix) {
+                Map<String, byte[]> found = new HashMap<>(register);
+                found.keySet().removeIf(key -> !key.startsWith(prefix));
+                return found;
+            }
+
+            @Override
+            public CompletableFuture<Void> put(String key, byte[] value) {
+                if (!leader.life().node.equals(coordinator)) {
+                    return CompletableFuture.failedFuture(new IllegalStateException("deposed"));
+                }
+                register.put(key, value);
+                return CompletableFuture.completedFuture(null);
+            }
+        };
+    }
+
+    /** @return the new term, in which every open job begins again */
+    long elect(SimulatedCoordinator next) {
+        leader = next;
+        next.lead(++term);
+        timeline.note(next.life().node + " leads in term " + term);
+        open.values().forEach(Entry::begin);
+        return term;
+    }
+
+    void submit(JobId job, Workload workload, RunOptions options) {
+        timeline.note(job + " is submitted: " + workload + " " + new TreeMap<>(options.force()));
+        Entry entry = new Entry(job, workload, options);
+        open.put(job, entry);
+        if (!leader.life().isOver()) {
+            leader.life().after(0, () -> {
+                if (entry.attempt == null
+                        && open.containsKey(job)
+                        && !leader.life().isOver()) {
+                    entry.begin();
+                }
+            });
+        }
+    }
+
+    void cancelOldest() {
+        open.values().stream().findFirst().ifPresent(entry -> {
+            open.remove(entry.job);
+            leader.abandon(entry.attempt);
+        });
+    }
+
+    /** Without one, no job may fail at all. */
+    void planOutage() {
+        outagePlanned = true;
+    }
+
+    SimulatedCoordinator leader() {
+        return leader;
+    }
+
+    Set<JobId> openJobs() {
+        return open.keySet();
+    }
+
+    void requireNoViolation() {
+        if (!violations.isEmpty()) {
+            throw new AssertionError(violations.getFirst().getMessage(), violations.getFirst());
+        }
+    }
+
+    private static double error(Matrix found, Matrix right) {
+        double difference = 0;
+        double size = 0;
+        for (int i = 0; i < right.values().length; i++) {
+            difference = Math.hypot(difference, found.values()[i] - right.values()[i]);
+            size = Math.hypot(size, right.values()[i]);
+        }
+        return difference / size;
+    }
+}
