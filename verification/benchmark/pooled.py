@@ -54,7 +54,8 @@ class PooledBatch:
 
 def pooled_batch(data: LoanData, jobs: list[Job], reuse: bool) -> PooledBatch:
     """With `reuse`, takes the answers and the time from an earlier run of the same jobs, if there was one."""
-    file = data.pooled / f"batch-{hashlib.sha256(repr(jobs).encode()).hexdigest()[:16]}.pickle"
+    recipe = repr(jobs).encode() + Path(__file__).read_bytes()
+    file = data.pooled / f"batch-{hashlib.sha256(recipe).hexdigest()[:16]}.pickle"
     if not (reuse and file.exists()):
         product_rate = float(_python(["-c", _LARGE_PRODUCT], {}))
         single_threaded = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}

@@ -14,9 +14,6 @@ public final class KeptValue {
     private static final long NOT_SPILLED = -1;
     private static final int PAGE_HEADER_BYTES = 16;
 
-    /** So that a script cannot keep so many small values that their file handles run out. */
-    private static final int LEAST_INDEX_BYTES = 4096;
-
     private final RowMemory memory;
     private final double[][] pages;
     private final long[] spilledAt;
@@ -36,7 +33,7 @@ public final class KeptValue {
     }
 
     static long indexBytes(int blocks) {
-        return Math.max(LEAST_INDEX_BYTES, (long) blocks * (Long.BYTES + Long.BYTES + Integer.BYTES));
+        return (long) blocks * (Long.BYTES + Long.BYTES + Integer.BYTES);
     }
 
     /** Stores a block's page in memory, or else on disk, or else not at all. */

@@ -17,6 +17,9 @@ public final class RowMemory {
 
     private static final long LEAST_SPILL_BYTES = 1L << 30;
 
+    /** So that scripts cannot keep so many small values that their file handles run out. */
+    private static final int MOST_VALUES = 1 << 14;
+
     private final Allowance budget;
     private final Allowance spill;
     private final Path folder;
@@ -60,9 +63,9 @@ public final class RowMemory {
         return values.get();
     }
 
-    /** An empty value, unless the budget has no room even for its index. */
+    /** An empty value, unless there are too many, or the budget has no room even for its index. */
     public Optional<KeptValue> newValue(int blocks) {
-        if (!budget.tryTake(KeptValue.indexBytes(blocks))) {
+        if (values.get() >= MOST_VALUES || !budget.tryTake(KeptValue.indexBytes(blocks))) {
             return Optional.empty();
         }
         values.incrementAndGet();

@@ -133,6 +133,7 @@ final class Ride {
         } catch (RuntimeException | OutOfMemoryError e) {
             fail(e);
         }
+        Arrays.fill(seats, null);
         membership.release();
         if (failure == null) {
             done.complete(lap);

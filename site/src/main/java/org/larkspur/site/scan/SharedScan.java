@@ -124,11 +124,18 @@ public final class SharedScan implements AutoCloseable {
 
     private void work(int thread) {
         try (Sweeper sweeper = new Sweeper(meter)) {
-            for (Leg leg = take(thread); leg != null; leg = take(thread)) {
-                sweeper.sweep(leg.block(), leg.seats());
-                giveBack(leg).forEach(Ride::finish);
-            }
+            while (sweepNext(sweeper, thread)) {}
+    }
+
+    /** A method of its own, so that a thread that waits does not hold its last riders, whose memory is given back. */
+    private boolean sweepNext(Sweeper sweeper, int thread) {
+        Leg leg = take(thread);
+        if (leg != null) {
+            sweeper.sweep(leg.block(), leg.seats());
+            giveBack(leg).forEach(Ride::finish);
         }
+        return leg != null;
+    }
     }
 
     /** Waits for a block to work on. Null once the scan is closed and empty. */
