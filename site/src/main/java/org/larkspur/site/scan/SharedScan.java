@@ -125,6 +125,7 @@ public final class SharedScan implements AutoCloseable {
     private void work(int thread) {
         try (Sweeper sweeper = new Sweeper(meter)) {
             while (sweepNext(sweeper, thread)) {}
+        }
     }
 
     /** A method of its own, so that a thread that waits does not hold its last riders, whose memory is given back. */
@@ -135,7 +136,6 @@ public final class SharedScan implements AutoCloseable {
             giveBack(leg).forEach(Ride::finish);
         }
         return leg != null;
-    }
     }
 
     /** Waits for a block to work on. Null once the scan is closed and empty. */
