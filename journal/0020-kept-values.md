@@ -21,3 +21,8 @@ step of all jobs, in the last three of eight steps:
 
 Every step was cleared, and nothing was held afterwards. The spill files were in the page cache: a real disk was not
 measured.
+
+**Two faults found by the long tests.** Each kept value was charged 4 KiB at least, to bound the spill files' handles. In the
+`memory` scenario 251 small values then filled a budget of 1 MiB, new ones were dropped, and 86 jobs replayed their recipes
+again and again. Handles now have a limit of their own. And an idle scan thread held its last riders in a local variable,
+after their memory had been granted to others: with 32 threads, IRLS without X'X ran a site out of heap.
