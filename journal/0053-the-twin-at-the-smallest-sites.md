@@ -23,7 +23,18 @@ Lenders differ, so the sample is used only while both of these hold, and the ful
 **What it could miss:** a mode that only the large lenders have, which grows from 1e-16 to 1e-9 without ever moving the
 script's own aggregate more than the others do.
 
-TIMINGS
+**Measured** on a quiet machine (32 cores, AMD EPYC), three runs of each in turn. This is a reduced burst, not the stand-in:
+`bin/larkspur bench --rows 1050000 --iterations 60`. Its pooled batch took 41.6 s. Every answer was right in all six runs.
+
+| | full twin (`a23dffc`) | sampled (`7bf1894`) | medians, sampled over full |
+|---|---|---|---|
+| p99 wait, s | 65.7, 54.5, 59.8 | 47.0, 47.3, 45.3 | 0.79 |
+| p99 over the pooled batch | 1.58, 1.31, 1.44 | 1.13, 1.14, 1.09 | |
+| lenders' CPU, s | 1694, 1363, 1534 | 1121, 1124, 1068 | 0.73 |
+| coordinators' CPU, s | 158, 156, 156 | 151, 164, 169 | 1.05 |
+| MB from the sites | 536, 537, 536 | 399, 400, 400 | 0.74 |
+| MB to the sites | 414, 414, 414 | 267, 267, 267 | 0.65 |
+| GB read at the sites | 527, 551, 530 | 619, 597, 696 | 1.17 |
 
 The sweep of `0050` ran with sampling on. It was not repeated with the full twin. No run was made with no twin at all, so
 the check's whole cost is an estimate: 5% more products, three full iterations at the start, and the central work thrice.
