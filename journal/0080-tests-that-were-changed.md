@@ -12,6 +12,8 @@ A test that is changed must stay as strict, in the judgement of someone who did 
 | `213ff13`: any line may go back one step | **Weaker.** Since `d4dbeb9`, only the line of a try that had been given up may |
 | `213ff13`: late replies stutter, the broken gate also lies, and steps are counted | **Stricter** |
 | `f3f7d36`: the new count of steps allows one more for each site fault that the job met | **Right.** A replay costs one step (`0020`). It is looser than the bound that failed, and stricter than the first checker, which had none |
+| `f3f7d36`, read by a second person | **Weaker than before, and wider than its reason.** The old bound was wrong for a killed site. But the new one also grants a step for each pause and cut, though a pause cost none in `site-paused`. A long job in `random` met 55 site faults and took 17 round trips beside its loop, so up to about 40 wasted steps would pass there. It stays tight where faults are few. It should count only faults that can lose a vector |
+| `41d881a`: tokens are found by name (`0074`) | **As strict.** No check changed. Up to 999 analysts it picks the same token, and beyond that the right one. Local clusters never had the fault |
 
 ## The privacy suite, since `bb27917`
 
