@@ -15,8 +15,7 @@ import org.larkspur.cli.CommandFailure;
 record Ports(int first, List<String> coordinators, List<String> sites, List<String> hosts) {
     static final String HOST = "127.0.0.1";
 
-    private static final int LOWEST = 10_000;
-    private static final int FIRST_EPHEMERAL = 32_768;
+    private static final PortRange SAFE = PortRange.ofThisMachine();
     private static final int TRIES = 200;
     private static final int PER_COORDINATOR = 3;
 
@@ -76,10 +75,10 @@ record Ports(int first, List<String> coordinators, List<String> sites, List<Stri
     Ports orFreeOnes() {
         Ports candidate = this;
         for (int tries = 0; tries < TRIES; tries++) {
-            if (candidate.first >= LOWEST && candidate.areFree()) {
+            if (candidate.first >= SAFE.start() && candidate.areFree()) {
                 return candidate;
             }
-            int start = ThreadLocalRandom.current().nextInt(LOWEST, FIRST_EPHEMERAL - (last() - first));
+            int start = ThreadLocalRandom.current().nextInt(SAFE.start(), SAFE.end() - (last() - first));
             candidate = new Ports(start, coordinators, sites, hosts);
         }
         throw new CommandFailure("found no " + (last() - first + 1) + " free ports in a row");
