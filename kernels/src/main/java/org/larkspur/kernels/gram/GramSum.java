@@ -33,6 +33,12 @@ public final class GramSum {
         return shape.unpack(sums);
     }
 
+    /** Adds the sum of other rows. */
+    public void merge(GramSum other) {
+        take(other.total);
+        take(other.error);
+    }
+
     private synchronized void take(double[] sums) {
         for (int i = 0; i < sums.length; i++) {
             double before = total[i];

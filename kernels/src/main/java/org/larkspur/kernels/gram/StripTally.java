@@ -54,6 +54,23 @@ public final class StripTally {
         lead.intoArray(state, LEAD);
     }
 
+    /** Adds what was counted on other rows, as {@link TermTally#merge} does. */
+    public void merge(StripTally other) {
+        for (int lane = 0; lane < LANES; lane++) {
+            state[CONTRIBUTING + lane] += other.state[CONTRIBUTING + lane];
+            state[MASS + lane] += other.state[MASS + lane];
+            state[SECOND + lane] = Math.max(
+                    Math.min(state[LARGEST + lane], other.state[LARGEST + lane]),
+                    Math.max(state[SECOND + lane], other.state[SECOND + lane]));
+            state[LARGEST + lane] = Math.max(state[LARGEST + lane], other.state[LARGEST + lane]);
+            double lead = state[LEAD + lane];
+            double otherLead = other.state[LEAD + lane];
+            state[LEAD + lane] =
+                    state[LEADER + lane] == other.state[LEADER + lane] ? lead + otherLead : Math.abs(lead - otherLead);
+            state[LEADER + lane] = otherLead > lead ? other.state[LEADER + lane] : state[LEADER + lane];
+        }
+    }
+
     public Tally tally(int lane) {
         long contributing = (long) state[CONTRIBUTING + lane];
         return new Tally(

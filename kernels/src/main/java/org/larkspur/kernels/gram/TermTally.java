@@ -29,6 +29,17 @@ public final class TermTally {
         lead += term == leader ? 1 : -1;
     }
 
+    /** Adds what was counted of other terms. Unequal leaders pair off with each other. */
+    public void merge(TermTally other) {
+        contributing += other.contributing;
+        mass += other.mass;
+        second = Math.max(Math.min(largest, other.largest), Math.max(second, other.second));
+        largest = Math.max(largest, other.largest);
+        long both = leader == other.leader ? lead + other.lead : Math.abs(lead - other.lead);
+        leader = other.lead > lead ? other.leader : leader;
+        lead = both;
+    }
+
     public Tally tally() {
         return new Tally(contributing, mass, largest + second, (contributing - lead) / 2);
     }

@@ -21,6 +21,8 @@ final class CellAudit {
     private final StripTally[] strips;
     private int doubtful;
 
+    record Doubts(int[] lanes, StripTally[] strips) {}
+
     /** @param rightPivots padded as a panel is */
     CellAudit(TallyRules rules, MomentSums sums, int col, double pivot, double[] rightPivots) {
         this.rules = rules;
@@ -77,6 +79,24 @@ final class CellAudit {
         }
         if (doubtfulLanes[strip] == 0) {
             strips[strip] = null;
+        }
+    }
+
+    Doubts doubts() {
+        return new Doubts(doubtfulLanes, strips);
+    }
+
+    /** Adds the same audit of other rows. */
+    void merge(Doubts other) {
+        doubtful = 0;
+        for (int strip = 0; strip < strips.length; strip++) {
+            doubtfulLanes[strip] &= other.lanes()[strip];
+            doubtful += Integer.bitCount(doubtfulLanes[strip]);
+            if (strips[strip] == null) {
+                strips[strip] = other.strips()[strip];
+            } else if (other.strips()[strip] != null) {
+                strips[strip].merge(other.strips()[strip]);
+            }
         }
     }
 

@@ -44,6 +44,14 @@ final class ColumnAudit {
                 && TallyRules.surelySpread(squares.tally(), twoLargestSquares, leastSquares));
     }
 
+    /** Adds the same audit of other rows. */
+    void merge(ColumnAudit other) {
+        values.merge(other.values);
+        squares.merge(other.squares);
+        rowsSeen += other.rowsSeen;
+        open &= other.open;
+    }
+
     /** Every row has been added. */
     void close() {
         Tally all = squares.tally();

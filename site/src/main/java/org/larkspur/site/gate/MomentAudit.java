@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.kernels.gram.Tally;
@@ -23,12 +24,26 @@ public final class MomentAudit {
     private final List<ColumnAudit> rightColumns;
     private final List<ColumnAudit> openColumnsLeft;
     private final List<ColumnAudit> openColumnsRight;
+    private final List<CellAudit> allCells;
     private final List<CellAudit> openCells = new ArrayList<>();
     private final Suppression suppression;
     private final int[] scratchRows = new int[Panel.ROWS];
     private final double[] scratchFactors = new double[Panel.ROWS];
     private long rowsSeen;
     private volatile boolean settled;
+
+    /** How far an audit of the same sums got on some of the rows. */
+    public static final class Progress {
+        private final long rowsSeen;
+        private final List<ColumnAudit> columns;
+        private final List<CellAudit.Doubts> cells;
+
+        private Progress(long rowsSeen, List<ColumnAudit> columns, List<CellAudit.Doubts> cells) {
+            this.rowsSeen = rowsSeen;
+            this.columns = columns;
+            this.cells = cells;
+        }
+    }
 
     /** @param table the sums about pivots that follow from the table's own cells */
     public MomentAudit(Rules rules, MomentSums sums, MomentTable table) {
@@ -48,6 +63,7 @@ public final class MomentAudit {
                 doubtCellsOf(i, leftPivots[i], rightPivots, noPivots);
             }
         }
+        this.allCells = List.copyOf(openCells);
         dropSettled();
     }
 
@@ -106,6 +122,33 @@ public final class MomentAudit {
         dropSettled();
     }
 
+    public synchronized Progress progress() {
+        return new Progress(
+                rowsSeen, allColumns(), allCells.stream().map(CellAudit::doubts).toList());
+    }
+
+    /**
+     * Adds what was seen on other rows. What any rows settle is settled, whatever the others hold. A doubt that is left
+     * was left on every share of the rows, so none of them stopped early, and its tally is whole.
+     */
+    public synchronized void merge(Progress other) {
+        rowsSeen += other.rowsSeen;
+        List<ColumnAudit> columns = allColumns();
+        for (int i = 0; i < columns.size(); i++) {
+            columns.get(i).merge(other.columns.get(i));
+        }
+        for (int i = 0; i < allCells.size(); i++) {
+            allCells.get(i).merge(other.cells.get(i));
+        }
+        dropSettled();
+    }
+
+    private List<ColumnAudit> allColumns() {
+        return sums.symmetric()
+                ? leftColumns
+                : Stream.concat(leftColumns.stream(), rightColumns.stream()).toList();
+    }
+
     private void dropSettled() {
         openColumnsLeft.removeIf(column -> !column.open());
         openColumnsRight.removeIf(column -> !column.open());
@@ -122,7 +165,7 @@ public final class MomentAudit {
         return faulty;
     }
 
-    MomentSums sums() {
+    public MomentSums sums() {
         return sums;
     }
 

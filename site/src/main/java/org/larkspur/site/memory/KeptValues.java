@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.Lineage;
 
 /** The values of one attempt. A step writes drafts, which later steps can recall only once the gate has cleared them. */
@@ -12,7 +14,11 @@ public final class KeptValues {
 
     private final RowMemory memory;
     private final Map<KeptName, KeptValue> held = new HashMap<>();
+    private long steps;
     private volatile boolean closed;
+
+    /** What the attempt holds once so many steps have ended. */
+    public record Inventory(long steps, Set<Lineage> values) {}
 
     public KeptValues(RowMemory memory) {
         this.memory = memory;
@@ -24,6 +30,25 @@ public final class KeptValues {
 
     public Drafts newDrafts() {
         return new Drafts();
+    }
+
+    /** Drafts that take no value. */
+    public Drafts noDrafts() {
+        Drafts none = new Drafts();
+        none.settled = true;
+        return none;
+    }
+
+    public synchronized Inventory inventory() {
+        return new Inventory(steps, held.keySet().stream().map(KeptName::value).collect(Collectors.toSet()));
+    }
+
+    /** For a worker, whose gateway decides what may be recalled: frees what the gateway no longer holds. */
+    public synchronized void follow(Inventory gateway) {
+        if (gateway.steps() > steps) {
+            steps = gateway.steps();
+            keep(Map.of(), Set.of(), gateway.values()::contains);
+        }
     }
 
     public boolean closed() {
@@ -38,14 +63,20 @@ public final class KeptValues {
     }
 
     private synchronized void settle(Map<KeptName, KeptValue> drafts, Set<KeptName> cleared, Set<Lineage> retained) {
+        steps++;
+        keep(drafts, cleared, retained::contains);
+    }
+
+    private synchronized void keep(
+            Map<KeptName, KeptValue> drafts, Set<KeptName> cleared, Predicate<Lineage> retained) {
         held.entrySet().removeIf(entry -> {
-            if (!retained.contains(entry.getKey().value())) {
+            if (!retained.test(entry.getKey().value())) {
                 entry.getValue().free();
             }
             return entry.getValue().freed();
         });
         drafts.forEach((name, draft) -> {
-            boolean wanted = !closed && cleared.contains(name) && retained.contains(name.value());
+            boolean wanted = !closed && cleared.contains(name) && retained.test(name.value());
             if (!wanted || held.size() >= MOST_VALUES || held.putIfAbsent(name, draft) != null) {
                 draft.free();
             }
@@ -76,6 +107,12 @@ public final class KeptValues {
         public synchronized void settle(Set<KeptName> cleared, Set<Lineage> retained) {
             settled = true;
             KeptValues.this.settle(written, cleared, retained);
+        }
+
+        /** Ends a lap on a worker: the drafts are held if it was whole, until {@link #follow} says otherwise. */
+        public synchronized void handOver(boolean whole) {
+            settled = true;
+            keep(written, whole ? written.keySet() : Set.of(), _ -> true);
         }
     }
 }

@@ -3,11 +3,41 @@ package org.larkspur.site.moments;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.gate.MomentAudit;
-import org.larkspur.site.scan.Rider;
+import org.larkspur.site.gate.MomentSums;
+import org.larkspur.site.scan.Divisible;
+import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Tile;
 
 /** The lap that shows the gate a table's rows again. It gets off as soon as the gate has no doubts left. */
-record AuditRider(MomentRows rows, MomentAudit audit) implements Rider {
+record AuditRider(MomentRows rows, MomentAudit audit) implements Divisible<MomentAudit.Progress> {
+    private record Auditing(Fragment.Moments moments, MomentSums sums) implements Errand<MomentAudit.Progress> {
+        @Override
+        public AuditRider rider(Request request) {
+            return new AuditRider(
+                    new MomentRows(request, moments), new MomentAudit(request.rules(), sums, Pivots.refit(sums)));
+        }
+    }
+
+    @Override
+    public Errand<MomentAudit.Progress> errand() {
+        return new Auditing(rows.moments(), audit.sums());
+    }
+
+    @Override
+    public MomentAudit.Progress findings() {
+        return audit.progress();
+    }
+
+    @Override
+    public void absorb(MomentAudit.Progress progress) {
+        audit.merge(progress);
+    }
+
+    @Override
+    public boolean brief() {
+        return true;
+    }
+
     @Override
     public long flopsPerRow() {
         return rows.flopsPerRow();

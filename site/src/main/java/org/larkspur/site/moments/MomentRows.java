@@ -10,6 +10,7 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.scan.FilterTallies;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowProgram;
 import org.larkspur.site.scan.Tile;
@@ -55,6 +56,10 @@ final class MomentRows {
     /** What the gate says of the row filters inside the operands, once a whole lap is over. */
     Optional<Refusal> refusal() {
         return program.refusal(judged);
+    }
+
+    FilterTallies tallies() {
+        return program.tallies();
     }
 
     Reader newReader() {

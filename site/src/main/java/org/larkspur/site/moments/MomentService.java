@@ -22,7 +22,7 @@ import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.scan.ColumnView;
 import org.larkspur.site.scan.PlainAggregates;
 import org.larkspur.site.scan.Request;
-import org.larkspur.site.scan.SharedScan;
+import org.larkspur.site.scan.Scan;
 import org.larkspur.site.store.Table;
 
 /**
@@ -42,13 +42,13 @@ public final class MomentService {
     /** @param owner the attempt, if the fragment keeps or recalls a value of its own */
     private record Key(DataVersion version, Lineage fragment, Rules rules, Optional<AttemptId> owner) {}
 
-    private final SharedScan scan;
+    private final Scan scan;
     private final PlainAggregates plain;
     private final BuildQueue queue = new BuildQueue(BUILDING_BYTES);
     private final SharedBuilds<Key, KeptTable> tables = new SharedBuilds<>(TABLE_BYTES, KeptTable::bytes);
     private final SharedBuilds<Key, Witnesses> witnesses = new SharedBuilds<>(WITNESS_BYTES, Witnesses::bytes);
 
-    public MomentService(SharedScan scan, PlainAggregates plain) {
+    public MomentService(Scan scan, PlainAggregates plain) {
         this.scan = scan;
         this.plain = plain;
     }

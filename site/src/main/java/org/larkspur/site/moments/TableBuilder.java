@@ -11,10 +11,10 @@ import org.larkspur.site.gate.MomentSums;
 import org.larkspur.site.scan.Lap;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Rider;
-import org.larkspur.site.scan.SharedScan;
+import org.larkspur.site.scan.Scan;
 
 /** Takes one table of moments through its laps and the gate. It blocks while it rides. */
-record TableBuilder(SharedScan scan, Request request, Fragment.Moments moments) {
+record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
     /** One more lap puts a pivot within 1e-8 of the last one's distance from the mean, so two are plenty. */
     private static final int MOST_REPEATS = 2;
 
@@ -29,7 +29,7 @@ record TableBuilder(SharedScan scan, Request request, Fragment.Moments moments) 
     /** @param unshifted see {@link MomentGate#release} */
     KeptTable build(Optional<MomentTable> unshifted) {
         MomentRows rows = new MomentRows(request, moments);
-        TableRider first = new TableRider(rows, Optional.empty());
+        TableRider first = new TableRider(rows, scan.divides() ? scout() : Optional.empty());
         Optional<Refusal> refusal = ride(first).refusal().or(rows::refusal);
         if (refusal.isPresent()) {
             return KeptTable.refused(refusal.get());
@@ -46,6 +46,12 @@ record TableBuilder(SharedScan scan, Request request, Fragment.Moments moments) 
         Cleared release = MomentGate.release(audit, unshifted);
         return new KeptTable(
                 release, Optional.of(new KeptTable.Whole(table, sums.left(), sums.weights(), audit.faultyColumns())));
+    }
+
+    private Optional<TableRider.Origin> scout() {
+        OriginScout scout = new OriginScout(request, moments);
+        ride(scout);
+        return scout.findings();
     }
 
     private static boolean misplaced(MomentSums sums) {

@@ -15,15 +15,26 @@ import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.gate.MomentSide;
 import org.larkspur.site.gate.MomentSums;
 import org.larkspur.site.gate.WeightProfile;
-import org.larkspur.site.scan.Rider;
+import org.larkspur.site.scan.Divisible;
+import org.larkspur.site.scan.FilterTallies;
+import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Tile;
 
 /** The lap that sums a table of moments, and takes the profiles from which the gate bounds its terms. */
-final class TableRider implements Rider {
+final class TableRider implements Divisible<TableRider.Found> {
     private static final int SAMPLE_ROWS = 15;
 
     /** The pivots of both sides, padded for {@link Panel#add}. */
     record Origin(double[] left, double[] right) {}
+
+    record Found(GramSum sum, ColumnProfile left, ColumnProfile right, WeightProfile weights, FilterTallies filters) {}
+
+    private record Summing(Fragment.Moments moments, Origin origin) implements Errand<Found> {
+        @Override
+        public TableRider rider(Request request) {
+            return new TableRider(new MomentRows(request, moments), Optional.of(origin));
+        }
+    }
 
     private final MomentRows rows;
     private final GramShape shape;
@@ -59,6 +70,26 @@ final class TableRider implements Rider {
         return new SummingLane();
     }
 
+    /** An {@link OriginScout} has gone ahead. If it found no origin, no row has a weight. */
+    @Override
+    public Errand<Found> errand() {
+        return new Summing(rows.moments(), Objects.requireNonNullElseGet(origin, this::zeroOrigin));
+    }
+
+    @Override
+    public Found findings() {
+        return new Found(sum, leftProfile, rightProfile, weights, rows.tallies());
+    }
+
+    @Override
+    public void absorb(Found found) {
+        sum.merge(found.sum());
+        leftProfile.merge(found.left());
+        rightProfile.merge(found.right());
+        weights.merge(found.weights());
+        rows.tallies().merge(found.filters());
+    }
+
     /** The outcome, once the lap is over. */
     MomentSums sums() {
         Matrix cells = new Matrix(shape.leftCols(), shape.rightCols(), sum.table());
@@ -76,15 +107,25 @@ final class TableRider implements Rider {
         return new Origin(new double[Panel.widthFor(shape.leftCols())], new double[Panel.widthFor(shape.rightCols())]);
     }
 
-    private synchronized void guessOrigin(MomentRows.Reader reader, int count) {
+    private synchronized void adopt(Origin guessed) {
+        origin = origin == null ? guessed : origin;
+    }
+
+    /** From the first rows of a tile that have a weight, if any has. */
+    static Optional<Origin> guessOrigin(Fragment.Moments moments, MomentRows.Reader reader, int count) {
         int[] sample = IntStream.range(0, count)
                 .filter(row -> reader.weight(row) != 0)
                 .limit(SAMPLE_ROWS)
                 .toArray();
-        if (origin == null && sample.length > 0) {
-            double[] left = guess(sample, reader::left, shape.leftCols() - 1);
-            origin = new Origin(left, shape.symmetric() ? left : guess(sample, reader::right, shape.rightCols() - 1));
+        if (sample.length == 0) {
+            return Optional.empty();
         }
+        double[] left = guess(sample, reader::left, moments.left().cols());
+        return Optional.of(new Origin(
+                left,
+                moments.symmetric()
+                        ? left
+                        : guess(sample, reader::right, moments.right().cols())));
     }
 
     private static double[] guess(int[] sample, IntFunction<double[]> side, int cols) {
@@ -111,7 +152,7 @@ final class TableRider implements Rider {
         public void visit(Tile tile) {
             reader.load(tile);
             if (origin == null) {
-                guessOrigin(reader, tile.count());
+                guessOrigin(rows.moments(), reader, tile.count()).ifPresent(TableRider.this::adopt);
             }
             // Without an origin all the weights here are zero, and any pivots will do.
             Origin pivots = Objects.requireNonNullElseGet(origin, TableRider.this::zeroOrigin);

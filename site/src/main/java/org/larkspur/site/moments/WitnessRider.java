@@ -7,17 +7,30 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.gate.MomentSide;
-import org.larkspur.site.scan.Rider;
+import org.larkspur.site.scan.Divisible;
+import org.larkspur.site.scan.Request;
 import org.larkspur.site.store.Table;
 
 /** The lap that chooses a table's {@link Witnesses}, the first time that it is multiplied with. */
-final class WitnessRider implements Rider {
+final class WitnessRider implements Divisible<WitnessRider.Found> {
     private static final int OUTLIERS = 2 * Panel.ROWS;
     private static final int SAMPLE = 16_384;
 
     private record Candidate(long row, double weight, double rank) {}
+
+    record Found(Ranking outliers, Ranking sample) {}
+
+    private record Ranking(List<Candidate> candidates, double cutOff) {}
+
+    private record Choosing(Fragment.Moments moments, MomentSide side) implements Errand<Found> {
+        @Override
+        public WitnessRider rider(Request request) {
+            return new WitnessRider(new MomentRows(request, moments), side);
+        }
+    }
 
     private final MomentRows rows;
     private final MomentSide side;
@@ -74,6 +87,22 @@ final class WitnessRider implements Rider {
                 }
             }
         };
+    }
+
+    @Override
+    public Errand<Found> errand() {
+        return new Choosing(rows.moments(), side);
+    }
+
+    @Override
+    public Found findings() {
+        return new Found(new Ranking(outliers.ranked(), outliers.cutOff), new Ranking(sample.ranked(), sample.cutOff));
+    }
+
+    @Override
+    public void absorb(Found found) {
+        outliers.merge(found.outliers());
+        sample.merge(found.sample());
     }
 
     private double distance(double[] cells) {
@@ -134,6 +163,11 @@ final class WitnessRider implements Rider {
             if (worstFirst.size() > length) {
                 cutOff = Math.min(cutOff, worstFirst.remove().rank());
             }
+        }
+
+        synchronized void merge(Ranking other) {
+            other.candidates().forEach(this::add);
+            cutOff = Math.min(cutOff, other.cutOff());
         }
 
         synchronized List<Candidate> ranked() {

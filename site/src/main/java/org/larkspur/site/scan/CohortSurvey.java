@@ -1,17 +1,15 @@
 package org.larkspur.site.scan;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
-import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.gate.Rules;
+import org.larkspur.site.memory.Shard;
 
 /** Finds a cohort's rows in the same lap that uses them, and counts what rule 5 asks about its filters. */
 final class CohortSurvey {
     private final Rules rules;
-    private final List<RowExpr> filters;
+    private final Shard shard;
     private final long rows;
     private final RowProgram program;
     private final Optional<long[]> bitmap;
@@ -21,11 +19,11 @@ final class CohortSurvey {
     /** @param bitmap where to record the rows for later laps */
     CohortSurvey(Request request, Cohort cohort, Optional<long[]> bitmap) {
         this.rules = request.rules();
-        this.filters = cohort.filters();
-        this.rows = request.table(cohort.base()).rows();
-        this.program = RowProgram.compile(request, Cohort.allOf(cohort.base()), filters);
+        this.shard = request.shard();
+        this.rows = shard.rows(request.table(cohort.base()).rows());
+        this.program = RowProgram.compile(request, Cohort.allOf(cohort.base()), cohort.filters());
         this.bitmap = bitmap;
-        this.taken = new long[filters.size()];
+        this.taken = new long[cohort.filters().size()];
     }
 
     RowProgram program() {
@@ -34,15 +32,13 @@ final class CohortSurvey {
 
     /** Call it once every lane has finished. */
     Lap lap() {
-        boolean narrow =
-                rules.narrow(members, rows) || Arrays.stream(taken).anyMatch(count -> rules.narrow(count, rows));
-        return new Lap(members, narrow ? Optional.of(Refusal.NARROW_FILTER) : program.refusal(filters));
+        return new Census(rows, members, taken, program.tallies()).lap(rules, shard);
     }
 
     /** One thread's share of the survey. */
     final class Surveyor {
         private final RowProgram.Frame frame = program.newFrame();
-        private final long[] takenHere = new long[filters.size()];
+        private final long[] takenHere = new long[taken.length];
         private long membersHere;
 
         /** Sets the bits of the cohort's rows, given a tile of all the rows. */

@@ -20,8 +20,12 @@ public final class Declined extends RuntimeException {
         return new Declined(new Verdict.Refused(refusal));
     }
 
-    static Declined forgotten() {
+    public static Declined forgotten() {
         return new Declined(new Verdict.Forgotten());
+    }
+
+    public Verdict verdict() {
+        return verdict;
     }
 
     /** The verdict for any failure. Only its type and place are logged, since a message might hold a value. */

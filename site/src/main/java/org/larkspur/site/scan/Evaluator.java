@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
@@ -30,6 +31,7 @@ import org.larkspur.site.store.Snapshot;
 public final class Evaluator implements AutoCloseable {
     private final RowMemory memory;
     private final SharedScan scan;
+    private final Scan laps;
     private final PlainAggregates plain;
     private final MomentService moments;
     private final Map<AttemptId, KeptValues> attempts = new ConcurrentHashMap<>();
@@ -37,16 +39,27 @@ public final class Evaluator implements AutoCloseable {
 
     /** @param spillFolder is emptied, since nothing in it outlives the process */
     public Evaluator(int threads, long memoryBudgetBytes, Path spillFolder) {
+        this(threads, memoryBudgetBytes, spillFolder, own -> own);
+    }
+
+    /** @param workers given this process's own scan, the one that takes the laps */
+    public Evaluator(int threads, long memoryBudgetBytes, Path spillFolder, UnaryOperator<Scan> workers) {
         this(
                 threads,
-                new RowMemory(memoryBudgetBytes, RowMemory.spillFor(memoryBudgetBytes, spillFolder), spillFolder));
+                new RowMemory(memoryBudgetBytes, RowMemory.spillFor(memoryBudgetBytes, spillFolder), spillFolder),
+                workers);
     }
 
     Evaluator(int threads, RowMemory memory) {
+        this(threads, memory, own -> own);
+    }
+
+    private Evaluator(int threads, RowMemory memory, UnaryOperator<Scan> workers) {
         this.memory = memory;
         scan = new SharedScan(threads, memory.budget());
-        plain = new PlainAggregates(scan);
-        moments = new MomentService(scan, plain);
+        laps = workers.apply(scan);
+        plain = new PlainAggregates(laps);
+        moments = new MomentService(laps, plain);
     }
 
     /**
@@ -132,24 +145,13 @@ public final class Evaluator implements AutoCloseable {
     }
 
     public ScanGauges gauges() {
-        ScanMeter meter = scan.meter();
-        return new ScanGauges(
-                memory.budget().used(),
-                memory.budget().peak(),
-                memory.budget().limit(),
-                memory.spill().used(),
-                memory.intermediates(),
-                meter.bytes(),
-                meter.passes(),
-                scan.riders(),
-                meter.bytesPerSecond() * scan.threads(),
-                meter.flopsPerSecond() * scan.threads());
+        return laps.including(scan.gauges(memory));
     }
 
     @Override
     public void close() {
         closed = true;
         attempts.keySet().forEach(this::discard);
-        scan.close();
+        laps.close();
     }
 }

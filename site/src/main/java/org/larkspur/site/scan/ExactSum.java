@@ -32,16 +32,8 @@ final class ExactSum implements Summation {
         this.cells = cells;
     }
 
-    private final class Evidence {
-        final CellEvidence[] ofCells = new CellEvidence[cells.length];
-
-        /** The wide columns, then the narrow ones, where they are this summation's to judge. */
-        final Variety[] ofColumns = new Variety[judgesColumns() ? wide.cols() + narrow.cols() : 0];
-
-        Evidence() {
-            Arrays.setAll(ofCells, _ -> new CellEvidence(rules.threshold()));
-            Arrays.setAll(ofColumns, _ -> new Variety(rules.threshold()));
-        }
+    /** @param ofColumns the wide columns, then the narrow ones, where they are this summation's to judge */
+    private record Evidence(CellEvidence[] ofCells, Variety[] ofColumns) implements Findings {
 
         void merge(Evidence other) {
             for (int i = 0; i < ofCells.length; i++) {
@@ -51,6 +43,14 @@ final class ExactSum implements Summation {
                 ofColumns[i].merge(other.ofColumns[i]);
             }
         }
+    }
+
+    private Evidence newEvidence() {
+        CellEvidence[] ofCells = new CellEvidence[cells.length];
+        Variety[] ofColumns = new Variety[judgesColumns() ? wide.cols() + narrow.cols() : 0];
+        Arrays.setAll(ofCells, _ -> new CellEvidence(rules.threshold()));
+        Arrays.setAll(ofColumns, _ -> new Variety(rules.threshold()));
+        return new Evidence(ofCells, ofColumns);
     }
 
     /** A plain sum's terms are its operand. */
@@ -85,8 +85,22 @@ final class ExactSum implements Summation {
     }
 
     @Override
+    public Evidence findings() {
+        return total == null ? newEvidence() : total;
+    }
+
+    @Override
+    public void absorb(Findings findings) {
+        if (total == null) {
+            total = (Evidence) findings;
+        } else {
+            total.merge((Evidence) findings);
+        }
+    }
+
+    @Override
     public List<Summation> present(ReleaseGate gate) {
-        Evidence evidence = total == null ? new Evidence() : total;
+        Evidence evidence = findings();
         for (Variety column : evidence.ofColumns) {
             gate.operand(column);
         }
@@ -103,7 +117,7 @@ final class ExactSum implements Summation {
     private final class Lane implements Rider.Lane {
         private final Operand.Columns wideColumns;
         private final Operand.Columns narrowColumns;
-        private final Evidence evidence = new Evidence();
+        private final Evidence evidence = newEvidence();
         private final boolean plain = plain();
         private final double[] terms = new double[plain ? 0 : Tile.ROWS];
 
@@ -137,11 +151,7 @@ final class ExactSum implements Summation {
 
         @Override
         public void finish() {
-            if (total == null) {
-                total = evidence;
-            } else {
-                total.merge(evidence);
-            }
+            absorb(evidence);
         }
     }
 }

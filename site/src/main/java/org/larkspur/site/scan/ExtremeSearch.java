@@ -20,6 +20,8 @@ final class ExtremeSearch implements Summation {
         this.total = newEvidence();
     }
 
+    private record Found(ExtremeEvidence[] columns) implements Findings {}
+
     private ExtremeEvidence[] newEvidence() {
         ExtremeEvidence[] columns = new ExtremeEvidence[fragment.input().cols()];
         Arrays.setAll(columns, _ -> new ExtremeEvidence(fragment.greatest()));
@@ -55,11 +57,22 @@ final class ExtremeSearch implements Summation {
 
             @Override
             public void finish() {
-                for (int col = 0; col < columns.length; col++) {
-                    total[col].merge(columns[col]);
-                }
+                absorb(new Found(columns));
             }
         };
+    }
+
+    @Override
+    public Findings findings() {
+        return new Found(total);
+    }
+
+    @Override
+    public void absorb(Findings findings) {
+        ExtremeEvidence[] columns = ((Found) findings).columns();
+        for (int col = 0; col < columns.length; col++) {
+            total[col].merge(columns[col]);
+        }
     }
 
     @Override

@@ -90,8 +90,12 @@ record InnerFilter(RowExpr vector, boolean condition) {
 
     /** One tally for each of the vector's columns. */
     List<FilterEvidence> newEvidence(Rules rules) {
-        List<FilterEvidence> columns = new ArrayList<>(vector.cols());
-        for (int col = 0; col < vector.cols(); col++) {
+        return newEvidence(rules, vector.cols(), condition);
+    }
+
+    static List<FilterEvidence> newEvidence(Rules rules, int cols, boolean condition) {
+        List<FilterEvidence> columns = new ArrayList<>(cols);
+        for (int col = 0; col < cols; col++) {
             columns.add(condition ? FilterEvidence.ofCondition(rules) : FilterEvidence.ofWeight(rules));
         }
         return columns;

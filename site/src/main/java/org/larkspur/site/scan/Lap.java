@@ -8,4 +8,8 @@ import org.larkspur.algebra.fragment.Refusal;
  *
  * @param refusal what rule 5 says of the cohort's filters
  */
-public record Lap(long rows, Optional<Refusal> refusal) {}
+public record Lap(Census census, Optional<Refusal> refusal) {
+    public long rows() {
+        return census.members();
+    }
+}

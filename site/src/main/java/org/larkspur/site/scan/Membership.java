@@ -1,7 +1,6 @@
 package org.larkspur.site.scan;
 
 import java.util.Optional;
-import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -24,10 +23,8 @@ final class Membership {
 
     static Membership of(Request request, Cohort cohort, CohortName name, CohortCache cache) {
         if (cohort.filters().isEmpty()) {
-            Optional<Refusal> refusal =
-                    request.rules().few(name.rows()) ? Optional.of(Refusal.FEW_ROWS_IN_CELL) : Optional.empty();
-            return new Membership(
-                    cache, Optional.empty(), Optional.empty(), Optional.of(new Lap(name.rows(), refusal)));
+            Lap lap = Census.unfiltered(name.shard().rows(name.rows())).lap(request.rules(), name.shard());
+            return new Membership(cache, Optional.empty(), Optional.empty(), Optional.of(lap));
         }
         Optional<CohortCache.Entry> cached = keeps(cohort) ? Optional.empty() : cache.use(name, request.rules());
         if (cached.isPresent()) {

@@ -7,9 +7,19 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 
 /** The summations of one step on one cohort, as one rider, so that what their operands share is computed once. */
-final class Party implements Rider {
+final class Party implements Divisible<Party.Found> {
     private final RowProgram program;
     private final List<Summation> sums;
+    private final Plan plan;
+
+    record Found(List<Summation.Findings> sums, FilterTallies filters) {}
+
+    private record Plan(Cohort cohort, List<Summation> sums, List<RowExpr> operands) implements Errand<Found> {
+        @Override
+        public Party rider(Request request) {
+            return new Party(request, cohort, sums, operands);
+        }
+    }
 
     /** @param operands the fragments' operands, for the sake of the keeps and filters inside them */
     Party(Request request, Cohort cohort, List<Summation> sums, List<RowExpr> operands) {
@@ -17,6 +27,7 @@ final class Party implements Rider {
         sums.forEach(sum -> roots.addAll(sum.roots()));
         this.program = RowProgram.compile(request, cohort, roots, operands);
         this.sums = sums;
+        this.plan = new Plan(cohort, sums, operands);
     }
 
     RowProgram program() {
@@ -69,5 +80,23 @@ final class Party implements Rider {
                 }
             }
         };
+    }
+
+    @Override
+    public Errand<Found> errand() {
+        return plan;
+    }
+
+    @Override
+    public Found findings() {
+        return new Found(sums.stream().map(Summation::findings).toList(), program.tallies());
+    }
+
+    @Override
+    public void absorb(Found found) {
+        program.tallies().merge(found.filters());
+        for (int i = 0; i < sums.size(); i++) {
+            sums.get(i).absorb(found.sums().get(i));
+        }
     }
 }

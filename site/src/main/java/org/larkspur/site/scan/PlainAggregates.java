@@ -17,10 +17,10 @@ import org.larkspur.site.gate.Verdict;
 public final class PlainAggregates {
     private static final long DOUBT_BYTES_PER_LAP = 32L << 20;
 
-    private final SharedScan scan;
+    private final Scan scan;
     private final Hindsight hindsight = new Hindsight();
 
-    public PlainAggregates(SharedScan scan) {
+    public PlainAggregates(Scan scan) {
         this.scan = scan;
     }
 

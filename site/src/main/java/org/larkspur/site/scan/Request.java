@@ -12,6 +12,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptValues;
+import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -23,10 +24,28 @@ public record Request(
         Rules rules,
         KeptValues kept,
         KeptValues.Drafts drafts,
-        boolean cancellable) {
+        boolean cancellable,
+        Shard shard) {
+    /** For all the site's rows. */
+    public Request(
+            AttemptId attempt,
+            AnalystId analyst,
+            Snapshot snapshot,
+            Rules rules,
+            KeptValues kept,
+            KeptValues.Drafts drafts,
+            boolean cancellable) {
+        this(attempt, analyst, snapshot, rules, kept, drafts, cancellable, Shard.WHOLE);
+    }
+
     /** The same request for work that other attempts wait for too, and that therefore outlives this one. */
     public Request shared() {
-        return new Request(attempt, analyst, snapshot, rules, kept, drafts, false);
+        return new Request(attempt, analyst, snapshot, rules, kept, drafts, false, shard);
+    }
+
+    /** The same request, for a lap that recalls values but writes none. */
+    public Request keepingNothing() {
+        return new Request(attempt, analyst, snapshot, rules, kept, kept.noDrafts(), cancellable, shard);
     }
 
     public Table table(DatasetName dataset) {
@@ -45,6 +64,6 @@ public record Request(
         Holding base = table(cohort.base()).holding();
         List<Lineage> filters = new ArrayList<>();
         cohort.filters().forEach(filter -> filters.add(filter.lineage()));
-        return new CohortName(snapshot.version(), base.keys(), base.rows(), filters);
+        return new CohortName(snapshot.version(), base.keys(), base.rows(), filters, shard);
     }
 }

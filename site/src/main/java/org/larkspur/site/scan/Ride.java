@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.site.memory.CohortName;
-import org.larkspur.site.store.Table;
 
 /** One rider's lap. The counts of blocks and the seats' occupancy are guarded by the scan's lock. */
 final class Ride {
@@ -68,7 +67,7 @@ final class Ride {
     }
 
     int blocks() {
-        return Math.toIntExact(Math.ceilDiv(cohort.rows(), Table.BLOCK_ROWS));
+        return cohort.shard().blocks(cohort.rows());
     }
 
     long bytes() {

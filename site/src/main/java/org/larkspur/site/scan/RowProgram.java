@@ -91,6 +91,13 @@ public final class RowProgram {
                 : Optional.of(Refusal.NARROW_FILTER);
     }
 
+    /** The evidence behind {@link #refusal}, itself and not a copy. */
+    public FilterTallies tallies() {
+        FilterTallies tallies = new FilterTallies();
+        filters.forEach(tallies::put);
+        return tallies;
+    }
+
     /** One lane's registers. */
     public final class Frame {
         private final double[][] registers = code.registers().allocate(code.constants());

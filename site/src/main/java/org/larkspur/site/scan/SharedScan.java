@@ -14,13 +14,14 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.site.memory.Allowance;
 import org.larkspur.site.memory.CohortName;
+import org.larkspur.site.memory.RowMemory;
 
 /**
  * Reads blocks in a circle for as long as anyone rides. A thread takes the next block together with everyone on board,
  * so a rider boards at any block and has seen them all one lap later. Tables with different keys or versions are
  * separate circles, which take turns.
  */
-public final class SharedScan implements AutoCloseable {
+public final class SharedScan implements Scan {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
     private final Boarding boarding = new Boarding();
@@ -64,10 +65,7 @@ public final class SharedScan implements AutoCloseable {
         threads.forEach(Thread::start);
     }
 
-    /**
-     * Shows the rider every row of the cohort once, unless the cohort is already known to be empty or unlawful. The
-     * future is completed when no thread reads for the rider any more; {@link Declined#verdictOf} reads its failures.
-     */
+    @Override
     public CompletableFuture<Lap> ride(Request request, Cohort cohort, Rider rider) {
         Membership membership = null;
         try {
@@ -78,7 +76,7 @@ public final class SharedScan implements AutoCloseable {
                     .known()
                     .filter(lap -> lap.rows() == 0 || lap.refusal().isPresent())
                     .isPresent();
-            if (pointless || name.rows() == 0) {
+            if (pointless || ride.blocks() == 0) {
                 ride.finish();
             } else {
                 enqueue(ride);
@@ -92,8 +90,19 @@ public final class SharedScan implements AutoCloseable {
         }
     }
 
-    public int threads() {
-        return threads.size();
+    /** @param memory whose budget this scan was given */
+    public ScanGauges gauges(RowMemory memory) {
+        return new ScanGauges(
+                memory.budget().used(),
+                memory.budget().peak(),
+                memory.budget().limit(),
+                memory.spill().used(),
+                memory.intermediates(),
+                meter.bytes(),
+                meter.passes(),
+                riders(),
+                meter.bytesPerSecond() * threads.size(),
+                meter.flopsPerSecond() * threads.size());
     }
 
     int riders() {
@@ -176,7 +185,7 @@ public final class SharedScan implements AutoCloseable {
             }
             seats.add(ride.sit(thread));
         }
-        Leg leg = new Leg(circle.next, seats);
+        Leg leg = new Leg(circle.rows.shard().firstBlock(circle.rows.rows()) + circle.next, seats);
         circle.next = (circle.next + 1) % circle.blocks;
         circle.aboard.removeIf(ride -> !ride.hasBlocksToGo());
         turns.remove(circle);
@@ -208,7 +217,6 @@ public final class SharedScan implements AutoCloseable {
         return over;
     }
 
-    /** Cancels every ride, and returns once no thread reads a table. */
     @Override
     public void close() {
         lock.lock();

@@ -31,16 +31,20 @@ final class StackedSum implements Summation {
     private static final int MOST_EXACT_AT_ONCE = 1 << 13;
 
     private final Rules rules;
-    private final Hindsight hindsight;
+    private final transient Hindsight hindsight;
     private final WideSide wide;
     private final Operand narrow;
     private final Placement placement;
     private final Hindsight.Habit habit;
-    private final BitSet watched;
-    private final Optional<Hindsight.Side> sideName;
-    private final Optional<SideEvidence> knownSide;
-    private SideEvidence side;
+    private final transient BitSet watched;
+    private final transient Optional<Hindsight.Side> sideName;
+    private final transient Optional<SideEvidence> knownSide;
+    private final boolean gathersSide;
+    private final long expectedRows;
+    private SideEvidence gathered;
     private StackedEvidence[] totals;
+
+    private record Found(Optional<SideEvidence> side, StackedEvidence[] stacks) implements Findings {}
 
     StackedSum(
             Request request,
@@ -60,6 +64,8 @@ final class StackedSum implements Summation {
                 ? view.view().dataset().map(dataset -> new Hindsight.Side(cohort, dataset, wide.panelCols(), rules))
                 : Optional.empty();
         knownSide = sideName.flatMap(hindsight::evidence);
+        gathersSide = knownSide.isEmpty();
+        expectedRows = knownSide.map(SideEvidence::rows).orElse(cohort.rows() / SMALL_COHORT);
     }
 
     /** This, and the exact sums that must ride with it. */
@@ -109,9 +115,26 @@ final class StackedSum implements Summation {
     }
 
     @Override
+    public Findings findings() {
+        start();
+        return new Found(Optional.ofNullable(gathered), totals);
+    }
+
+    @Override
+    public void absorb(Findings findings) {
+        start();
+        Found found = (Found) findings;
+        found.side().ifPresent(side -> gathered.merge(side));
+        for (int k = 0; k < totals.length; k++) {
+            totals[k].merge(found.stacks()[k]);
+        }
+    }
+
+    @Override
     public List<Summation> present(ReleaseGate gate) {
         start();
-        if (knownSide.isEmpty()) {
+        SideEvidence side = knownSide.orElse(gathered);
+        if (gathersSide) {
             sideName.ifPresent(name -> hindsight.remember(name, side));
         }
         for (int col : wide.columns().positions()) {
@@ -145,9 +168,7 @@ final class StackedSum implements Summation {
     /** Nothing is allocated until the rider has boarded, and so has been granted the memory. */
     private synchronized void start() {
         if (totals == null) {
-            long expectedRows =
-                    knownSide.map(SideEvidence::rows).orElse(habit.cohort().rows() / SMALL_COHORT);
-            side = knownSide.orElseGet(() -> new SideEvidence(rules, wide.panelCols()));
+            gathered = gathersSide ? new SideEvidence(rules, wide.panelCols()) : null;
             totals = new StackedEvidence[narrow.cols()];
             Arrays.setAll(totals, _ -> new StackedEvidence(rules, wide.columns(), expectedRows));
         }
@@ -156,7 +177,7 @@ final class StackedSum implements Summation {
     private final class Lane implements Rider.Lane {
         private final Function<Tile, double[]> narrowValues;
         private final Function<Tile, double[]> wideValues;
-        private final SideEvidence seen = knownSide.isPresent() ? null : new SideEvidence(rules, wide.panelCols());
+        private final SideEvidence seen = gathersSide ? new SideEvidence(rules, wide.panelCols()) : null;
         private final StackedEvidence[] stacks = new StackedEvidence[narrow.cols()];
         private final double[][] weights = new double[narrow.cols()][];
         private final double[][] batches = new double[narrow.cols()][];
@@ -221,12 +242,7 @@ final class StackedSum implements Summation {
 
         @Override
         public void finish() {
-            if (seen != null) {
-                side.merge(seen);
-            }
-            for (int k = 0; k < stacks.length; k++) {
-                totals[k].merge(stacks[k]);
-            }
+            absorb(new Found(Optional.ofNullable(seen), stacks));
         }
     }
 }

@@ -16,6 +16,15 @@ interface Summation {
     /** The lane's {@code visit} is called once the frame has run. */
     Rider.Lane newLane(RowProgram.Frame frame);
 
+    /** A copy of a summation may ride elsewhere, as {@link Divisible} says. This is what it found there. */
+    Findings findings();
+
+    /** Adds what a copy found on other rows. */
+    void absorb(Findings findings);
+
+    /** Each kind of summation has its own. */
+    interface Findings {}
+
     /** Hands the cells to the gate after the lap. Returns the summations for another lap, if any cell is in doubt. */
     List<Summation> present(ReleaseGate gate);
 }

@@ -7,7 +7,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 
 /** A table's file under a dataset's name. Two versions that hold the same data share the file. */
-final class MappedTable implements Table {
+final class MappedTable implements StoredTable {
     private final Holding holding;
     private final TableFile file;
 
@@ -38,5 +38,15 @@ final class MappedTable implements Table {
     @Override
     public ColumnStatistics statistics(int column) {
         return file.footer().statistics().get(column);
+    }
+
+    @Override
+    public String digest() {
+        return file.footer().id().hex();
+    }
+
+    @Override
+    public int checksum(int block) {
+        return file.footer().checksums()[block];
     }
 }

@@ -1,0 +1,43 @@
+package org.larkspur.site.scan;
+
+import java.util.Arrays;
+import java.util.Optional;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.site.gate.Rules;
+import org.larkspur.site.memory.Shard;
+
+/**
+ * What rule 5 asks about a cohort's filters, counted on some of a site's rows. It is for reading only.
+ *
+ * @param rows all that were looked at
+ * @param members those that pass every filter
+ * @param taken for each filter, the rows that pass it
+ * @param inner the filters inside the filters
+ */
+public record Census(long rows, long members, long[] taken, FilterTallies inner) {
+    static Census unfiltered(long rows) {
+        return new Census(rows, rows, new long[0], new FilterTallies());
+    }
+
+    /** With what was counted on other rows. */
+    public Census plus(Census other, Rules rules) {
+        long[] both = new long[taken.length];
+        Arrays.setAll(both, filter -> taken[filter] + other.taken[filter]);
+        return new Census(rows + other.rows, members + other.members, both, inner.commonWith(other.inner, rules));
+    }
+
+    /** The rules are for a site's total, so they say nothing of one shard among several. */
+    public Lap lap(Rules rules, Shard counted) {
+        return new Lap(this, counted.equals(Shard.WHOLE) ? refusal(rules) : Optional.empty());
+    }
+
+    private Optional<Refusal> refusal(Rules rules) {
+        if (taken.length == 0) {
+            return rules.few(rows) ? Optional.of(Refusal.FEW_ROWS_IN_CELL) : Optional.empty();
+        }
+        boolean narrow = rules.narrow(members, rows)
+                || Arrays.stream(taken).anyMatch(count -> rules.narrow(count, rows))
+                || inner.anyNarrow(rules);
+        return narrow ? Optional.of(Refusal.NARROW_FILTER) : Optional.empty();
+    }
+}

@@ -1,0 +1,27 @@
+package org.larkspur.site.scan;
+
+import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.rows.Cohort;
+
+/** Where riders take their laps: in this process's {@link SharedScan}, or shard by shard on a site's workers. */
+public interface Scan extends AutoCloseable {
+    /**
+     * Shows the rider every row of the cohort once, unless the cohort is already known to be empty or unlawful. The
+     * future is completed when no thread reads for the rider any more; {@link Declined#verdictOf} reads its failures.
+     */
+    CompletableFuture<Lap> ride(Request request, Cohort cohort, Rider rider);
+
+    /** Whether a rider may be divided among processes, whose lanes then cannot agree on anything during a lap. */
+    default boolean divides() {
+        return false;
+    }
+
+    /** This process's gauges, with those of any others that scan for it. */
+    default ScanGauges including(ScanGauges own) {
+        return own;
+    }
+
+    /** Cancels every ride, and returns once no thread reads a table. */
+    @Override
+    void close();
+}
