@@ -12,10 +12,11 @@ from . import errors
 from .catalog import Dataset, Holding
 from .client import Client, connect
 from .errors import LarkspurError
-from .job import Job, Result, Status
+from .job import Job, Result
 from .linear import LogisticRegression, Ridge
 from .pca import PCA
 from .plan import Plan
+from .status import Status
 
 __all__ = [
     "PCA",

@@ -3,10 +3,8 @@
 import sys
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
-if TYPE_CHECKING:
-    from .job import Status
+from .status import Status
 
 
 def someone_is_watching() -> bool:
@@ -19,7 +17,7 @@ class ProgressLine:
         self._began = time.monotonic()
         self._width = 0
 
-    def __call__(self, status: "Status") -> None:
+    def __call__(self, status: Status) -> None:
         trips, expected = status.stats["round_trips"], self._expected()
         parts = [
             f"{status.state.lower()}, {time.monotonic() - self._began:.0f} s",

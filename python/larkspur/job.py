@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
 from urllib.parse import quote
@@ -14,27 +13,9 @@ from ._coordinators import Coordinators
 from ._labels import Matrix, labelled
 from ._progress import ProgressLine, someone_is_watching
 from .plan import Plan
+from .status import Status
 
 POLL_SECONDS = 1.0
-
-
-@dataclass(frozen=True)
-class Status:
-    """A job at one moment. `state` is QUEUED, RUNNING, COMPLETED or FAILED."""
-
-    state: str
-    attempt: int
-    waiting_for: str | None
-    stats: dict[str, int]
-
-    @staticmethod
-    def from_reply(job: dict[str, Any]) -> "Status":
-        return Status(job["state"], job["attempt"], job.get("waiting_for"), job["stats"])
-
-    @property
-    def ended(self) -> bool:
-        return self.state in ("COMPLETED", "FAILED")
-
 
 Progress = bool | Callable[[Status], None] | None
 
