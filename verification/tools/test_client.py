@@ -78,6 +78,20 @@ def test_errors_are_raised_by_kind_with_their_line(client, named):
         larkspur.connect(named.folder, token="guess").datasets()
 
 
+def test_a_jobs_id_finds_it_in_the_log_of_every_node_that_served_it(client, named):
+    with pytest.raises(errors.TooFewRows) as failed:
+        client.run('write(max(read("loans")[, 1]), "most")')
+
+    def told_by(node):
+        log = (named.folder / "nodes" / node / "output.log").read_text()
+        return " ".join(re.findall(rf"job {failed.value.job_id}: (.*)", log))
+
+    assert "accepted from analyst-001" in told_by(named.leader())
+    for site in SPLIT:
+        eventually(lambda: re.search("attempt 1 of analyst-001 opened.*closed", told_by(site)), 60, f"{site}'s log")
+    assert any("refused as" in told_by(site) for site in SPLIT)
+
+
 def test_coordinators_that_are_absent_or_untrusted_are_reported(named):
     with pytest.raises(errors.Unavailable, match="no coordinator answers"):
         larkspur.connect(api="https://127.0.0.1:1", token="t", patience=0.3).datasets()

@@ -98,6 +98,12 @@ final class Attempts {
         if (lease == null) {
             lease = new Lease(analyst, Optional.of(subject), store.pinCurrent());
             leases.put(attempt, lease);
+            LOG.info(
+                    "job {}: attempt {} of {} opened on version {}",
+                    attempt.job(),
+                    attempt.number(),
+                    analyst,
+                    lease.snapshot().version());
         }
         lease.renew(clock.nanos());
         return new Granted<>(lease, lease.snapshot());
@@ -165,6 +171,10 @@ final class Attempts {
             if (clock.hasPassed(PIN_LAPSES, lease.renewedAt())) {
                 over.add(attempt);
             } else if (clock.hasPassed(VALUES_LAPSE, lease.renewedAt()) && lease.lapse()) {
+                LOG.info(
+                        "job {}: not heard of for {} s, so its kept values are freed",
+                        attempt.job(),
+                        VALUES_LAPSE.toSeconds());
                 evaluator.discard(attempt);
             }
         });
@@ -182,6 +192,7 @@ final class Attempts {
     private void end(AttemptId attempt) {
         Lease lease = leases.remove(attempt);
         if (lease != null) {
+            LOG.info("job {}: attempt {} closed", attempt.job(), attempt.number());
             lease.end();
             evaluator.discard(attempt);
         }

@@ -177,13 +177,13 @@ final class Session {
             return;
         }
         if (decoded.isEmpty()) {
-            outbox.post(Dispatch.refusal(coordinator, purpose, Refusal.MALFORMED));
+            refuse(purpose, Refusal.MALFORMED);
             return;
         }
         Work work = decoded.get().work();
         Optional<Refusal> objection = masked.objectionTo(step, purpose, work);
         if (objection.isPresent()) {
-            outbox.post(Dispatch.refusal(coordinator, purpose, objection.get()));
+            refuse(purpose, objection.get());
         } else if (step.hasDeal()) {
             granted(attempts.step(step.getTerm(), purpose, decoded.get()), purpose)
                     .ifPresent(grant ->
@@ -228,6 +228,12 @@ final class Session {
         } else if (outbox.isCongested() && verdicts.stream().anyMatch(Dispatch::isBulky)) {
             outbox.post(Dispatch.busy(coordinator, purpose));
         } else if (!outbox.isClosed()) {
+            for (Verdict verdict : verdicts) {
+                if (verdict instanceof Verdict.Refused(Refusal refusal)) {
+                    note(purpose, refusal);
+                    break;
+                }
+            }
             outbox.post(Dispatch.answers(coordinator, purpose, fragments, verdicts, sentTables, inFull)
                     .confirming(coordinator, purpose, reuses));
         }
@@ -239,12 +245,26 @@ final class Session {
             outbox.post(Dispatch.busy(coordinator, purpose));
         } else {
             LOG.error(
-                    "{} failed with {} at {}",
-                    purpose.stamp(),
+                    "job {}: step {} failed with {} at {}",
+                    purpose.stamp().attempt().job(),
+                    purpose.stamp().step(),
                     failure.getClass().getName(),
                     List.of(failure.getStackTrace()));
-            outbox.post(Dispatch.refusal(coordinator, purpose, Refusal.MALFORMED));
+            refuse(purpose, Refusal.MALFORMED);
         }
+    }
+
+    private void refuse(Purpose purpose, Refusal refusal) {
+        note(purpose, refusal);
+        outbox.post(Dispatch.refusal(coordinator, purpose, refusal));
+    }
+
+    private static void note(Purpose purpose, Refusal refusal) {
+        LOG.info(
+                "job {}: step {} refused as {}",
+                purpose.stamp().attempt().job(),
+                purpose.stamp().step(),
+                refusal);
     }
 
     /** Replies to whatever was not granted. */
@@ -253,7 +273,7 @@ final class Session {
             case Attempts.Granted<T> grant -> {
                 return Optional.of(grant);
             }
-            case Attempts.Refused<T>(Refusal refusal) -> outbox.post(Dispatch.refusal(coordinator, purpose, refusal));
+            case Attempts.Refused<T>(Refusal refusal) -> refuse(purpose, refusal);
             case Attempts.Busy<T> _ -> outbox.post(Dispatch.busy(coordinator, purpose));
             case Attempts.Fenced<T> _ ->
                 LOG.debug("{} no longer leads, so {} is not served", coordinator, purpose.stamp());

@@ -119,7 +119,11 @@ public final class MaskedJoins implements AutoCloseable {
             try {
                 share.complete(run(assignment, gate, wanted));
             } catch (IOException | InterruptedException e) {
-                LOG.info("The masked product with {} broke off: {}", assignment.peer(), e.toString());
+                LOG.info(
+                        "job {}: the masked product with {} broke off: {}",
+                        assignment.stamp().attempt().job(),
+                        assignment.peer(),
+                        e.toString());
                 share.completeExceptionally(Declined.because(Refusal.PEER_LOST));
             } catch (RuntimeException | Error e) {
                 share.completeExceptionally(e);
