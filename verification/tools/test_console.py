@@ -91,14 +91,15 @@ def test_markup_in_a_script_or_an_error_stays_text(page, client):
     assert page.driver.execute_script("return window.injected") is None
 
 
-def test_the_page_can_neither_parse_markup_nor_call_elsewhere(page, named):
+def test_the_page_can_neither_parse_markup_nor_call_elsewhere(page):
     loaded = page.driver.execute_script("return performance.getEntriesByType('resource').map(entry => entry.name)")
     origin = page.driver.execute_script("return location.origin")
     assert loaded and all(url.startswith(f"{origin}/") for url in loaded)
 
     with pytest.raises(JavascriptException, match="TrustedHTML"):
         page.driver.execute_script("document.body.innerHTML = '<b>bold</b>'")
-    elsewhere = next(api for api in named.description["api"] if api != origin)
+    # A live server, under a name that the consortium does not list.
+    elsewhere = origin.replace("127.0.0.1", "localhost")
     call = "fetch(arguments[0], {mode: 'no-cors'}).then(() => 'sent', () => 'blocked').then(arguments[1])"
     assert page.driver.execute_async_script(call, f"{elsewhere}/health") == "blocked"
     heard = []
@@ -147,3 +148,16 @@ def test_a_follower_sends_the_browser_to_the_leader(page, named):
     page.driver.get(next(api for api in named.description["api"] if api != leader) + "/#/sites")
     page.find("td", "north")
     assert page.driver.current_url == f"{leader}/#/sites"
+
+
+def test_the_page_outlives_the_coordinator_that_served_it(page, client, named):
+    """Last, since it leaves another coordinator in the lead."""
+    job = client.submit(DESCENT, {"iterations": 15_000})
+    page.visit(f"#/jobs/{job.id}")
+    page.find(".progress .note", "round trip")
+
+    named.kill(named.leader())
+    eventually(lambda: job.status().attempt == 2, 120, "a new leader's attempt")
+    page.find(".title button", "Cancel").click()
+    page.find(".title .badge", "cancelled")
+    assert page.all("#token") == []

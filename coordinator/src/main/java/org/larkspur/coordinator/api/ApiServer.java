@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.coordinator.jobs.Jobs;
@@ -44,7 +45,10 @@ public final class ApiServer implements AutoCloseable {
                             "larkspur.api.requests", "status", Integer.toString(http.statusCode()))
                     .record(Duration.ofNanos((long) (millis * 1e6))));
             route(settings.routes, door, new JobRoutes(jobs, sites), new ConsortiumRoutes(ledger, jobs, sites));
-            ConsoleRoutes console = new ConsoleRoutes(ledger);
+            ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators().values());
+            ConsoleRoutes console = new ConsoleRoutes(ledger, origins);
+            settings.routes.before("/v1/*", origins::admit);
+            settings.routes.get("/coordinators", http -> Json.reply(http, Map.of("coordinators", origins.all())));
             settings.routes.get("/", console::page);
             settings.routes.get("/console/{file}", console::file);
             settings.routes.get(
@@ -62,6 +66,7 @@ public final class ApiServer implements AutoCloseable {
     /** Each as a method and a path, such as {@code GET /v1/jobs/{id}}. */
     List<String> routes() {
         return javalin.unsafe.internalRouter.allHttpHandlers().stream()
+                .filter(route -> route.endpoint.method.isHttpMethod())
                 .map(route -> route.endpoint.method + " " + route.endpoint.path)
                 .toList();
     }

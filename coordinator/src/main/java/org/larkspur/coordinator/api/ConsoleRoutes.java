@@ -17,16 +17,18 @@ final class ConsoleRoutes {
 
     /** With no trusted types allowed, the browser refuses to parse any string as HTML, whoever asks it to. */
     private static final String POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
-            + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+            + " connect-src 'self' %s; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
             + " require-trusted-types-for 'script'; trusted-types 'none'";
 
     private final Ledger ledger;
+    private final String policy;
 
-    ConsoleRoutes(Ledger ledger) {
+    ConsoleRoutes(Ledger ledger, ConsoleOrigins origins) {
         this.ledger = ledger;
+        this.policy = POLICY.formatted(String.join(" ", origins.all()));
     }
 
-    /** A page may call only the coordinator that served it, so a follower sends the browser to the leader. */
+    /** A browser asks whether to trust a certificate only on a visit, so a follower sends it to visit the leader. */
     void page(Context http) {
         if (ledger.standing().leader().isPresent()) {
             throw new NotLeading();
@@ -38,7 +40,7 @@ final class ConsoleRoutes {
         serve(http, http.pathParam("file"));
     }
 
-    private static void serve(Context http, String name) {
+    private void serve(Context http, String name) {
         Matcher parts = NAME.matcher(name);
         String type = parts.matches() ? TYPES.get(parts.group(1)) : null;
         InputStream content = type == null ? null : ConsoleRoutes.class.getResourceAsStream(FOLDER + name);
@@ -46,7 +48,7 @@ final class ConsoleRoutes {
             throw Rejection.notFound("file");
         }
         http.contentType(type + "; charset=utf-8")
-                .header("Content-Security-Policy", POLICY)
+                .header("Content-Security-Policy", policy)
                 .header("X-Content-Type-Options", "nosniff")
                 .header("Referrer-Policy", "no-referrer")
                 .header("Cache-Control", "no-cache")

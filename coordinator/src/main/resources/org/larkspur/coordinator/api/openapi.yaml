@@ -190,6 +190,22 @@ paths:
             image/svg+xml: {}
         default: {$ref: "#/components/responses/Error"}
 
+  /coordinators:
+    get:
+      summary: Every coordinator's address. A console served by one of them may call the others.
+      security: []
+      responses:
+        "200":
+          description: The addresses, in no order of rank.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [coordinators]
+                properties:
+                  coordinators: {type: array, items: {type: string}}
+
   /health:
     get:
       summary: Whether jobs can run here

@@ -1,4 +1,4 @@
-// Calls to the coordinator that served the page. The token lasts as long as the tab.
+// Calls to whichever coordinator leads. The token lasts as long as the tab.
 
 export const session = {
   token: () => sessionStorage.getItem("token"),
@@ -6,7 +6,7 @@ export const session = {
   end: () => sessionStorage.removeItem("token"),
 };
 
-/** Its code is one of the API's, or MOVED when another coordinator leads. */
+/** Its code is one of the API's. */
 export class Refusal extends Error {
   constructor(code, message) {
     super(message);
@@ -16,20 +16,33 @@ export class Refusal extends Error {
 
 const TIMEOUT_MILLIS = 30_000;
 
+const { coordinators } = await (await fetch("/coordinators")).json();
+export const otherCoordinators = coordinators.filter((origin) => origin !== location.origin);
+let leader = location.origin;
+
+/** Asks the last known leader, then the rest. Every call that the console makes may be repeated. */
 export async function call(path, method = "GET") {
-  const reply = await fetch(`/v1${path}`, {
+  for (const origin of new Set([leader, location.origin, ...otherCoordinators])) {
+    const reply = await ask(origin, path, method);
+    if (!reply) continue;
+    leader = origin;
+    const body = await reply.json();
+    if (!reply.ok) throw new Refusal(body.error.code, body.error.message);
+    return body;
+  }
+  throw new Refusal("UNAVAILABLE", "no coordinator that this page can reach is ready");
+}
+
+/** Null unless it leads. A redirect is not followed, since the browser would drop the token on the way. */
+async function ask(origin, path, method) {
+  const reply = await fetch(`${origin}/v1${path}`, {
     method,
     headers: { Authorization: `Bearer ${session.token()}` },
     cache: "no-store",
     redirect: "manual",
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
-  }).catch(() => {
-    throw new Refusal("UNAVAILABLE", "this coordinator does not answer");
-  });
-  if (reply.type === "opaqueredirect") throw new Refusal("MOVED", "another coordinator leads now");
-  const body = await reply.json();
-  if (!reply.ok) throw new Refusal(body.error.code, body.error.message);
-  return body;
+  }).catch(() => null);
+  return !reply || reply.type === "opaqueredirect" || reply.status === 503 ? null : reply;
 }
 
 export function jobPath(id) {

@@ -1,7 +1,7 @@
 // Picks the view for the address, and keeps it fresh.
 // A view takes its region of the page and returns a function that refreshes it, which returns whether to go on.
 
-import { Refusal, session } from "./api.js";
+import { otherCoordinators, Refusal, session } from "./api.js";
 import { dataView } from "./data.js";
 import { html } from "./dom.js";
 import { jobView } from "./job.js";
@@ -49,15 +49,20 @@ function recover(failure, region) {
     case "NOT_FOUND":
       region.replaceChildren(html("p.empty", "You have no such job."));
       return false;
-    case "MOVED":
-      // The page itself is redirected to the leader.
-      location.reload();
-      return false;
     default:
       trouble.textContent = `What you see may be out of date: ${failure.message}. Trying again.`;
+      if (failure.code === "UNAVAILABLE") trouble.append(...waysOut());
       trouble.hidden = false;
       return true;
   }
+}
+
+/** A browser that does not trust the consortium's authority cannot call a coordinator that it has never visited. */
+function waysOut() {
+  return otherCoordinators.flatMap((origin, index) => [
+    index ? " or " : " If this lasts, open ",
+    html("a", { href: `${origin}/${location.hash}` }, origin),
+  ]);
 }
 
 function signIn(problem) {
