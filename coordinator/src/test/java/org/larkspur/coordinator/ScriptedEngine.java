@@ -23,6 +23,7 @@ import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.Spoiled;
 import org.larkspur.coordinator.jobs.JobRequest;
 import org.larkspur.planner.Explanation;
 
@@ -53,7 +54,7 @@ public final class ScriptedEngine implements Engine {
         if (submission.script().equals("trip")) {
             throw new StackOverflowError("a secret");
         }
-        if (!Set.of("draw", "hold", "stop", "crash").contains(submission.script())) {
+        if (!Set.of("draw", "hold", "stop", "crash", "spoil").contains(submission.script())) {
             throw new LarkspurException(ErrorCode.SCRIPT_ERROR, "unknown word", "Try draw.", 7);
         }
         return new Explanation(
@@ -74,6 +75,11 @@ public final class ScriptedEngine implements Engine {
             case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
             case "crash" -> throw new AssertionError("a secret");
             case "hold" -> hold(attempt);
+            case "spoil" -> {
+                if (attempt.number() <= argument(submission, "times")) {
+                    throw new Spoiled(new SiteId("lender-01"));
+                }
+            }
             default -> {}
         }
         int rows = argument(submission, "rows");
@@ -115,6 +121,9 @@ public final class ScriptedEngine implements Engine {
         public Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) {
             return Map.of();
         }
+
+        @Override
+        public void verify() {}
 
         @Override
         public Traffic traffic() {

@@ -88,6 +88,12 @@ public final class Convoys {
         }
 
         @Override
+        public void verify() throws InterruptedException {
+            getOff();
+            alone.verify();
+        }
+
+        @Override
         public Catalog catalog() {
             return alone.catalog();
         }

@@ -68,19 +68,34 @@ public final class Driver implements Engine {
         Set<DatasetName> datasets = script.datasets(submission.args(), consortium.catalog());
         try (Federation federation = convoys.escort(consortium.open(attempt, submission, datasets))) {
             onPinned.accept(federation);
-            Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
-            CheckedRun run = new CheckedRun(planner, forcing, federation, combine);
+            JobResult result;
             try {
-                return run.result(options.tolerance());
+                result = resultOf(script, submission, options, forcing, federation);
             } catch (LarkspurException failure) {
-                // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
-                if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE
-                        || !run.reordered()
-                        || !forcing.equals(Forcing.NONE)) {
-                    throw failure;
+                // One flipped bit can make a row dominate a cell, or a result infinite.
+                if (failure.code() == ErrorCode.TOO_FEW_ROWS || failure.code() == ErrorCode.NUMERICALLY_UNSTABLE) {
+                    federation.verify();
                 }
-                return new CheckedRun(planner, Forcing.AS_WRITTEN, federation, combine).result(options.tolerance());
+                throw failure;
             }
+            federation.verify();
+            return result;
+        }
+    }
+
+    private JobResult resultOf(
+            Script script, Submission submission, RunOptions options, Forcing forcing, Federation federation)
+            throws InterruptedException {
+        Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
+        CheckedRun run = new CheckedRun(planner, forcing, federation, combine);
+        try {
+            return run.result(options.tolerance());
+        } catch (LarkspurException failure) {
+            // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
+            if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE || !run.reordered() || !forcing.equals(Forcing.NONE)) {
+                throw failure;
+            }
+            return new CheckedRun(planner, Forcing.AS_WRITTEN, federation, combine).result(options.tolerance());
         }
     }
 }

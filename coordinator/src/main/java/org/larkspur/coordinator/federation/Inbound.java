@@ -66,6 +66,7 @@ final class Inbound implements Link.Listener {
             case REFUSED -> new Reply.Refused(Refusal.valueOf(reply.getRefused()));
             case SHARE -> new Reply.Shared(new DataVersion(reply.getVersion()), reply.getShare());
             case BUSY -> new Reply.Busy();
+            case SPOILED -> new Reply.Rotten();
             case OUTCOME_NOT_SET -> throw new IllegalArgumentException("a reply that says nothing");
         };
     }

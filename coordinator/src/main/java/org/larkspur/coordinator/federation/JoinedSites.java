@@ -77,6 +77,11 @@ final class JoinedSites implements Federation {
     }
 
     @Override
+    public void verify() throws InterruptedException {
+        pinned.verify();
+    }
+
+    @Override
     public Catalog catalog() {
         return pinned.catalog();
     }

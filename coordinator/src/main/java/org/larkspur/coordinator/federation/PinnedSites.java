@@ -1,6 +1,8 @@
 package org.larkspur.coordinator.federation;
 
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,8 @@ final class PinnedSites implements Federation {
     private final Map<SiteId, DataVersion> versions;
     private final Catalog catalog;
     private final WorkEncoder encoder = new WorkEncoder();
+    private final List<String> datasets;
+    private final Set<SiteId> unverified = new HashSet<>();
 
     /** @param datasets the catalog has no others, since their maps might need sites that are not pinned */
     PinnedSites(
@@ -45,6 +49,7 @@ final class PinnedSites implements Federation {
         this.trips = trips;
         this.recentMoments = recentMoments;
         this.analyst = analyst;
+        this.datasets = datasets.stream().map(DatasetName::name).sorted().toList();
         Map<SiteId, DataVersion> bySite = new LinkedHashMap<>();
         pinned.forEach((site, announcement) -> bySite.put(site, announcement.version()));
         this.versions = Collections.unmodifiableMap(bySite);
@@ -80,6 +85,29 @@ final class PinnedSites implements Federation {
     /** @param reuses masked products, which the job may use only if this returns */
     Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work, Map<SiteId, List<Wire.Reuse>> reuses)
             throws InterruptedException {
+        // Tables of moments are few and dear, so a check costs them little, and spares most short jobs a round trip.
+        Set<SiteId> verifying = new HashSet<>();
+        work.forEach((site, own) -> {
+            if (own.fragments().stream().anyMatch(Fragment.Moments.class::isInstance)) {
+                verifying.add(site);
+            } else if (!own.fragments().isEmpty()) {
+                unverified.add(site);
+            }
+        });
+        return exchange(work, reuses, verifying);
+    }
+
+    @Override
+    public void verify() throws InterruptedException {
+        Map<SiteId, Work> nothing = new HashMap<>();
+        unverified.forEach(site -> nothing.put(site, new Work(List.of(), Set.of())));
+        exchange(nothing, Map.of(), unverified);
+        unverified.clear();
+    }
+
+    private Map<SiteId, List<Answer>> exchange(
+            Map<SiteId, Work> work, Map<SiteId, List<Wire.Reuse>> reuses, Set<SiteId> verifying)
+            throws InterruptedException {
         if (!versions.keySet().containsAll(work.keySet())) {
             throw new IllegalArgumentException(
                     "work for " + work.keySet() + ", but only " + versions.keySet() + " are pinned");
@@ -96,6 +124,7 @@ final class PinnedSites implements Federation {
                     .setAnalyst(analyst.name())
                     .setVersion(versions.get(site).name())
                     .setInFull(inFull)
+                    .addAllVerify(verifying.contains(site) ? datasets : List.of())
                     .addAllReuses(reuses.getOrDefault(site, List.of()));
             return encoded.get(site).message(head, mirror);
         });
@@ -128,6 +157,7 @@ final class PinnedSites implements Federation {
 
     private List<Answer> checked(SiteId site, List<Fragment> fragments, Reply.Outcome outcome) {
         return switch (outcome) {
+            case Reply.Refused(Refusal refusal) when fragments.isEmpty() -> throw refusal.by(site);
             case Reply.Refused(Refusal refusal) -> Collections.nCopies(fragments.size(), refusal);
             case Reply.Answered(DataVersion version, List<Answer> answers, List<Wire.Hash> _) -> {
                 if (!version.equals(versions.get(site))) {
@@ -139,7 +169,8 @@ final class PinnedSites implements Federation {
                 }
                 yield answers;
             }
-            case Reply.Opened _, Reply.Shared _, Reply.Busy _, Reply.CopyLost _ -> throw misbehaved(site);
+            case Reply.Opened _, Reply.Shared _, Reply.Busy _, Reply.Rotten _, Reply.CopyLost _ ->
+                throw misbehaved(site);
         };
     }
 

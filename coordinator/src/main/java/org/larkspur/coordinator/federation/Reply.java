@@ -26,6 +26,9 @@ record Reply(SiteId site, Stamp stamp, Outcome outcome, int bytes) {
 
     record Busy() implements Outcome {}
 
+    /** The site found rot in data from which it had answered the attempt. */
+    record Rotten() implements Outcome {}
+
     /** The site confirmed a table of moments of which the coordinator no longer has a copy. */
     record CopyLost() implements Outcome {}
 }

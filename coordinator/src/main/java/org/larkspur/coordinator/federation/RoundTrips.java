@@ -74,7 +74,7 @@ final class RoundTrips {
         open.offer(reply);
     }
 
-    /** No outcome in the result is {@link Reply.Busy} or {@link Reply.CopyLost}. */
+    /** No outcome in the result is {@link Reply.Busy}, {@link Reply.Rotten} or {@link Reply.CopyLost}. */
     Tally.Complete make(Set<SiteId> sites, Request request) throws InterruptedException {
         long step = nextStep++;
         asked.addAll(sites);
@@ -84,6 +84,10 @@ final class RoundTrips {
             switch (send(new Stamp(attempt, step, tryNumber), sites, request, inFull)
                     .await()) {
                 case Tally.Complete complete -> {
+                    List<SiteId> rotten = sitesThatSaid(Reply.Rotten.class, complete);
+                    if (!rotten.isEmpty()) {
+                        throw new Spoiled(rotten.getFirst());
+                    }
                     busy = sitesThatSaid(Reply.Busy.class, complete);
                     List<SiteId> lost = sitesThatSaid(Reply.CopyLost.class, complete);
                     if (!busy.isEmpty()) {

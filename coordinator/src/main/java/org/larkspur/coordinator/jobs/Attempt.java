@@ -1,12 +1,14 @@
 package org.larkspur.coordinator.jobs;
 
 import java.util.Map;
+import java.util.Optional;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.Spoiled;
 import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.NotLeading;
 import org.larkspur.coordinator.ledger.Tenure;
@@ -26,6 +28,7 @@ final class Attempt {
     private final JobLimits limits;
     private volatile Federation federation;
     private volatile boolean abandoned;
+    private volatile boolean spoiled;
     private Thread thread;
 
     Attempt(AttemptId id, Tenure tenure, Archive archive, Engine engine, JobLimits limits) {
@@ -59,6 +62,13 @@ final class Attempt {
         thread.interrupt();
     }
 
+    /** The job's next attempt, if this one has ended without ending the job. */
+    Optional<Attempt> successor() {
+        return spoiled && !abandoned
+                ? Optional.of(new Attempt(new AttemptId(id.job(), id.number() + 1), tenure, archive, engine, limits))
+                : Optional.empty();
+    }
+
     Report progress() {
         Federation pinned = federation;
         return pinned == null ? Report.BLANK : Report.of(pinned);
@@ -83,6 +93,9 @@ final class Attempt {
                     report.stats().roundTrips());
         } catch (NotLeading e) {
             throw e;
+        } catch (Spoiled e) {
+            LOG.warn("job {}: {}", id, e.getMessage());
+            spoiled = true;
         } catch (LarkspurException e) {
             fail(Failure.of(e));
         } catch (Throwable e) {
@@ -104,7 +117,8 @@ final class Attempt {
         if (id.number() > limits.attempts()) {
             throw new LarkspurException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the leading coordinator was lost in each of this job's %d attempts".formatted(limits.attempts()),
+                    "the leader or a site's data was lost in each of this job's %d attempts"
+                            .formatted(limits.attempts()),
                     "The job may be the cause. Ask the operator before submitting it again.");
         }
     }

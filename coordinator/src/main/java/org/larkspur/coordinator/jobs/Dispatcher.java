@@ -147,7 +147,17 @@ final class Dispatcher {
                     new Attempt(new AttemptId(job.job.id(), job.job.attempt() + 1), tenure, archive, engine, limits);
             job.deadline = deadlines.schedule(
                     () -> fail(job.job.id(), outOfTime()), limits.runTime().toMillis(), TimeUnit.MILLISECONDS);
-            job.attempt.start(() -> release(job));
+            job.attempt.start(() -> carryOn(job));
+        }
+    }
+
+    private synchronized void carryOn(Tracked job) {
+        Optional<Attempt> next = job.attempt.successor();
+        if (next.isPresent()) {
+            job.attempt = next.get();
+            job.attempt.start(() -> carryOn(job));
+        } else {
+            release(job);
         }
     }
 

@@ -129,6 +129,9 @@ final class MemoryConsortium implements Consortium {
             }
 
             @Override
+            public void verify() {}
+
+            @Override
             public Traffic traffic() {
                 return new Traffic(roundTrips, 0, 0);
             }

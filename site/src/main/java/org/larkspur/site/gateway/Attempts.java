@@ -52,10 +52,13 @@ final class Attempts {
 
     record Busy<T>() implements Outcome<T> {}
 
+    record Spoiled<T>() implements Outcome<T> {}
+
     /** A deposed leader is told nothing but the fence, which is in every heartbeat. */
     record Fenced<T>() implements Outcome<T> {}
 
     private final Fence fence;
+    private final SpoiledAttempts spoiled;
     private final SiteStore store;
     private final PolicyFile policy;
     private final Evaluator evaluator;
@@ -64,8 +67,15 @@ final class Attempts {
     /** Not under the lock, which scan threads must never wait for. */
     private final AtomicLong bytesInHand = new AtomicLong();
 
-    Attempts(Fence fence, SiteStore store, PolicyFile policy, Evaluator evaluator, AwakeClock clock) {
+    Attempts(
+            Fence fence,
+            SpoiledAttempts spoiled,
+            SiteStore store,
+            PolicyFile policy,
+            Evaluator evaluator,
+            AwakeClock clock) {
         this.fence = fence;
+        this.spoiled = spoiled;
         this.store = store;
         this.policy = policy;
         this.evaluator = evaluator;
@@ -122,6 +132,9 @@ final class Attempts {
             return new Refused<>(Refusal.TOO_LARGE);
         }
         AttemptId attempt = purpose.stamp().attempt();
+        if (spoiled.contains(attempt)) {
+            return new Spoiled<>();
+        }
         if (bytesInHand.get() > MAX_BYTES_IN_HAND || (leases.size() >= MAX_ATTEMPTS && !leases.containsKey(attempt))) {
             return new Busy<>();
         }
@@ -158,6 +171,15 @@ final class Attempts {
     synchronized void close(long term, AttemptId attempt) {
         if (leads(term)) {
             end(attempt);
+        }
+    }
+
+    /** If a block has rotted, there is no telling since when, nor who has read it. */
+    synchronized void spoilIfRotten() {
+        if (store.hasRotted()) {
+            spoiled.addAll(leases.keySet().stream()
+                    .filter(attempt -> leases.get(attempt).hasUnverifiedAnswers())
+                    .toList());
         }
     }
 

@@ -47,7 +47,8 @@ public final class Gateway implements AutoCloseable {
         this.joins = joins;
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
-        this.attempts = new Attempts(new Fence(markFolder), store, policy, evaluator, clock);
+        this.attempts =
+                new Attempts(new Fence(markFolder), new SpoiledAttempts(markFolder), store, policy, evaluator, clock);
         this.condition = new Condition(store, log, evaluator);
         store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
     }
@@ -67,6 +68,7 @@ public final class Gateway implements AutoCloseable {
         closed = true;
         calls.values().forEach(call -> call.session().close());
         stopDialling.run();
+        attempts.spoilIfRotten();
         attempts.closeAll();
         joins.close();
     }
@@ -76,6 +78,7 @@ public final class Gateway implements AutoCloseable {
             return;
         }
         clock.tick();
+        attempts.spoilIfRotten();
         attempts.expire();
         calls.forEach((coordinator, call) -> {
             if (call.session().isOver()) {

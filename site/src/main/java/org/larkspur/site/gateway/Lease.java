@@ -22,6 +22,7 @@ final class Lease {
     private Optional<Evaluation> last = Optional.empty();
     private long renewedAt;
     private boolean lapsed;
+    private volatile boolean unverified;
     private volatile boolean ended;
 
     /** @param subject names the script and its arguments, unless the attempt was opened before a restart */
@@ -45,6 +46,15 @@ final class Lease {
 
     long renewedAt() {
         return renewedAt;
+    }
+
+    /** Whether it has been given answers that did not wait for their blocks to be checked. */
+    boolean hasUnverifiedAnswers() {
+        return unverified;
+    }
+
+    void noteUnverifiedAnswers() {
+        unverified = true;
     }
 
     boolean hasEnded() {

@@ -24,7 +24,7 @@ final class SentTables {
     }
 
     /** A matrix remembers its hash, so a table that comes out of the cache again is not read again. */
-    private static Lineage contentOf(MomentTable table) {
+    static Lineage contentOf(MomentTable table) {
         return Lineage.of("table of moments")
                 .add(table.leftPivot().lineage())
                 .add(table.rightPivot().lineage())

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Lineage;
@@ -198,7 +200,7 @@ final class Session {
         boolean inFull = step.getInFull();
         List<Wire.Reuse> reuses = step.getReusesList();
         granted(attempts.step(step.getTerm(), purpose, work), purpose)
-                .ifPresent(grant -> grant.value()
+                .ifPresent(grant -> verifiedIfAsked(step, purpose, fragments, grant)
                         .thenAccept(verdicts -> {
                             if (!grant.lease().hasEnded()) {
                                 answer(purpose, fragments, verdicts, inFull, reuses);
@@ -210,6 +212,21 @@ final class Session {
                             }
                             return null;
                         }));
+    }
+
+    private CompletableFuture<List<Verdict>> verifiedIfAsked(
+            Wire.Step step,
+            Purpose purpose,
+            List<Lineage> fragments,
+            Attempts.Granted<CompletableFuture<List<Verdict>>> grant) {
+        if (step.getVerifyCount() == 0) {
+            grant.lease().noteUnverifiedAnswers();
+            return grant.value();
+        }
+        Set<DatasetName> datasets =
+                new HashSet<>(grant.lease().snapshot().tables().keySet());
+        datasets.removeIf(dataset -> !step.getVerifyList().contains(dataset.name()));
+        return grant.value().thenCompose(verdicts -> site.verify(purpose.version(), datasets, fragments, verdicts));
     }
 
     private Optional<DecodedWork> decode(Wire.Step step) {
@@ -275,6 +292,7 @@ final class Session {
             }
             case Attempts.Refused<T>(Refusal refusal) -> refuse(purpose, refusal);
             case Attempts.Busy<T> _ -> outbox.post(Dispatch.busy(coordinator, purpose));
+            case Attempts.Spoiled<T> _ -> outbox.post(Dispatch.spoiled(coordinator, purpose));
             case Attempts.Fenced<T> _ ->
                 LOG.debug("{} no longer leads, so {} is not served", coordinator, purpose.stamp());
         }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,7 @@ public final class KeptValue {
     private final double[][] pages;
     private final long[] spilledAt;
     private final int[] lengths;
+    private final int[] checksums;
     private FileChannel file;
     private long memoryBytes;
     private long spilledBytes;
@@ -28,12 +30,13 @@ public final class KeptValue {
         pages = new double[blocks][];
         spilledAt = new long[blocks];
         lengths = new int[blocks];
+        checksums = new int[blocks];
         Arrays.fill(spilledAt, NOT_SPILLED);
         memoryBytes = indexBytes(blocks);
     }
 
     static long indexBytes(int blocks) {
-        return (long) blocks * (Long.BYTES + Long.BYTES + Integer.BYTES);
+        return (long) blocks * (Long.BYTES + Long.BYTES + Integer.BYTES + Integer.BYTES);
     }
 
     /** Stores a block's page in memory, or else on disk, or else not at all. */
@@ -56,6 +59,7 @@ public final class KeptValue {
     private void spill(int block, double[] cells, int length, long at) {
         ByteBuffer bytes = buffer(length);
         bytes.asDoubleBuffer().put(cells, 0, length);
+        checksums[block] = checksumOf(bytes);
         try {
             if (file == null) {
                 file = memory.newSpillFile();
@@ -90,6 +94,10 @@ public final class KeptValue {
             LOG.warn("A spilled page could not be read, and will be recomputed", e);
             return false;
         }
+        if (checksumOf(bytes) != checksums[block]) {
+            LOG.warn("A spilled page has changed on the disk, and will be recomputed");
+            return false;
+        }
         bytes.flip().asDoubleBuffer().get(into, 0, lengths[block]);
         return true;
     }
@@ -112,6 +120,12 @@ public final class KeptValue {
             LOG.warn("A spill file could not be closed", e);
         }
         memory.freed(memoryBytes, spilledBytes);
+    }
+
+    private static int checksumOf(ByteBuffer page) {
+        CRC32C crc = new CRC32C();
+        crc.update(page.array());
+        return (int) crc.getValue();
     }
 
     private static ByteBuffer buffer(int cells) {

@@ -16,7 +16,8 @@ import org.larkspur.site.disk.Durable;
 
 /**
  * The store's part of the state disk: one file for each table, named after its content. Nothing here is trusted until
- * its checksums have been read, and all of it can be rebuilt. Only {@link #untouched} may be called by many threads.
+ * its checksums have been read, and all of it can be rebuilt. Only the methods that change nothing may be called
+ * by many threads.
  */
 final class Shelf implements AutoCloseable {
     /** The scan may still be finishing a block for a job that was cancelled, so a dropped table stays mapped a while. */
@@ -73,6 +74,20 @@ final class Shelf implements AutoCloseable {
         }
     }
 
+    /** Empty if the table has been dropped. */
+    Optional<TableFile> held(TableId id) {
+        return Optional.ofNullable(mapped.get(id));
+    }
+
+    boolean hasRotted() {
+        for (TableFile file : mapped.values()) {
+            if (file.rotten()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean untouched() {
         for (Map.Entry<TableId, TableFile> table : mapped.entrySet()) {
             // A table that was dropped since the loop began is deleted on purpose.
@@ -84,9 +99,9 @@ final class Shelf implements AutoCloseable {
     }
 
     /** Each table gets a share of the budget by its size, so that all take as long to go round. */
-    boolean scrub(long budget) {
+    void scrub(long budget) {
         double total = mapped.values().stream().mapToLong(TableFile::size).sum();
-        return mapped.values().stream().allMatch(file -> file.scrub((long) Math.ceil(budget * (file.size() / total))));
+        mapped.values().forEach(file -> file.scrub((long) Math.ceil(budget * (file.size() / total))));
     }
 
     @Override
@@ -102,8 +117,11 @@ final class Shelf implements AutoCloseable {
         if (file == null) {
             return null;
         }
-        if (file.footer().id().equals(id) && file.footer().secretMark() == secretMark && file.scrub(Long.MAX_VALUE)) {
-            return file;
+        if (file.footer().id().equals(id) && file.footer().secretMark() == secretMark) {
+            file.checkAll();
+            if (!file.rotten()) {
+                return file;
+            }
         }
         file.close();
         return null;

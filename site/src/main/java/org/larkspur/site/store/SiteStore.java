@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
@@ -29,13 +31,13 @@ public final class SiteStore implements AutoCloseable {
     private final Archive archive;
     private final Intake intake;
     private final Versions versions = new Versions();
+    private final Verifier verifier = new Verifier();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     /** Held by whoever changes the disks. Pinning never takes it. */
     private final ReentrantLock disks = new ReentrantLock();
 
     private boolean untidy;
     private boolean closed;
-    private volatile boolean rotten;
 
     private interface Delivery {
         List<Part> to(Intake intake) throws IOException, ImportException;
@@ -128,7 +130,27 @@ public final class SiteStore implements AutoCloseable {
      * then suspect, and it must be opened anew. Cheap enough to ask before every release.
      */
     public boolean intact() {
-        return !rotten && shelf.untouched();
+        return !hasRotted() && shelf.untouched();
+    }
+
+    /** Whether a block has failed its checksum. Unlike tampering, that may have gone unnoticed for a while. */
+    public boolean hasRotted() {
+        return shelf.hasRotted();
+    }
+
+    /**
+     * Completes once {@link #intact} speaks for all that has been read of these datasets so far. Keep the version
+     * pinned until then. Datasets that it lacks are passed over.
+     */
+    public CompletableFuture<Void> verify(DataVersion version, Set<DatasetName> datasets) {
+        return CompletableFuture.allOf(versions.publications().stream()
+                .filter(publication -> publication.version().equals(version))
+                .flatMap(publication -> publication.parts().stream())
+                .filter(part -> datasets.contains(part.dataset()))
+                .flatMap(part -> shelf.held(part.table()).stream())
+                .filter(file -> !file.checksEachRead())
+                .map(verifier::verify)
+                .toArray(CompletableFuture[]::new));
     }
 
     /** Deletes the versions that nothing pins, and checks the next few bytes of the rest. Waits for no publisher. */
@@ -141,7 +163,7 @@ public final class SiteStore implements AutoCloseable {
                 untidy |= versions.retireUnpinned();
                 tidy();
                 shelf.unmapDropped();
-                rotten = !shelf.scrub(scrubBytes);
+                shelf.scrub(scrubBytes);
             }
         } finally {
             disks.unlock();
@@ -151,6 +173,7 @@ public final class SiteStore implements AutoCloseable {
     /** Unmaps every table, so the scan must have stopped. */
     @Override
     public void close() {
+        verifier.close();
         disks.lock();
         try {
             closed = true;

@@ -7,16 +7,24 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.larkspur.site.disk.Edition;
 
 /** A table's file, mapped whole: its cells from the first byte on, and then its {@link Footer}. */
 final class TableFile implements AutoCloseable {
+    /**
+     * A larger table is likely to come off the disk in each pass. A check afterwards would be a pass of its own, and
+     * would not see the bytes that the scan saw.
+     */
+    static final long MOST_BYTES_CHECKED_AFTERWARDS = 8L << 30;
+
     private final Path path;
     private final Optional<Edition> edition;
     private final Arena arena;
     private final MemorySegment bytes;
     private final Footer footer;
     private int nextToScrub;
+    private volatile boolean rotten;
 
     private TableFile(Path path, Optional<Edition> edition, Arena arena, MemorySegment bytes, Footer footer) {
         this.path = path;
@@ -62,7 +70,36 @@ final class TableFile implements AutoCloseable {
         return bytes.byteSize();
     }
 
+    /** Whether {@link #block} checks what it returns. */
+    boolean checksEachRead() {
+        return size() > MOST_BYTES_CHECKED_AFTERWARDS;
+    }
+
+    /** A block that fails its check is still returned: the site then sends nothing more. */
     MemorySegment block(int index) {
+        if (checksEachRead()) {
+            check(index);
+        }
+        return cells(index);
+    }
+
+    /** Whether a block has ever failed its checksum. */
+    boolean rotten() {
+        return rotten;
+    }
+
+    /** On several threads, since jobs are waiting. */
+    void checkAll() {
+        IntStream.range(0, footer.checksums().length).parallel().forEach(this::check);
+    }
+
+    private void check(int index) {
+        if (Footer.checksum(cells(index).asByteBuffer()) != footer.checksums()[index]) {
+            rotten = true;
+        }
+    }
+
+    private MemorySegment cells(int index) {
         Objects.checkIndex(index, footer.checksums().length);
         long first = (long) index * Table.BLOCK_ROWS;
         long rows = Math.min(Table.BLOCK_ROWS, footer.rows() - first);
@@ -75,17 +112,13 @@ final class TableFile implements AutoCloseable {
     }
 
     /** Checks about that many bytes of blocks, going on from the last call, in a circle. */
-    boolean scrub(long budget) {
+    void scrub(long budget) {
         int[] checksums = footer.checksums();
         for (long checked = 0, blocks = 0; checked < budget && blocks < checksums.length; blocks++) {
-            MemorySegment block = block(nextToScrub);
-            if (Footer.checksum(block.asByteBuffer()) != checksums[nextToScrub]) {
-                return false;
-            }
-            checked += block.byteSize();
+            check(nextToScrub);
+            checked += cells(nextToScrub).byteSize();
             nextToScrub = (nextToScrub + 1) % checksums.length;
         }
-        return true;
     }
 
     @Override

@@ -3,8 +3,11 @@ package org.larkspur.site.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.larkspur.site.scan.Lender.*;
 
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +16,8 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
@@ -127,6 +132,27 @@ class KeptValuesTest {
 
             lender.assertRight(verdict, sums.apply(start, wide));
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aSpilledPageThatHasChangedOnTheDiskIsMissing() throws IOException {
+        KeptValue value = new RowMemory(100, 1 << 20, folder).newValue(2).orElseThrow();
+        double[] page = new double[100];
+        value.write(0, page, page.length);
+        value.write(1, page, page.length);
+
+        // A spill file has no name once it is open.
+        for (File handle : new File("/proc/self/fd").listFiles()) {
+            if (Files.exists(handle.toPath())
+                    && Files.readSymbolicLink(handle.toPath()).startsWith(folder)) {
+                Files.write(handle.toPath(), new byte[] {1}, StandardOpenOption.WRITE);
+            }
+        }
+
+        assertThat(value.read(0, page)).isFalse();
+        assertThat(value.read(1, page)).isTrue();
+        value.free();
     }
 
     @Test

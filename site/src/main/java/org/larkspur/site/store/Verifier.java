@@ -1,0 +1,45 @@
+package org.larkspur.site.store;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Checks whole tables on demand. A check begins after it is asked for, so it speaks for all that was read before. Those
+ * who ask while another check runs share the next one.
+ */
+final class Verifier implements AutoCloseable {
+    private final ExecutorService thread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("verifier").factory());
+    private final Map<TableFile, CompletableFuture<Void>> notBegun = new HashMap<>();
+
+    /** When it is done, {@link TableFile#rotten} has the finding. */
+    synchronized CompletableFuture<Void> verify(TableFile file) {
+        if (thread.isShutdown()) {
+            return CompletableFuture.failedFuture(new CancellationException());
+        }
+        return notBegun.computeIfAbsent(file, _ -> CompletableFuture.runAsync(() -> begin(file), thread));
+    }
+
+    /** Returns once no table is being read. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            thread.shutdown();
+        }
+        thread.close();
+    }
+
+    private void begin(TableFile file) {
+        synchronized (this) {
+            notBegun.remove(file);
+        }
+        // A file that was cut short cannot even be read, and the store knows of it already.
+        if (file.untouched()) {
+            file.checkAll();
+        }
+    }
+}
