@@ -1,7 +1,8 @@
 package org.larkspur.site.scan;
 
-import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.memory.Shard;
@@ -14,15 +15,16 @@ import org.larkspur.site.memory.Shard;
  * @param taken for each filter, the rows that pass it
  * @param inner the filters inside the filters
  */
-public record Census(long rows, long members, long[] taken, FilterTallies inner) {
+public record Census(long rows, long members, List<Long> taken, FilterTallies inner) {
     static Census unfiltered(long rows) {
-        return new Census(rows, rows, new long[0], new FilterTallies());
+        return new Census(rows, rows, List.of(), new FilterTallies());
     }
 
     /** With what was counted on other rows. */
     public Census plus(Census other, Rules rules) {
-        long[] both = new long[taken.length];
-        Arrays.setAll(both, filter -> taken[filter] + other.taken[filter]);
+        List<Long> both = IntStream.range(0, taken.size())
+                .mapToObj(filter -> taken.get(filter) + other.taken.get(filter))
+                .toList();
         return new Census(rows + other.rows, members + other.members, both, inner.commonWith(other.inner, rules));
     }
 
@@ -32,11 +34,11 @@ public record Census(long rows, long members, long[] taken, FilterTallies inner)
     }
 
     private Optional<Refusal> refusal(Rules rules) {
-        if (taken.length == 0) {
+        if (taken.isEmpty()) {
             return rules.few(rows) ? Optional.of(Refusal.FEW_ROWS_IN_CELL) : Optional.empty();
         }
         boolean narrow = rules.narrow(members, rows)
-                || Arrays.stream(taken).anyMatch(count -> rules.narrow(count, rows))
+                || taken.stream().anyMatch(count -> rules.narrow(count, rows))
                 || inner.anyNarrow(rules);
         return narrow ? Optional.of(Refusal.NARROW_FILTER) : Optional.empty();
     }

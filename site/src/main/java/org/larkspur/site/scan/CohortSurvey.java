@@ -32,7 +32,7 @@ final class CohortSurvey {
 
     /** Call it once every lane has finished. */
     Lap lap() {
-        return new Census(rows, members, taken, program.tallies()).lap(rules, shard);
+        return new Census(rows, members, Arrays.stream(taken).boxed().toList(), program.tallies()).lap(rules, shard);
     }
 
     /** One thread's share of the survey. */

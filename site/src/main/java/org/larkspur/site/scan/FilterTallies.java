@@ -8,10 +8,12 @@ import org.larkspur.site.gate.FilterEvidence;
 import org.larkspur.site.gate.Rules;
 
 /** The evidence on a program's {@link InnerFilter}s, under names that mean the same in every process. */
-public final class FilterTallies {
-    private record Name(Lineage vector, boolean condition) {}
+public record FilterTallies(Map<Name, List<FilterEvidence>> columns) {
+    record Name(Lineage vector, boolean condition) {}
 
-    private final Map<Name, List<FilterEvidence>> columns = new HashMap<>();
+    FilterTallies() {
+        this(new HashMap<>());
+    }
 
     void put(InnerFilter filter, List<FilterEvidence> evidence) {
         columns.put(new Name(filter.vector().lineage(), filter.condition()), evidence);
