@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Comparator;
 import java.util.HexFormat;
 
@@ -36,7 +35,7 @@ public record Lineage(long a, long b, long c, long d) implements Comparable<Line
 
     /** Every variable-length part is preceded by its length, so that no two recipes hash the same bytes. */
     public static final class Builder {
-        private static final MessageDigest PROTOTYPE = prototype();
+        private static final MessageDigest PROTOTYPE = Sha256.begin();
         private static final int CHUNK_BYTES = 4096;
 
         private final MessageDigest digest;
@@ -94,14 +93,6 @@ public record Lineage(long a, long b, long c, long d) implements Comparable<Line
         public Lineage build() {
             ByteBuffer hash = ByteBuffer.wrap(digest.digest());
             return new Lineage(hash.getLong(), hash.getLong(), hash.getLong(), hash.getLong());
-        }
-
-        private static MessageDigest prototype() {
-            try {
-                return MessageDigest.getInstance("SHA-256");
-            } catch (NoSuchAlgorithmException e) {
-                throw new AssertionError(e);
-            }
         }
     }
 }

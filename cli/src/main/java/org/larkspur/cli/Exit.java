@@ -26,7 +26,7 @@ public enum Exit {
         return code;
     }
 
-    static SortedMap<String, String> meanings() {
+    public static SortedMap<String, String> meanings() {
         SortedMap<String, String> meanings = new TreeMap<>();
         for (Exit exit : values()) {
             meanings.put(String.valueOf(exit.code), exit.meaning);

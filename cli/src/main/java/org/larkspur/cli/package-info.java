@@ -1,2 +1,2 @@
-/** The larkspur command and the local cluster. */
+/** What all commands share: how they print, fail and find their files. The command itself starts in {@code main}. */
 package org.larkspur.cli;

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -17,6 +18,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.larkspur.site.moments.MomentService;
+import org.larkspur.site.scan.Evaluator;
 
 /** The rules that keep a lender's security review short. */
 class ArchitectureTest {
@@ -41,6 +44,16 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat(resideInAPackage("org.larkspur..")
                         .and(not(resideInAPackage("org.larkspur.[" + module + "|" + visible + "].."))))
+                .check(LARKSPUR);
+    }
+
+    /** The one exception: the evaluator hands tables of moments to their service, which rides the evaluator's scan. */
+    @Test
+    void noPackagesFormACircle() {
+        slices().matching("org.larkspur.(**)")
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(Evaluator.class, MomentService.class)
                 .check(LARKSPUR);
     }
 

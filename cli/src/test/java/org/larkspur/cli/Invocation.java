@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.stream.Stream;
+import org.larkspur.cli.main.Larkspur;
 
 /** One run of the command, inside the test's process. */
 public record Invocation(int exit, String out, String err) {

@@ -26,13 +26,14 @@ import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Spoiled;
 import org.larkspur.coordinator.jobs.JobRequest;
 import org.larkspur.planner.Explanation;
+import org.larkspur.planner.cost.Estimate;
 
 /**
  * An engine whose scripts are single words. {@code draw} writes a random matrix from the arguments {@code rows},
  * {@code cols} and {@code seed}; {@code hold} does the same once released; the rest fail in their several ways.
  */
 public final class ScriptedEngine implements Engine {
-    public static final Explanation.Estimate ESTIMATE = new Explanation.Estimate(3, 100, 50, 1, 64, 0.25, 0, 0);
+    public static final Estimate ESTIMATE = new Estimate(3, 100, 50, 1, 64, 0.25, 0, 0);
 
     public final List<AttemptId> started = new CopyOnWriteArrayList<>();
     public final List<AttemptId> interrupted = new CopyOnWriteArrayList<>();

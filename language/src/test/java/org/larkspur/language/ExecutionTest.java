@@ -26,6 +26,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.machine.Script;
 
 /** What the planner and the driver rely on, beyond right results. */
 class ExecutionTest {

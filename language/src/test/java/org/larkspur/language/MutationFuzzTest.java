@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.builtin.Library;
+import org.larkspur.language.machine.Script;
 
 /** Damaged scripts must fail by name, or else give what the pooled run gives. A seed replays any finding. */
 class MutationFuzzTest {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.machine.Script;
 
 class RehearsalTest {
     private static final Catalog FULL_SIZE = SmallConsortium.catalog(1_050_000_000);

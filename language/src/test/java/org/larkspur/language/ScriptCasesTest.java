@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.language.machine.Script;
 
 /** Each case must give what its comments say, agree with the pooled run, and be foreseen by the rehearsal. */
 class ScriptCasesTest {

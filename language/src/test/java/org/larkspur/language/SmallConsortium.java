@@ -19,6 +19,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.machine.Script;
 
 /**
  * Two lenders and a partner, answered by the plain evaluator. {@code X} has four continuous columns, a code from 1 to 3

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.language.machine.Script;
 
 /** SystemDS's own scripts, read out of its jar, run unchanged. They agree with the pooled run and with our built-ins. */
 class SystemDsScriptsTest {

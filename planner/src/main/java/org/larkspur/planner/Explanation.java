@@ -1,24 +1,10 @@
 package org.larkspur.planner;
 
 import java.util.List;
+import org.larkspur.planner.cost.Estimate;
 
 /** A plan as the analyst sees it. It is sent as JSON just as it stands, and {@link #text} is the same for a terminal. */
 public record Explanation(Estimate estimate, List<Operator> operators, List<Choice> choices, String text) {
-    /**
-     * @param passes and {@code memoryBytes} are those of the busiest site
-     * @param maskedBytes between the sites, for the masked products that are not built yet
-     * @param maskedSeconds their wire time, which is part of {@code seconds}
-     */
-    public record Estimate(
-            long roundTrips,
-            long bytesFromSites,
-            long bytesToSites,
-            long passes,
-            long memoryBytes,
-            double seconds,
-            long maskedBytes,
-            double maskedSeconds) {}
-
     /**
      * @param place central, push-down, keep-remote or combine
      * @param inputs the ids of other operators

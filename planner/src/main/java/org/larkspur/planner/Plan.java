@@ -3,6 +3,7 @@ package org.larkspur.planner;
 import java.util.List;
 import java.util.Map;
 import org.larkspur.planner.cost.CallSite;
+import org.larkspur.planner.cost.Estimate;
 import org.larkspur.planner.cost.GramDecision;
 import org.larkspur.planner.rewrite.Residence;
 
@@ -12,7 +13,7 @@ public record Plan(
         Map<CallSite, GramDecision> decisions,
         Map<CallSite, Long> times,
         Residence residence,
-        Explanation.Estimate estimate,
+        Estimate estimate,
         List<Explanation.Choice> choices) {
     public GramDecision decisionAt(CallSite origin) {
         return decisions.getOrDefault(

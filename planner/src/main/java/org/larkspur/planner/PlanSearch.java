@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.larkspur.planner.cost.Ask;
 import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.CostModel;
+import org.larkspur.planner.cost.Estimate;
 import org.larkspur.planner.cost.Forecast;
 import org.larkspur.planner.cost.GramDecision;
 import org.larkspur.planner.cost.GramFamily;
@@ -60,7 +61,7 @@ final class PlanSearch {
     }
 
     private Explanation.Choice chooseGram(GramFamily family) {
-        Map<GramPlace, Explanation.Estimate> prices = new EnumMap<>(GramPlace.class);
+        Map<GramPlace, Estimate> prices = new EnumMap<>(GramPlace.class);
         for (GramPlace place : family.options()) {
             decide(family, place);
             prices.put(place, estimate());
@@ -75,7 +76,7 @@ final class PlanSearch {
     private Optional<Explanation.Choice> chooseResidence() {
         OptionalInt fusable = forecast.firstDifference(Residence.FUSE, Residence.KEEP);
         OptionalInt keepable = forecast.firstDifference(Residence.KEEP, Residence.RECOMPUTE);
-        Map<Residence, Explanation.Estimate> prices = new EnumMap<>(Residence.class);
+        Map<Residence, Estimate> prices = new EnumMap<>(Residence.class);
         for (Residence option : List.of(Residence.FUSE, Residence.KEEP, Residence.RECOMPUTE)) {
             residence = option;
             if (option == Residence.FUSE ? fusable.isPresent() : fusable.isPresent() || keepable.isPresent()) {
@@ -99,24 +100,21 @@ final class PlanSearch {
         family.members().forEach(member -> decisions.put(member, decision));
     }
 
-    private Explanation.Estimate estimate() {
+    private Estimate estimate() {
         return costs.estimate(
                 forecast, origin -> decisions.getOrDefault(origin, GramDecision.SCAN), residence, !forcing.naive());
     }
 
-    private static <T> T cheapestOf(Map<T, Explanation.Estimate> prices) {
-        double least = prices.values().stream()
-                .mapToDouble(Explanation.Estimate::seconds)
-                .min()
-                .orElseThrow();
+    private static <T> T cheapestOf(Map<T, Estimate> prices) {
+        double least =
+                prices.values().stream().mapToDouble(Estimate::seconds).min().orElseThrow();
         return prices.keySet().stream()
                 .filter(option -> !(prices.get(option).seconds() > least * MARGIN))
                 .findFirst()
                 .orElseThrow();
     }
 
-    private static <T extends Enum<T>> List<Explanation.Alternative> alternatives(
-            Map<T, Explanation.Estimate> prices, T chosen) {
+    private static <T extends Enum<T>> List<Explanation.Alternative> alternatives(Map<T, Estimate> prices, T chosen) {
         return prices.entrySet().stream()
                 .map(price -> new Explanation.Alternative(
                         price.getKey().name().toLowerCase(Locale.ROOT), price.getKey() == chosen, price.getValue()))

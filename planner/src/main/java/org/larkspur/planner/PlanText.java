@@ -2,8 +2,9 @@ package org.larkspur.planner;
 
 import java.util.List;
 import java.util.Locale;
+import org.larkspur.algebra.ByteSize;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.planner.cost.Amounts;
+import org.larkspur.planner.cost.Estimate;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /** A plan laid out for a terminal. */
@@ -35,7 +36,7 @@ final class PlanText {
             text.append(String.format(
                     Locale.ROOT,
                     "%nIt first builds masked products: %s between the sites, and %.2f s on the busiest link.%n",
-                    Amounts.bytes(plan.estimate().maskedBytes()),
+                    new ByteSize(plan.estimate().maskedBytes()),
                     plan.estimate().maskedSeconds()));
         }
         for (Explanation.Choice choice : plan.choices()) {
@@ -50,14 +51,14 @@ final class PlanText {
         return text.toString();
     }
 
-    private static String price(String name, Explanation.Estimate estimate) {
+    private static String price(String name, Estimate estimate) {
         return PRICES.formatted(
                 name,
                 estimate.roundTrips(),
-                Amounts.bytes(estimate.bytesFromSites()),
-                Amounts.bytes(estimate.bytesToSites()),
+                new ByteSize(estimate.bytesFromSites()),
+                new ByteSize(estimate.bytesToSites()),
                 estimate.passes(),
-                Amounts.bytes(estimate.memoryBytes()),
+                new ByteSize(estimate.memoryBytes()),
                 String.format(Locale.ROOT, "%.2f", estimate.seconds()));
     }
 }

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Rounding;
-import org.larkspur.language.Script;
+import org.larkspur.language.machine.Script;
 import org.larkspur.planner.cost.Conditions;
 import org.larkspur.planner.cost.CostModel;
 import org.larkspur.planner.rewrite.SiteGroups;

@@ -24,7 +24,7 @@ import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.language.Script;
+import org.larkspur.language.machine.Script;
 import org.larkspur.planner.cost.Conditions;
 
 /**

@@ -1,14 +1,11 @@
 package org.larkspur.algebra.approval;
 
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Sha256;
 
 /** A script with its arguments. Text is quoted, so that it never reads as a number. */
 public record Subject(String scriptSha256, SortedMap<String, String> args) {
@@ -21,12 +18,7 @@ public record Subject(String scriptSha256, SortedMap<String, String> args) {
         SortedMap<String, String> written = new TreeMap<>();
         args.forEach(
                 (name, value) -> written.put(name, value instanceof String ? "'" + value + "'" : value.toString()));
-        try {
-            byte[] hash = MessageDigest.getInstance("SHA-256").digest(script.getBytes(StandardCharsets.UTF_8));
-            return new Subject(HexFormat.of().formatHex(hash), written);
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError(e);
-        }
+        return new Subject(Sha256.hex(script), written);
     }
 
     public Lineage lineage() {

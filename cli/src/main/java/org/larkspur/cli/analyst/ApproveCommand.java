@@ -18,7 +18,7 @@ import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.cli.Exit;
-import org.larkspur.language.Script;
+import org.larkspur.language.machine.Script;
 import org.larkspur.planner.EveryPlan;
 import org.larkspur.planner.approval.Approver;
 import org.larkspur.site.disk.JsonFile;

@@ -7,7 +7,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.client.ApiClient;
 import org.larkspur.cli.client.JobRequest;
-import org.larkspur.language.Script;
+import org.larkspur.language.machine.Script;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

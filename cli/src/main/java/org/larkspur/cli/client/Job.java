@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.larkspur.algebra.ByteSize;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
-import org.larkspur.cli.ByteSize;
 
 /** A job as the API described it. The JSON is kept whole, so that {@code --json} shows fields that this class ignores. */
 public record Job(JsonNode json) {

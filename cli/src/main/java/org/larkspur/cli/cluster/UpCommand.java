@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.larkspur.cli.ByteSize;
+import org.larkspur.algebra.ByteSize;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import picocli.CommandLine.ArgGroup;

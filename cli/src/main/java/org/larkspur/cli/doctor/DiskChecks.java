@@ -2,7 +2,7 @@ package org.larkspur.cli.doctor;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.larkspur.cli.ByteSize;
+import org.larkspur.algebra.ByteSize;
 
 /** Whether a node's folders can take what it will write. They need not exist yet. */
 final class DiskChecks {

@@ -1,17 +1,14 @@
 package org.larkspur.cli.node;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.cli.PrivateFile;
 
@@ -24,7 +21,7 @@ public record TokenFile(Path file) {
         for (AnalystId analyst : analysts) {
             String token = Secrets.fresh();
             tokens.put(analyst.name(), token);
-            lines.add(sha256(token) + " " + analyst.name());
+            lines.add(Sha256.hex(token) + " " + analyst.name());
         }
         write(lines);
         return tokens;
@@ -42,14 +39,5 @@ public record TokenFile(Path file) {
 
     private void write(List<String> lines) throws IOException {
         PrivateFile.replace(file, lines.stream().map(line -> line + "\n").collect(Collectors.joining()));
-    }
-
-    private static String sha256(String token) {
-        try {
-            return HexFormat.of()
-                    .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
     }
 }

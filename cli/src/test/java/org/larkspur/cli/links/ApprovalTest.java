@@ -35,7 +35,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
-import org.larkspur.language.Script;
+import org.larkspur.language.machine.Script;
 import org.larkspur.planner.EveryPlan;
 import org.larkspur.planner.approval.Approver;
 import org.larkspur.site.disk.JsonFile;

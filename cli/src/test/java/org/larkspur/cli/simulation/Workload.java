@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
-import org.larkspur.language.Script;
+import org.larkspur.language.machine.Script;
 
 /** The scripts, each with a different need of the sites. */
 enum Workload {

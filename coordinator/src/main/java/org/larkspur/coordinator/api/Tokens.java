@@ -1,19 +1,16 @@
 package org.larkspur.coordinator.api;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.AnalystId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,19 +36,10 @@ final class Tokens {
 
     Optional<AnalystId> ownerOf(String token) {
         try {
-            return Optional.ofNullable(refresh(edition()).get(sha256(token)));
+            return Optional.ofNullable(refresh(edition()).get(Sha256.hex(token)));
         } catch (IOException e) {
             LOG.warn("the tokens cannot be read: {}", e.toString());
             return Optional.empty();
-        }
-    }
-
-    static String sha256(String token) {
-        try {
-            return HexFormat.of()
-                    .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
         }
     }
 

@@ -14,7 +14,7 @@ import org.larkspur.coordinator.convoy.Convoys;
 import org.larkspur.coordinator.convoy.Timetable;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
-import org.larkspur.language.Script;
+import org.larkspur.language.machine.Script;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Planner;

@@ -23,7 +23,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
-import org.larkspur.language.Script;
+import org.larkspur.language.machine.Script;
 
 class DriverTest {
     private static final int COLS = 8;

@@ -23,7 +23,7 @@ import org.larkspur.language.value.Limits;
 import org.larkspur.language.value.Trace;
 
 /** A {@link Rehearsal}: the same machine, with a rule for each branch whose condition it will never know. */
-public final class DryRun extends Run implements Rehearsal {
+final class DryRun extends Run implements Rehearsal {
     private static final int MAX_INSTRUCTIONS_IN_OTHER_ARM = 1000;
 
     private final Scenario scenario;
@@ -35,8 +35,7 @@ public final class DryRun extends Run implements Rehearsal {
     private final BitSet armsChecked = new BitSet();
     private boolean endedEarly;
 
-    public DryRun(
-            Program program, Map<String, Object> args, Catalog catalog, Speculation speculation, Scenario scenario) {
+    DryRun(Program program, Map<String, Object> args, Catalog catalog, Speculation speculation, Scenario scenario) {
         Trace notes = new Trace(scenario.seed());
         super(
                 program,

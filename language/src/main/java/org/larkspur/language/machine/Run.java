@@ -32,7 +32,7 @@ import org.larkspur.language.value.Trace;
  * machine and goes on along the predicted path, so that the aggregates there share that trip. A right guess costs
  * nothing; after a wrong one the copy takes over.
  */
-public sealed class Run implements Execution permits DryRun {
+sealed class Run implements Execution permits DryRun {
     private static final int MAX_GUESSES = 4;
     private static final int MAX_INSTRUCTIONS_ON_A_GUESS = 5000;
 
@@ -46,8 +46,7 @@ public sealed class Run implements Execution permits DryRun {
     /** @param before the machine at the branch */
     private record Guess(Central condition, boolean outcome, Machine before, Effects.Mark effects, long instructions) {}
 
-    public Run(
-            Program program, Map<String, Object> args, Datasets datasets, Rounding rounding, Speculation speculation) {
+    Run(Program program, Map<String, Object> args, Datasets datasets, Rounding rounding, Speculation speculation) {
         this(
                 program,
                 args,

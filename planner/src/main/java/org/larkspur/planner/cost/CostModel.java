@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.function.Function;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.planner.Explanation;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.TableKey;
 import org.larkspur.planner.masked.MaskedProduct;
@@ -34,7 +33,7 @@ public final class CostModel {
     }
 
     /** @param batched whether the aggregates of a round share a round trip */
-    public Explanation.Estimate estimate(
+    public Estimate estimate(
             Forecast forecast, Function<CallSite, GramDecision> decisions, Residence residence, boolean batched) {
         Bill bill = new Bill(forecast.columnsKept().get(residence));
         for (List<Ask> round : forecast.rounds()) {
@@ -150,9 +149,9 @@ public final class CostModel {
         }
 
         /** Adds the round trip that pins the versions. */
-        Explanation.Estimate total() {
+        Estimate total() {
             double wireTime = masked.seconds(conditions::rates);
-            return new Explanation.Estimate(
+            return new Estimate(
                     roundTrips + 1,
                     bytesFromSites,
                     bytesToSites,

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.ByteSize;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.UnaryOp;
@@ -13,7 +14,6 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.planner.cost.Amounts;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /** Words the refusal of an aggregate that needs two sites' values in one row, with the price of allowing it. */
@@ -38,7 +38,7 @@ public final class CrossSiteRefusal {
                 "It would run if %s opted in to masked exchange, at a cost of %s between the sites, or %s, once for each data version"
                         .formatted(
                                 SiteGroups.describe(holdouts),
-                                Amounts.bytes(traffic.bytes()),
+                                new ByteSize(traffic.bytes()),
                                 time(traffic.seconds(_ -> SiteRates.ASSUMED))),
                 WHAT_RUNS + " A local cluster opts in with --allow-masked-joins.");
     }
@@ -52,7 +52,7 @@ public final class CrossSiteRefusal {
                 "Opting in to masked exchange would not help, since %s is not linear in each site's columns. It would cost at least %s, or %s, for each evaluation, and so in every iteration of a loop"
                         .formatted(
                                 culprit(fragment, groups),
-                                Amounts.bytes(bytes),
+                                new ByteSize(bytes),
                                 time(bytes / SiteRates.ASSUMED.linkBytesPerSecond())),
                 WHAT_RUNS
                         + " Where the sites opt in to masked exchange, linear regression and PCA run on the joined columns.");

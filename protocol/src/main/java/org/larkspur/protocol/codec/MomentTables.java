@@ -2,7 +2,7 @@ package org.larkspur.protocol.codec;
 
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.protocol.Wire;
 
@@ -27,12 +27,8 @@ public final class MomentTables {
     }
 
     public static ByteString digest(ByteString encoded) {
-        try {
-            MessageDigest sha = MessageDigest.getInstance("SHA-256");
-            sha.update(encoded.asReadOnlyByteBuffer());
-            return ByteString.copyFrom(sha.digest());
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError(e);
-        }
+        MessageDigest sha = Sha256.begin();
+        sha.update(encoded.asReadOnlyByteBuffer());
+        return ByteString.copyFrom(sha.digest());
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.site.disk.JsonFile;
 
 /**

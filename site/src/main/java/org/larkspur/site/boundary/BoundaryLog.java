@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.site.disk.Durable;
 import org.larkspur.site.disk.JsonFile;

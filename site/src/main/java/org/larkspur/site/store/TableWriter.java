@@ -10,12 +10,12 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SortedRows;
@@ -33,7 +33,7 @@ final class TableWriter implements RowSource.Sink {
     private final long secretMark;
     private final KeyTally keyTally;
     private final List<ColumnTally> tallies;
-    private final MessageDigest content = sha256();
+    private final MessageDigest content = Sha256.begin();
     private final IntStream.Builder checksums = IntStream.builder();
     private final long[] keys = new long[Table.BLOCK_ROWS];
     private final double[] cells;
@@ -144,14 +144,6 @@ final class TableWriter implements RowSource.Sink {
     private static void writeFully(FileChannel file, ByteBuffer bytes) throws IOException {
         while (bytes.hasRemaining()) {
             file.write(bytes);
-        }
-    }
-
-    private static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError(e);
         }
     }
 }

@@ -1,4 +1,4 @@
-package org.larkspur.cli;
+package org.larkspur.cli.main;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,7 +11,11 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.ByteSize;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.cli.Exit;
+import org.larkspur.cli.Installation;
+import org.larkspur.cli.TextTable;
 import org.larkspur.cli.analyst.ProgressLine;
 import org.larkspur.cli.client.ApiClient;
 import org.larkspur.cli.client.Job;

@@ -1,4 +1,4 @@
-package org.larkspur.cli;
+package org.larkspur.algebra;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

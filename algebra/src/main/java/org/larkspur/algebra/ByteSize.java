@@ -1,4 +1,4 @@
-package org.larkspur.cli;
+package org.larkspur.algebra;
 
 import java.util.Locale;
 import java.util.regex.Matcher;

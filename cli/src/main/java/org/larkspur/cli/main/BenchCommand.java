@@ -1,10 +1,11 @@
-package org.larkspur.cli;
+package org.larkspur.cli.main;
 
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.larkspur.cli.Installation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

@@ -1,4 +1,4 @@
-package org.larkspur.language;
+package org.larkspur.language.machine;
 
 import java.util.Map;
 import java.util.Set;
@@ -10,8 +10,12 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.language.machine.DryRun;
-import org.larkspur.language.machine.Run;
+import org.larkspur.language.Execution;
+import org.larkspur.language.Progress;
+import org.larkspur.language.Rehearsal;
+import org.larkspur.language.Rounding;
+import org.larkspur.language.Scenario;
+import org.larkspur.language.Speculation;
 import org.larkspur.language.program.Program;
 import org.larkspur.language.value.Datasets;
 

@@ -1,7 +1,10 @@
-package org.larkspur.cli;
+package org.larkspur.cli.main;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.larkspur.algebra.ByteSize;
+import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Exit;
 import org.larkspur.cli.analyst.AnchorCommand;
 import org.larkspur.cli.analyst.ApproveCommand;
 import org.larkspur.cli.analyst.CancelCommand;
@@ -71,7 +74,7 @@ public final class Larkspur {
         System.exit(commandLine().execute(words.toArray(String[]::new)));
     }
 
-    static CommandLine commandLine() {
+    public static CommandLine commandLine() {
         CommandLine larkspur = new CommandLine(new Larkspur());
         larkspur.getCommandSpec()
                 .usageMessage()

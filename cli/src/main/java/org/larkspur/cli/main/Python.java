@@ -1,9 +1,10 @@
-package org.larkspur.cli;
+package org.larkspur.cli.main;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.larkspur.cli.CommandFailure;
 
 /** An interpreter for the tools in {@code verification/}. */
 final class Python {
