@@ -61,7 +61,8 @@ every sum of columns an atom was dropped unbuilt: coordinate descent would then 
   which columns have gaps. `docs/language.md` said "always", and now tells the truth.
 - A difference of a lender's and a partner's large columns can only come from their sums, so it may still lose digits
   unseen. So may one of columns that were scaled first. (Since closed: a twin now disturbs the coefficients too.)
-- `SeparateSites` remembers an owner for each column of each step, with no bound but the language's limits.
+- `SeparateSites` remembers an owner for each column of each step, with no bound but the language's limits. (Since
+  closed: past eight million the script gets `LIMIT_EXCEEDED`.)
 
 No fault was found in the swapped and mirrored blocks, the moving of pivots, the replays of kept values, or the twins'
 samples. A sample's trust is kept by call site, so a function that is called for two cohorts in turn mixes their records.

@@ -1,9 +1,11 @@
 package org.larkspur.coordinator;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -26,6 +28,7 @@ import org.larkspur.protocol.identity.Credentials;
  * @param certificate PEM, like {@code privateKey} and {@code ca}; valid for the hosts that it is reached at
  * @param tokensFile a line for each token: its SHA-256 in hexadecimal, a space and the analyst's name
  * @param bindHost the interface on which the three ports are opened
+ * @param wanMbit what its wide-area link carries each way, by which plans are priced; 1000 if it is left out
  * @param sites every site of the consortium
  * @param coordinators all of them, this one included
  */
@@ -41,8 +44,11 @@ public record CoordinatorConfig(
         int apiPort,
         int sitePort,
         int ledgerPort,
+        double wanMbit,
         List<String> sites,
         List<Peer> coordinators) {
+
+    private static final double USUAL_WAN_MBIT = 1000;
 
     private static final ObjectMapper JSON = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -61,6 +67,9 @@ public record CoordinatorConfig(
     }
 
     public CoordinatorConfig {
+        if (!(wanMbit > 0)) {
+            throw new IllegalArgumentException("wan_mbit must be positive");
+        }
         sites = List.copyOf(sites);
         coordinators = List.copyOf(coordinators);
         if (coordinators.stream().noneMatch(peer -> peer.name().equals(name))) {
@@ -74,7 +83,15 @@ public record CoordinatorConfig(
     }
 
     public static CoordinatorConfig read(Path file) throws IOException {
-        return JSON.readValue(file.toFile(), CoordinatorConfig.class);
+        JsonNode settings = JSON.readTree(file.toFile());
+        if (settings instanceof ObjectNode given) {
+            given.putIfAbsent("wan_mbit", given.numberNode(USUAL_WAN_MBIT));
+        }
+        return JSON.treeToValue(settings, CoordinatorConfig.class);
+    }
+
+    double wanBytesPerSecond() {
+        return wanMbit * 1e6 / Byte.SIZE;
     }
 
     public void write(Path file) throws IOException {

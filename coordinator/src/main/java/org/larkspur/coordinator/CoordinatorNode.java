@@ -106,7 +106,11 @@ public final class CoordinatorNode implements AutoCloseable {
 
         ledger = own(new Ledger(config.ledger(credentials)));
         LedgerRegister register = own(new LedgerRegister(ledger));
-        Hub hub = own(new Hub(config.sites().stream().map(SiteId::new).toList(), register, Scheduler.system()));
+        Hub hub = own(new Hub(
+                config.sites().stream().map(SiteId::new).toList(),
+                register,
+                Scheduler.system(),
+                config.wanBytesPerSecond()));
         own(LinkServer.listen(new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub));
         Jobs jobs = own(new Jobs(ledger, new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
         // The tenure ends before any part goes, so that no job is failed for what stopping does to it.

@@ -120,7 +120,7 @@ final class DryRun {
         loads.forEach((residence, next) -> scans.put(
                 residence, lowered.pieces().stream().map(_ -> next.next()).toList()));
         List<Coverage> needs = lowered.bilinear().map(Bilinear::needs).orElse(List.of());
-        return new Ask(lowered.origin(), scans, needs, lowered.keptGram().isPresent());
+        return new Ask(lowered.origin(), scans, needs, lowering.keptTables(lowered));
     }
 
     /** Follows the rehearsal under one residence. */

@@ -75,6 +75,12 @@ public final class EveryPlan implements Repertoire {
             fragments.add(fusing.apply(piece.fragment()));
         }
         lowered.keptGram().ifPresent(match -> fragments.add(match.fragment()));
+        if (lowered.keptGram().isEmpty()) {
+            lowered.split().stream()
+                    .flatMap(split -> split.products().stream())
+                    .forEach(patch -> fragments.add(lowering.localQuestion(patch.fragment(), lowered.origin())
+                            .fragment()));
+        }
         for (Coverage need : lowered.bilinear().map(Bilinear::needs).orElse(List.of())) {
             for (GramDecision decision : List.of(REPLANNED, planned.getOrDefault(lowered.origin(), REPLANNED))) {
                 fragments.add(lowering.question(lowering.tableFor(decision, need), lowered.origin())

@@ -3,8 +3,13 @@ package org.larkspur.planner;
 import java.util.List;
 import org.larkspur.planner.cost.Estimate;
 
-/** A plan as the analyst sees it. It is sent as JSON just as it stands, and {@link #text} is the same for a terminal. */
-public record Explanation(Estimate estimate, List<Operator> operators, List<Choice> choices, String text) {
+/**
+ * A plan as the analyst sees it. It is sent as JSON just as it stands, and {@link #text} is the same for a terminal.
+ *
+ * @param warnings one for each forced alternative that cannot apply
+ */
+public record Explanation(
+        Estimate estimate, List<Operator> operators, List<Choice> choices, List<String> warnings, String text) {
     /**
      * @param place central, push-down, keep-remote or combine
      * @param inputs the ids of other operators

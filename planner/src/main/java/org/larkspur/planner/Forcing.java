@@ -1,5 +1,7 @@
 package org.larkspur.planner;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.ErrorCode;
@@ -44,6 +46,32 @@ public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolea
             }
         }
         return naive ? NAIVE : new Forcing(gram, rows, false);
+    }
+
+    /**
+     * Says of each forced alternative that no choice offers that it is without effect. A pass and a recomputation are what
+     * happens where there is no choice.
+     */
+    List<String> unmetBy(List<Explanation.Choice> choices) {
+        List<String> unmet = new ArrayList<>();
+        gram.filter(place -> place != GramPlace.SCAN && !isOffered(place, choices))
+                .ifPresent(place -> unmet.add(
+                        place == GramPlace.SITES
+                                ? "gram=sites cannot apply: no repeated aggregate is a product with one dataset's X'X."
+                                : "gram=centre cannot apply: no repeated aggregate follows from an X'X."));
+        rows.filter(residence -> !naive && residence != Residence.RECOMPUTE && !isOffered(residence, choices))
+                .ifPresent(
+                        residence -> unmet.add(
+                                residence == Residence.FUSE
+                                        ? "rows=fuse cannot apply: no row-length value is a sum of products with the same columns."
+                                        : "rows=keep cannot apply: no row-length value is carried from one round trip to another."));
+        return unmet;
+    }
+
+    private static boolean isOffered(Enum<?> option, List<Explanation.Choice> choices) {
+        return choices.stream()
+                .flatMap(choice -> choice.alternatives().stream())
+                .anyMatch(alternative -> alternative.name().equalsIgnoreCase(option.name()));
     }
 
     Speculation speculation() {

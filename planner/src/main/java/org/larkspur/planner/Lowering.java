@@ -9,6 +9,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Demand;
 import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.GramDecision;
+import org.larkspur.planner.cost.KeptTables;
 import org.larkspur.planner.cost.Load;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
@@ -54,10 +55,20 @@ final class Lowering {
             return !pieces.isEmpty() || bilinear.isPresent();
         }
 
+        /** Present if, just as it is written, it is a product with an X'X that the sites can keep. */
         Optional<KeepGramAtSites.Match> keptGram() {
-            return pieces.size() == 1 && pieces.getFirst().isWhole() && bilinear.isPresent()
+            return isLinearAtOneGroup()
                     ? KeepGramAtSites.apply(pieces.getFirst().fragment())
                     : Optional.empty();
+        }
+
+        /** Present if it can be taken apart into such products and small tables. */
+        Optional<Bilinear.Split> split() {
+            return isLinearAtOneGroup() ? bilinear.get().split() : Optional.empty();
+        }
+
+        private boolean isLinearAtOneGroup() {
+            return pieces.size() == 1 && pieces.getFirst().isWhole() && bilinear.isPresent();
         }
     }
 
@@ -92,13 +103,28 @@ final class Lowering {
         return decision.tableFor(need, groups);
     }
 
-    /** The product at its own sites, answered from the X'X that they keep if it has that form. */
-    Fragment withKeptGram(Fragment.Cross product) {
-        Fragment local = groups.localize(product).orElseThrow();
-        return KeepGramAtSites.apply(local)
-                .filter(match -> !match.transposed())
-                .<Fragment>map(KeepGramAtSites.Match::fragment)
-                .orElse(local);
+    /** For a fragment that reads one group's datasets, whatever its base. */
+    Question localQuestion(Fragment fragment, CallSite origin) {
+        return question(groups.localize(fragment).orElseThrow(), origin);
+    }
+
+    /** Empty if an X'X at the sites would be of no use to it. */
+    Optional<KeptTables> keptTables(Lowered lowered) {
+        return lowered.keptGram()
+                .map(match -> new KeptTables(
+                        lowered.bilinear.orElseThrow().needs(), List.of(), List.of(trafficOf(match.fragment()))))
+                .or(() -> lowered.split()
+                        .map(split -> new KeptTables(
+                                split.kept(),
+                                split.tables(),
+                                split.products().stream()
+                                        .map(patch -> trafficOf(patch.fragment()))
+                                        .toList())));
+    }
+
+    private Load trafficOf(Fragment product) {
+        return Load.ofKeptProduct(
+                (Fragment.KeptGramProduct) product, groups.of(product.cohort().base()));
     }
 
     List<Load> scanLoads(Lowered lowered) {

@@ -22,6 +22,7 @@ import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.language.Rehearsal;
 import org.larkspur.planner.cost.CallSite;
+import org.larkspur.planner.cost.GramDecision;
 import org.larkspur.planner.cost.GramPlace;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.rewrite.SiteGroups;
@@ -96,7 +97,9 @@ final class OperatorListing {
         GramPlace place = lowered.bilinear().isEmpty()
                 ? GramPlace.SCAN
                 : plan.decisionAt(origin).place();
-        if (place == GramPlace.SITES && lowered.keptGram().isEmpty()) {
+        if (place == GramPlace.SITES
+                && lowered.keptGram().isEmpty()
+                && lowered.split().isEmpty()) {
             place = GramPlace.SCAN;
         }
         Fragment written = lowered.demand().fragment();
@@ -119,10 +122,13 @@ final class OperatorListing {
 
     private List<Integer> listTables(Lowering.Lowered lowered, GramPlace place) {
         List<Integer> ids = new ArrayList<>();
+        boolean atSites = place == GramPlace.SITES;
+        GramDecision decision = atSites ? GramDecision.at(GramPlace.CENTRE) : plan.decisionAt(lowered.origin());
         for (Coverage need : lowered.bilinear().orElseThrow().needs()) {
-            Coverage table = place == GramPlace.SITES
-                    ? need.whole()
-                    : plan.decisionAt(lowered.origin()).tableFor(need, groups);
+            boolean kept = atSites
+                    && (lowered.keptGram().isPresent()
+                            || lowered.split().orElseThrow().kept().contains(need));
+            Coverage table = kept ? need.whole() : decision.tableFor(need, groups);
             Fragment.Moments moments = table.fragment();
             int line = Math.max(1, lineOf(table.key().left(), lowered.origin().line()));
             String shape = moments.resultRows() + " x " + moments.resultCols();
@@ -135,14 +141,11 @@ final class OperatorListing {
                             line,
                             groups.together(datasets) ? "X'X" : "masked cross product",
                             shape,
-                            place == GramPlace.SITES ? KEEP_REMOTE : PUSH_DOWN),
+                            kept ? KEEP_REMOTE : PUSH_DOWN),
                     listRows(roots, line, 1),
                     datasets,
                     1);
-            ids.add(
-                    place == GramPlace.SITES
-                            ? built
-                            : add(new Key(line, "partials of X'X", shape, COMBINE), List.of(built), datasets, 1));
+            ids.add(kept ? built : add(new Key(line, "partials of X'X", shape, COMBINE), List.of(built), datasets, 1));
         }
         return ids;
     }

@@ -1,5 +1,6 @@
 package org.larkspur.planner;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +30,11 @@ record Patched(Route.Central central, List<GramTable> tables, List<Patch> patche
             return Optional.empty();
         }
         List<Question> questions = patches.stream()
-                .map(patch -> lowering.question(lowering.withKeptGram(patch.fragment()), origin))
+                .map(patch -> lowering.localQuestion(patch.fragment(), origin))
                 .toList();
-        return Optional.of(new Patched(central, tables, patches, questions));
+        List<GramTable> whole = new ArrayList<>(tables);
+        patches.reversed().forEach(patch -> whole.remove(patch.block()));
+        return Optional.of(new Patched(central, whole, patches, questions));
     }
 
     @Override

@@ -13,7 +13,7 @@ final class PlanText {
 
     private PlanText() {}
 
-    static String of(Plan plan, List<Explanation.Operator> operators, boolean endedEarly) {
+    static String of(Plan plan, List<Explanation.Operator> operators, List<String> warnings, boolean endedEarly) {
         StringBuilder text = new StringBuilder(
                 "%4s  %-12s %-30s %-12s %6s  %s%n".formatted("line", "place", "operator", "shape", "times", "sites"));
         for (Explanation.Operator operator : operators) {
@@ -45,6 +45,7 @@ final class PlanText {
                     .forEach(alternative -> text.append(price(
                             (alternative.chosen() ? "  * " : "    ") + alternative.name(), alternative.estimate())));
         }
+        warnings.forEach(warning -> text.append('\n').append(warning).append('\n'));
         if (endedEarly) {
             text.append("\nThe rest of the script depends on the data, and is planned as it runs.\n");
         }

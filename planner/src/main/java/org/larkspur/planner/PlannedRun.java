@@ -4,9 +4,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.fragment.Fragment;
@@ -15,11 +18,13 @@ import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rounding;
+import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.Conditions;
 import org.larkspur.planner.cost.CostModel;
 import org.larkspur.planner.cost.GramDecision;
 import org.larkspur.planner.cost.GramPlace;
 import org.larkspur.planner.linear.Bilinear;
+import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.planner.rewrite.KeepGramAtSites;
 import org.larkspur.planner.rewrite.Residence;
@@ -39,6 +44,7 @@ public final class PlannedRun {
     private final FuseProducts fusing = new FuseProducts();
     private final Deque<Route> open = new ArrayDeque<>();
     private final List<Route> asking = new ArrayList<>();
+    private final Set<CallSite> unsplittable = new HashSet<>();
     private Progress.Finished finished;
     private long rounds;
     private boolean reordered;
@@ -123,27 +129,46 @@ public final class PlannedRun {
         }
         Bilinear bilinear = lowered.bilinear().get();
         GramDecision decision = replanning.decide(lowered, bilinear);
+        if (decision.place() != GramPlace.SCAN && rounding != Rounding.NONE) {
+            bilinear.disturb(rounding);
+        }
         if (decision.place() != GramPlace.CENTRE) {
             return atSites(lowered, decision.place());
         }
-        reordered = true;
-        TableShelf.Order order = shelf.order(bilinear.needs(), need -> lowering.tableFor(decision, need));
-        List<Question> questions = order.missing().stream()
-                .map(table -> lowering.question(table, lowered.origin()))
-                .toList();
-        if (rounding != Rounding.NONE) {
-            bilinear.disturb(rounding);
-        }
         // If the gate withholds a cell, the sites have built their tables by then, and may as well use them.
-        return Optional.of(new Route.Central(
-                lowered.demand(),
-                bilinear,
-                order,
-                questions,
-                rounding,
+        return Optional.of(central(
+                lowered,
+                bilinear.needs(),
+                decision,
                 central -> lowered.pieces().isEmpty()
                         ? Patched.of(central, lowering, lowered.origin())
                         : atSites(lowered, GramPlace.SITES)));
+    }
+
+    private Route.Central central(
+            Lowering.Lowered lowered,
+            List<Coverage> needs,
+            GramDecision decision,
+            Function<Route.Central, Optional<Route>> otherwise) {
+        reordered = true;
+        TableShelf.Order order = shelf.order(needs, need -> lowering.tableFor(decision, need));
+        List<Question> questions = order.missing().stream()
+                .map(table -> lowering.question(table, lowered.origin()))
+                .toList();
+        return new Route.Central(
+                lowered.demand(), lowered.bilinear().orElseThrow(), order, questions, rounding, otherwise);
+    }
+
+    /** A call site whose split has failed once is not split again, or it would take two round trips each time. */
+    private Route splitAtSites(Lowering.Lowered lowered, Bilinear.Split split) {
+        Route.Central tables = central(lowered, split.tables(), GramDecision.at(GramPlace.CENTRE), _ -> {
+            unsplittable.add(lowered.origin());
+            return atSites(lowered, GramPlace.SCAN);
+        });
+        List<Question> products = split.products().stream()
+                .map(patch -> lowering.localQuestion(patch.fragment(), lowered.origin()))
+                .toList();
+        return new SplitAtSites(tables, split, products);
     }
 
     private Optional<Route> atSites(Lowering.Lowered lowered, GramPlace place) {
@@ -156,6 +181,12 @@ public final class PlannedRun {
             reordered = true;
             Question question = lowering.question(match.get().fragment(), lowered.origin());
             return Optional.of(new Route.KeptGram(lowered.demand(), match.get().transposed(), List.of(question)));
+        }
+        Optional<Bilinear.Split> split = place == GramPlace.SITES && !unsplittable.contains(lowered.origin())
+                ? lowered.split()
+                : Optional.empty();
+        if (split.isPresent()) {
+            return Optional.of(splitAtSites(lowered, split.get()));
         }
         List<Question> questions = lowered.pieces().stream()
                 .map(piece -> lowering.question(fused(piece.fragment()), lowered.origin()))

@@ -40,8 +40,9 @@ public final class Planner {
         DryRun dryRun = rehearse(groups, forcing);
         Plan plan = search(dryRun, groups, forcing);
         List<Explanation.Operator> operators = new OperatorListing(dryRun, plan, groups).operators();
-        String text = PlanText.of(plan, operators, dryRun.rehearsal().endedEarly());
-        return new Explanation(plan.estimate(), operators, plan.choices(), text);
+        List<String> warnings = forcing.unmetBy(plan.choices());
+        String text = PlanText.of(plan, operators, warnings, dryRun.rehearsal().endedEarly());
+        return new Explanation(plan.estimate(), operators, plan.choices(), warnings, text);
     }
 
     public PlannedRun start(Plan plan, Rounding rounding) {

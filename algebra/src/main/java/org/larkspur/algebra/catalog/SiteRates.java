@@ -16,4 +16,8 @@ public record SiteRates(
         int riders) {
     /** What the design assumes, until a site has been measured. */
     public static final SiteRates ASSUMED = new SiteRates(0.08, 125e6, 10e9, 100e9, 64L << 20, 0);
+
+    public SiteRates overLink(double bytesPerSecond) {
+        return new SiteRates(roundTripSeconds, bytesPerSecond, scanBytesPerSecond, flopsPerSecond, memoryBytes, riders);
+    }
 }

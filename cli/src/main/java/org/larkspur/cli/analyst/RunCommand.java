@@ -57,6 +57,11 @@ public final class RunCommand implements Callable<Integer> {
         ApiClient api = access.connect();
         String id;
         try {
+            if (request.force() != null) {
+                api.explain(request)
+                        .path("warnings")
+                        .forEach(warning -> System.err.println("larkspur: " + warning.asText()));
+            }
             id = api.submit(request);
         } catch (LarkspurException failure) {
             report.refused(failure);

@@ -66,6 +66,7 @@ record Wiring(RunFolder folder, Layout layout) {
                 ports.api(name),
                 ports.hub(name),
                 ports.ledger(name),
+                layout.conditions().mbit(),
                 layout.sites(),
                 peers);
     }

@@ -86,9 +86,9 @@ final class SampleSites {
 
     private Optional<Sample> sampleFor(Question question) {
         return switch (question.fragment()) {
-            case Fragment.Sums _, Fragment.Cross _ ->
+            case Fragment.Sums _, Fragment.Cross _, Fragment.KeptGramProduct _ ->
                 samples.computeIfAbsent(question.fragment().cohort().base(), base -> smallest(catalog.map(base)));
-            case Fragment.Extremes _, Fragment.Moments _, Fragment.KeptGramProduct _ -> Optional.empty();
+            case Fragment.Extremes _, Fragment.Moments _ -> Optional.empty();
         };
     }
 

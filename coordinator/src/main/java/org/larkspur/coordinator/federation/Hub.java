@@ -55,9 +55,16 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     private final Scheduler.Repetition ticking;
     private volatile long term = FOLLOWING;
     private volatile CountDownLatch nextTick = new CountDownLatch(1);
+    private final double linkBytesPerSecond;
     private long lastBeat;
 
     public Hub(List<SiteId> sites, SiteRegister register, Scheduler scheduler) {
+        this(sites, register, scheduler, SiteRates.ASSUMED.linkBytesPerSecond());
+    }
+
+    /** @param linkBytesPerSecond of the coordinator's own link, which all sites' traffic shares */
+    public Hub(List<SiteId> sites, SiteRegister register, Scheduler scheduler, double linkBytesPerSecond) {
+        this.linkBytesPerSecond = linkBytesPerSecond;
         this.clock = new AwakeClock(scheduler);
         sites.stream().sorted().forEach(site -> members.put(site, new Member(site, clock)));
         this.copies =
@@ -126,7 +133,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
 
     @Override
     public SiteRates rates(SiteId site) {
-        return member(site).rates();
+        return member(site).rates().overLink(linkBytesPerSecond);
     }
 
     @Override

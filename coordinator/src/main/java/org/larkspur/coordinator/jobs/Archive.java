@@ -100,7 +100,8 @@ public final class Archive {
         byte[] whole = toJson(plan);
         return whole.length <= PIECE_BYTES
                 ? whole
-                : toJson(new Explanation(plan.estimate(), List.of(), List.of(), "The plan was too long to keep."));
+                : toJson(new Explanation(
+                        plan.estimate(), List.of(), List.of(), plan.warnings(), "The plan was too long to keep."));
     }
 
     private static byte[] encode(Object document, String what) {

@@ -22,6 +22,7 @@ import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.language.machine.Script;
 
@@ -162,6 +163,56 @@ class DriverTest {
         assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-11);
         assertThat(consortium.received.get(MemoryConsortium.lender(3)))
                 .hasAtLeastOneElementOfType(Fragment.KeptGramProduct.class);
+    }
+
+    static Stream<String> loopsThatAreMoreThanAProduct() {
+        return Stream.of(
+                "for (i in 1:30) { B = B - 0.1 * t(X) %*% (X %*% B - y) / n }",
+                "w = abs(y) + 1; for (i in 1:30) { B = B + t(t(w * (y - X %*% B - 0.5)) %*% X) / (20 * n) }",
+                "for (i in 1:30) { B = B - t(X) %*% (X %*% B - X[,1]) / (9 * n) + sum((X %*% B - y) ^ 2) / (99 * n) }",
+                "r = y; for (i in 1:30) { g = t(X) %*% r; q = X %*% g; a = sum(g ^ 2) / sum(q ^ 2) / 2; B = B + a * g; r = r - a * q }");
+    }
+
+    @ParameterizedTest
+    @MethodSource("loopsThatAreMoreThanAProduct")
+    void aWithheldCellCostsNoPassInEachIteration(String loop) throws InterruptedException {
+        consortium.atLenders(
+                "H",
+                table(3, (row, col) -> col == 0 ? random.nextGaussian() : row == 601 || row % 2 == col - 1 ? 1 : 0));
+        String script = "X = read('H'); B = matrix(0, 3, 1)\n" + loop;
+        assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-11);
+        assertThat(consortium.received.get(MemoryConsortium.lender(3)))
+                .filteredOn(fragment -> !(fragment instanceof Fragment.KeptGramProduct))
+                .hasSizeLessThan(6);
+    }
+
+    @Test
+    void aSplitThatCancelsIsTakenFromTheRowsFromThenOn() throws InterruptedException {
+        Matrix x = consortium.pooled(new DatasetName("X"));
+        consortium.atLenders("fit", table(1, (row, _) -> x.get(row, 0) + x.get(row, 1) + 1e-4 * random.nextGaussian()));
+        String script =
+                "X = X[,1:2]; B = matrix(1, 2, 1); for (i in 1:20) { B = B + sum((X %*% B - read('fit')) ^ 2) / n }";
+        assertThat(Nearness.drift(pooled(script), run(script, new RunOptions(1e-9, Map.of("gram", "sites")))))
+                .isLessThan(1e-12);
+        assertThat(consortium.roundTrips).isEqualTo(22);
+    }
+
+    @Test
+    void aForcedAlternativeThatCannotApplySaysSo() {
+        RunOptions force = new RunOptions(1e-9, Map.of("gram", "sites", "rows", "fuse"));
+        assertThat(new Driver(consortium).explain(submission(CARRIED), force).warnings())
+                .satisfiesExactly(
+                        gram -> assertThat(gram).startsWith("gram=sites cannot apply"),
+                        rows -> assertThat(rows).startsWith("rows=fuse cannot apply"));
+        String linear = "B = matrix(0, 8, 1); r = y; for (i in 1:9) { B = t(X) %*% r / n; r = r - X %*% B / 9 }";
+        assertThat(new Driver(consortium).explain(submission(linear), force).warnings())
+                .isEmpty();
+    }
+
+    @Test
+    void aHugeRecipeOverTwoSitesColumnsHitsALimit() {
+        String recipe = "V = cbind(y %*% matrix(1, 1, 9000), Z); for (i in 1:2000) { V = sin(V) }; B = colSums(V)";
+        assertFails(recipe, ErrorCode.LIMIT_EXCEEDED);
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.larkspur.planner.cost;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.rewrite.Residence;
 
@@ -11,11 +12,12 @@ import org.larkspur.planner.rewrite.Residence;
  * @param scans what a pass would take under each residence; no loads if no site could run it
  * @param needs empty unless it follows from tables of moments
  */
-public record Ask(CallSite origin, Map<Residence, List<Load>> scans, List<Coverage> needs, boolean fitsKeptGram) {
+public record Ask(
+        CallSite origin, Map<Residence, List<Load>> scans, List<Coverage> needs, Optional<KeptTables> atSites) {
     public boolean allows(GramPlace place) {
         return switch (place) {
             case SCAN -> !scans.get(Residence.RECOMPUTE).isEmpty();
-            case SITES -> fitsKeptGram;
+            case SITES -> atSites.isPresent();
             case CENTRE -> !needs.isEmpty();
         };
     }

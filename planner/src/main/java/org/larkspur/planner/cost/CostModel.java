@@ -89,12 +89,7 @@ public final class CostModel {
             GramPlace place = ask.allows(decision.place()) ? decision.place() : GramPlace.SCAN;
             switch (ask.allows(place) ? place : GramPlace.CENTRE) {
                 case SCAN -> round.addAll(scan);
-                case SITES -> {
-                    ask.needs().stream()
-                            .filter(need -> atSites.add(need.key()))
-                            .forEach(need -> round.add(loadOf(need.whole()).unsent()));
-                    scan.forEach(load -> round.add(load.withoutPass()));
-                }
+                case SITES -> keep(ask.atSites().orElseThrow());
                 case CENTRE -> {
                     for (Coverage need : ask.needs()) {
                         boolean squared =
@@ -106,6 +101,19 @@ public final class CostModel {
                     }
                 }
             }
+        }
+
+        private void keep(KeptTables tables) {
+            for (Coverage need : tables.kept()) {
+                if (atSites.add(need.key())) {
+                    Load table = loadOf(need.whole());
+                    round.add(table.unsent());
+                    // A second lap chooses the rows by which the gate will judge each product.
+                    seconds += table.columnsRead() * paceOf(table.group()).secondsPerColumn();
+                }
+            }
+            tables.combined().stream().filter(need -> atCentre.add(need.key())).forEach(need -> build(need.rounded()));
+            round.addAll(tables.traffic());
         }
 
         private void build(Coverage table) {

@@ -31,14 +31,19 @@ public record Load(FederationMap group, double flopsPerRow, int columnsRead, lon
         return new Load(group, 2.0 * table.cells(), table.key().left().cols(), table.cells(), 0);
     }
 
+    /** Traffic without work: an answer read off a table that the site has. */
+    public static Load ofKeptProduct(Fragment.KeptGramProduct product, FederationMap group) {
+        return new Load(
+                group,
+                0,
+                0,
+                (long) product.resultRows() * product.resultCols(),
+                product.factor().values().length);
+    }
+
     /** The work without the traffic: a table that stays where it is built. */
     Load unsent() {
         return new Load(group, flopsPerRow, columnsRead, 0, 0);
-    }
-
-    /** The traffic without the work: an answer read off a table that the site has. */
-    Load withoutPass() {
-        return new Load(group, 0, 0, cellsOut, cellsIn);
     }
 
     /** Neither: a site confirms that the coordinator's copy is good. */

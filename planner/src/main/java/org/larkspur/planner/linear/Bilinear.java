@@ -4,14 +4,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.rewrite.Factors;
 
@@ -19,6 +22,12 @@ import org.larkspur.planner.rewrite.Factors;
 public final class Bilinear {
     /** A sum of squares that has lost more than five digits to cancellation is taken from the rows instead. */
     private static final double WORST_CANCELLATION = 1e5;
+
+    /** A site multiplies its X'X with at most this many columns, and a table with no more on one side is small. */
+    private static final int NARROW = 16;
+
+    /** The blocks as products with an X'X that each site keeps, and the small tables that the others need. */
+    public record Split(List<Patch> products, List<Coverage> kept, List<Coverage> tables) {}
 
     enum Part {
         WHOLE,
@@ -96,15 +105,41 @@ public final class Bilinear {
         return patches;
     }
 
-    /** @param patched the value of each patch's fragment */
+    /** Empty unless some block is a product with a dataset's own X'X, and each of the others has a small table. */
+    public Optional<Split> split() {
+        Split split = new Split(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        for (int b = 0; b < blocks.size(); b++) {
+            Block block = blocks.get(b);
+            TableKey key = block.needs.key();
+            if (key.left().cols() > 1 && key.left().equals(key.right())) {
+                if (!(key.left().op() instanceof RowOp.Source) || Math.min(leftCols, rightCols) > NARROW) {
+                    return Optional.empty();
+                }
+                split.products.add(new Patch(b, key, block.first(), block.second()));
+                split.kept.add(block.needs);
+            } else if (block.needs.right().cardinality() <= NARROW) {
+                split.tables.add(block.needs);
+            } else {
+                return Optional.empty();
+            }
+        }
+        boolean multiplies =
+                split.products.stream().allMatch(patch -> patch.fragment() instanceof Fragment.KeptGramProduct);
+        return multiplies && !split.products.isEmpty() ? Optional.of(split) : Optional.empty();
+    }
+
+    /**
+     * @param tables one for each block that is not patched, in order
+     * @param patched the value of each patch's fragment
+     */
     public Optional<Matrix> evaluate(List<GramTable> tables, Map<Patch, Matrix> patched) {
         Map<Integer, Matrix> fromRows = new HashMap<>();
         patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
         double[] cells = new double[part == Part.WHOLE ? leftCols * rightCols : leftCols];
         double[] squares = new double[leftCols];
+        Iterator<GramTable> unpatched = tables.iterator();
         for (int b = 0; b < blocks.size(); b++) {
             Block block = blocks.get(b);
-            GramTable table = tables.get(b);
             Line[] first = block.first();
             GramTable.CellSink sink = (i, j, value) -> {
                 int whole = block.swapped ? j * rightCols + i : i * rightCols + j;
@@ -114,6 +149,7 @@ public final class Bilinear {
                 pour(fromRows.get(b), sink);
                 continue;
             }
+            GramTable table = unpatched.next();
             table.contract(first, block.second(), part != Part.WHOLE, sink);
             if (sumOfSquares
                     && block.needs.key().left().equals(block.needs.key().right())) {

@@ -14,7 +14,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.dense.Products;
 
 /**
- * One block of a {@link Bilinear}, taken from the rows because the gate withheld a cell of its table. The sites multiply
+ * One block of a {@link Bilinear}, taken from the rows because the centre lacks its table, or a cell of it. The sites multiply
  * the wider side's columns with the narrower side's lines, and the centre applies the wider side's lines to that.
  */
 public final class Patch {
@@ -22,11 +22,13 @@ public final class Patch {
     private final Side wide;
     private final boolean firstIsWide;
     private final Optional<Matrix> afterwards;
-    private final Fragment.Cross fragment;
+    private final Fragment fragment;
 
     Patch(int block, TableKey key, Line[] first, Line[] second) {
         this.block = block;
-        this.firstIsWide = first.length >= second.length;
+        this.firstIsWide = first.length == second.length
+                ? first[0].index().length <= second[0].index().length
+                : first.length > second.length;
         this.wide = firstIsWide ? Side.of(key.left(), first) : Side.of(key.right(), second);
         Side narrow = firstIsWide ? Side.of(key.right(), second) : Side.of(key.left(), first);
         // Plain columns are asked for as columns. A product with a factor would hide from the gate which cells they
@@ -35,17 +37,19 @@ public final class Patch {
                 ? Optional.of(narrow.factor)
                 : Optional.empty();
         RowExpr lines = afterwards.isPresent() ? narrow.columns : narrow.columns.times(narrow.factor);
-        this.fragment = new Fragment.Cross(
-                key.cohort(),
-                wide.columns,
-                key.weight().equals(RowExpr.ONE) ? lines : lines.zip(BinaryOp.MULTIPLY, key.weight()));
+        this.fragment = afterwards.isEmpty() && wide.columns.cols() > 1
+                ? new Fragment.KeptGramProduct(key.cohort(), wide.columns, narrow.columns, key.weight(), narrow.factor)
+                : new Fragment.Cross(
+                        key.cohort(),
+                        wide.columns,
+                        key.weight().equals(RowExpr.ONE) ? lines : lines.zip(BinaryOp.MULTIPLY, key.weight()));
     }
 
-    public Fragment.Cross fragment() {
+    public Fragment fragment() {
         return fragment;
     }
 
-    int block() {
+    public int block() {
         return block;
     }
 

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
@@ -23,7 +25,7 @@ public final class SeparateSites {
     private static final Object NO_ONE = new Object();
 
     private final SiteGroups groups;
-    private final RowMemo<Object[]> owners = new RowMemo<>(this::ownersOf);
+    private final RowMemo<Object[]> owners = new RowMemo<>(this::ownersOf, owner -> owner.length);
 
     public SeparateSites(SiteGroups groups) {
         this.groups = groups;
@@ -101,6 +103,12 @@ public final class SeparateSites {
     }
 
     private Object[] ownersOf(RowExpr node, List<Object[]> inputs) {
+        if (!owners.hasRoom()) {
+            throw new LarkspurException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a value over several sites' columns takes too many steps on too many columns",
+                    "Work on each site's columns by themselves, and join the aggregates.");
+        }
         Object[] owner = new Object[node.cols()];
         switch (node.op()) {
             case RowOp.Source source -> Arrays.fill(owner, groups.of(source.dataset()));
