@@ -34,7 +34,7 @@ class Result(Mapping[str, Matrix]):
         self._outputs = outputs
 
     def frame(self, output: str, index: Sequence[Any] | None = None, columns: Sequence[Any] | None = None) -> Any:
-        """An output as a pandas frame, as in `frame("beta", index=loans.columns)`. Without pandas, the array."""
+        """An output as a pandas frame, as in `frame("beta", index=loans.columns)`. Without pandas, an array."""
         return labelled(self[output], index, columns)
 
     def __getitem__(self, output: str) -> Matrix:

@@ -55,7 +55,12 @@ def test_a_result_has_labels_and_provenance(client):
 def test_results_are_arrays_without_pandas(client, monkeypatch):
     result = client.run(MEANS, {"X": "loans", "times": 1, "M": "means"})
     monkeypatch.setitem(sys.modules, "pandas", None)
-    assert isinstance(result.frame("means", index=LOANS.columns), np.ndarray)
+    means = result.frame("means", index=LOANS.columns, columns=["mean"])
+    assert isinstance(means, np.ndarray)
+    heading, *lines = map(str.split, str(means).splitlines())
+    assert heading == ["mean"]
+    assert {name: float(value) for name, value in lines} == pytest.approx(dict(LOANS.mean()), rel=1e-5)
+    assert "mean" not in str(means[:2])
 
 
 def test_a_file_is_explained(client, tmp_path):
