@@ -7,7 +7,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "cancel", description = "Cancels a job, unless it has ended.", sortOptions = false)
+@Command(
+        name = "cancel",
+        description = "Cancels a job, unless it has ended.",
+        sortOptions = false,
+        footerHeading = "%nExample:%n",
+        footer = "  larkspur cancel 6b1f0c52-8e0d-4a57-9c1e-2f7a3d904be1")
 public final class CancelCommand implements Callable<Integer> {
     @Parameters(paramLabel = "JOB", description = "An id from 'run --detach' or 'jobs'.")
     private String id;

@@ -1,22 +1,24 @@
 package org.larkspur.cli.analyst;
 
 import java.io.IOException;
-import java.io.PrintWriter;
+import java.net.URI;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.larkspur.cli.Exit;
+import org.larkspur.cli.Printing;
 import org.larkspur.cli.client.ApiClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "console",
         description = "Prints the web console's address, and the token to sign in with.",
-        sortOptions = false)
+        sortOptions = false,
+        footerHeading = "%nExample:%n",
+        footer = "  larkspur console --dir my-run --analyst analyst-002")
 public final class ConsoleCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
+    @Mixin
+    private Printing printing;
 
     @Mixin
     private Access access;
@@ -24,10 +26,11 @@ public final class ConsoleCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ApiClient api = access.connect();
-        PrintWriter out = spec.commandLine().getOut();
-        out.println("address  " + api.leader().resolve("/"));
-        out.println("token    " + api.token());
-        out.println("Your browser will warn of the certificate, unless it trusts the consortium's ca.pem.");
+        URI address = api.leader().resolve("/");
+        printing.print(Map.of("address", address, "token", api.token()), """
+                address  %s
+                token    %s
+                Your browser will warn of the certificate, unless it trusts the consortium's ca.pem.""".formatted(address, api.token()));
         return Exit.OK.code();
     }
 }

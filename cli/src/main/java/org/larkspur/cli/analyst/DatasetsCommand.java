@@ -2,18 +2,14 @@ package org.larkspur.cli.analyst;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
-import org.larkspur.cli.Json;
+import org.larkspur.cli.Printing;
 import org.larkspur.cli.TextTable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "datasets",
@@ -22,14 +18,11 @@ import picocli.CommandLine.Spec;
         footerHeading = "%nExamples:%n",
         footer = {"  larkspur datasets", "  larkspur datasets loans"})
 public final class DatasetsCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
     @Parameters(paramLabel = "DATASET", arity = "0..1")
     private String name;
 
-    @Option(names = "--json", description = "Print JSON.")
-    private boolean json;
+    @Mixin
+    private Printing printing;
 
     @Mixin
     private Access access;
@@ -37,16 +30,15 @@ public final class DatasetsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         JsonNode catalog = access.connect().get("/v1/datasets");
-        PrintWriter out = spec.commandLine().getOut();
         if (name == null) {
-            out.println(json ? Json.pretty(catalog) : overview(catalog.path("datasets")));
+            printing.print(catalog, overview(catalog.path("datasets")));
         } else {
             JsonNode dataset = catalog.path("datasets")
                     .valueStream()
                     .filter(candidate -> candidate.path("name").asText().equals(name))
                     .findAny()
                     .orElseThrow(() -> new CommandFailure("there is no dataset named " + name));
-            out.println(json ? Json.pretty(dataset) : columns(dataset) + "\n\n" + federationMap(dataset));
+            printing.print(dataset, columns(dataset) + "\n\n" + federationMap(dataset));
         }
         return Exit.OK.code();
     }

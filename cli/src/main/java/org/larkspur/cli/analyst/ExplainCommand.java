@@ -4,13 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.larkspur.cli.Exit;
-import org.larkspur.cli.Json;
+import org.larkspur.cli.Printing;
 import org.larkspur.cli.client.JobRequest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "explain",
@@ -20,14 +17,11 @@ import picocli.CommandLine.Spec;
         footerHeading = "%nExample:%n",
         footer = "  larkspur explain examples/ridge-cg.dml X=loans Y=margins B=beta")
 public final class ExplainCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
     @Mixin
     private ScriptCall call;
 
-    @Option(names = "--json", description = "Print JSON.")
-    private boolean json;
+    @Mixin
+    private Printing printing;
 
     @Mixin
     private Access access;
@@ -36,9 +30,7 @@ public final class ExplainCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         JobRequest request = call.request();
         JsonNode plan = access.connect().explain(request);
-        spec.commandLine()
-                .getOut()
-                .println(json ? Json.pretty(plan) : plan.path("text").asText());
+        printing.print(plan, plan.path("text").asText());
         return Exit.OK.code();
     }
 }

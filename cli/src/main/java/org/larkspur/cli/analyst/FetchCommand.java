@@ -7,7 +7,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "fetch", description = "Waits for a job to end, and saves its outputs.", sortOptions = false)
+@Command(
+        name = "fetch",
+        description = "Waits for a job to end, and saves its outputs.",
+        sortOptions = false,
+        footerHeading = "%nExample:%n",
+        footer = "  larkspur fetch 6b1f0c52-8e0d-4a57-9c1e-2f7a3d904be1 --out results")
 public final class FetchCommand implements Callable<Integer> {
     @Parameters(paramLabel = "JOB", description = "An id from 'run --detach' or 'jobs'.")
     private String id;

@@ -6,31 +6,29 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Json;
+import org.larkspur.cli.Printing;
 import org.larkspur.cli.TextTable;
 import org.larkspur.cli.client.ApiClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "jobs",
         description = "Lists your latest jobs, or prints all that is known of one.",
-        sortOptions = false)
+        sortOptions = false,
+        footerHeading = "%nExamples:%n",
+        footer = {"  larkspur jobs --limit 5", "  larkspur jobs 6b1f0c52-8e0d-4a57-9c1e-2f7a3d904be1"})
 public final class JobsCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
     @Parameters(paramLabel = "JOB", arity = "0..1")
     private String id;
 
     @Option(names = "--limit", paramLabel = "N", description = "How many to list. Default: ${DEFAULT-VALUE}.")
     private int limit = 20;
 
-    @Option(names = "--json", description = "Print the list as JSON.")
-    private boolean json;
+    @Mixin
+    private Printing printing;
 
     @Mixin
     private Access access;
@@ -38,10 +36,13 @@ public final class JobsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ApiClient api = access.connect();
-        JsonNode answer = id == null
-                ? api.get("/v1/jobs?limit=" + limit)
-                : api.job(id, Duration.ZERO).json();
-        spec.commandLine().getOut().println(json || id != null ? Json.pretty(answer) : table(answer.path("jobs")));
+        if (id == null) {
+            JsonNode list = api.get("/v1/jobs?limit=" + limit);
+            printing.print(list, table(list.path("jobs")));
+        } else {
+            JsonNode job = api.job(id, Duration.ZERO).json();
+            printing.print(job, Json.pretty(job));
+        }
         return Exit.OK.code();
     }
 

@@ -67,14 +67,14 @@ record HtmlReport(Findings findings) {
                 ? "It was checked against an anchor, kept outside the site, at line " + number(findings.anchor()) + "."
                 : "<b>No anchor was given</b>, so this audit cannot show that the log was not rolled back or rewritten.";
         return """
-                <p>The site released %s, holding %s, to %s of %s, and refused %s.
+                <p>The site released %s, holding %s, and refused %s, in %s of %s.
                 With control messages, %s bytes left it.</p>
                 <p>The log ends at line %s, whose hash is <code>%s</code>. %s</p>""".formatted(
                         counted(total.aggregates(), "aggregate"),
                         counted(total.cells(), "number"),
+                        counted(total.refusals(), "request"),
                         counted(findings.jobs().size(), "job"),
                         counted(findings.byAnalyst().size(), "analyst"),
-                        counted(total.refusals(), "request"),
                         number(total.bytes()),
                         number(findings.head().seq()),
                         findings.head().hash(),

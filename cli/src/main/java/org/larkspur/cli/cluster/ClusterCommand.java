@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.larkspur.cli.Json;
+import org.larkspur.cli.Printing;
 import org.larkspur.cli.TextTable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -65,8 +65,7 @@ public final class ClusterCommand {
     }
 
     @Command(description = "Shows which nodes are running, and how they are.")
-    void status(@Mixin FolderOption dir, @Option(names = "--json", description = "Print JSON.") boolean json)
-            throws IOException, InterruptedException {
+    void status(@Mixin FolderOption dir, @Mixin Printing printing) throws IOException, InterruptedException {
         LocalCluster cluster = dir.cluster();
         Layout layout = cluster.layout();
         Health health = new Health(new Wiring(dir.folder(), layout));
@@ -81,7 +80,7 @@ public final class ClusterCommand {
         }
         TextTable table = new TextTable("NODE", "PID", "STATE", "LINKS");
         nodes.forEach(node -> table.add(node.node(), node.pid(), node.state(), node.cut() ? "cut" : "open"));
-        out().println(json ? Json.pretty(nodes) : table);
+        printing.print(nodes, table);
     }
 
     @Command(description = "Stops every process. The folder stays, and 'up' brings the cluster back from it.")

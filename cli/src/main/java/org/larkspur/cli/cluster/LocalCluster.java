@@ -43,7 +43,9 @@ public final class LocalCluster {
 
     static CommandFailure noneIn(RunFolder folder) {
         return new CommandFailure(
-                Exit.USAGE, "there is no cluster in " + folder.root() + "; start one with 'larkspur cluster up'");
+                Exit.USAGE,
+                "there is no cluster in " + folder.root()
+                        + "; start one with 'larkspur cluster up', or name another with --dir");
     }
 
     /** Returns false if the node is running already. */

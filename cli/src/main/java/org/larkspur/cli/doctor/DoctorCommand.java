@@ -5,15 +5,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.larkspur.cli.Exit;
-import org.larkspur.cli.Json;
+import org.larkspur.cli.Printing;
 import org.larkspur.cli.TextTable;
 import org.larkspur.cli.analyst.Access;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "doctor",
@@ -26,14 +23,11 @@ import picocli.CommandLine.Spec;
             "  larkspur doctor --api https://hub.example:8443 --ca ca.pem"
         })
 public final class DoctorCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
     @Parameters(paramLabel = "CONFIG", arity = "0..1", description = "A site's or a coordinator's.")
     private Path config;
 
-    @Option(names = "--json", description = "Print JSON.")
-    private boolean json;
+    @Mixin
+    private Printing printing;
 
     @Mixin
     private Access access;
@@ -43,7 +37,7 @@ public final class DoctorCommand implements Callable<Integer> {
         List<Finding> findings = config == null ? ConsortiumExam.of(access.connect()) : NodeExam.of(config);
         TextTable table = new TextTable("VERDICT", "SUBJECT", "DETAIL");
         findings.forEach(finding -> table.add(finding.verdict(), finding.subject(), finding.detail()));
-        spec.commandLine().getOut().println(json ? Json.pretty(findings) : table);
+        printing.print(findings, table);
         boolean failed = findings.stream().anyMatch(finding -> finding.verdict() == Finding.Verdict.FAILED);
         return (failed ? Exit.FAILED : Exit.OK).code();
     }

@@ -15,7 +15,14 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-@Command(name = "generate", description = "Writes synthetic loan data for 14 lenders and 3 partners.")
+@Command(
+        name = "generate",
+        description = "Writes synthetic loan data for 14 lenders and 3 partners.",
+        footerHeading = "%nExamples:%n",
+        footer = {
+            "  larkspur generate --rows 100000 --out synthetic",
+            "  larkspur generate --rows 100000 --seed 2 --out synthetic --csv --npy pooled"
+        })
 public final class GenerateCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;

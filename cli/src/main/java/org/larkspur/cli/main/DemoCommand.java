@@ -36,7 +36,9 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "demo",
         description =
-                "Starts a small 17-site consortium, fits three models, shows results, plans and traffic, and stops.")
+                "Starts a small 17-site consortium, fits three models, shows results, plans and traffic, and stops.",
+        footerHeading = "%nExample:%n",
+        footer = "  larkspur demo --rows 200000")
 final class DemoCommand implements Callable<Integer> {
     private static final int SHOWN_VALUES = 6;
     private static final List<Model> MODELS = List.of(

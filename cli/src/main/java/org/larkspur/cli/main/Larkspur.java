@@ -61,6 +61,13 @@ import picocli.CommandLine.ScopeType;
             AuditCommand.class,
             GenerateCommand.class,
             AutoComplete.GenerateCompletion.class
+        },
+        footerHeading = "%nExamples:%n",
+        footer = {
+            "  larkspur demo",
+            "  larkspur cluster up --dir run --rows 100000",
+            "  larkspur run examples/ridge-cg.dml X=loans Y=margins B=beta",
+            "  larkspur run --help"
         })
 public final class Larkspur {
     private Larkspur() {}

@@ -11,7 +11,11 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "authority", description = "Looks after the consortium's certificate authority.")
+@Command(
+        name = "authority",
+        description = "Looks after the consortium's certificate authority.",
+        footerHeading = "%nExample:%n",
+        footer = "  larkspur authority create ca")
 public final class AuthorityCommand {
     @Spec
     private CommandSpec spec;

@@ -14,7 +14,11 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "publish", description = "Has the site on this machine serve a new version of its data.")
+@Command(
+        name = "publish",
+        description = "Has the site on this machine serve a new version of its data.",
+        footerHeading = "%nExample:%n",
+        footer = "  larkspur publish /etc/larkspur/site.json /srv/loans/2026-q4")
 public final class PublishCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

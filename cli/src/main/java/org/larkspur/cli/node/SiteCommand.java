@@ -8,7 +8,11 @@ import org.larkspur.site.SiteConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "site", description = "Runs a site in the foreground, with a JVM sized from its configuration.")
+@Command(
+        name = "site",
+        description = "Runs a site in the foreground, with a JVM sized from its configuration.",
+        footerHeading = "%nExample:%n",
+        footer = "  larkspur site /etc/larkspur/site.json")
 public final class SiteCommand implements Callable<Integer> {
     @Parameters(paramLabel = "CONFIG", description = "A JSON file: see docs/operations.md.")
     private Path config;

@@ -1,0 +1,50 @@
+package org.larkspur.cli.audit;
+
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.larkspur.cli.TextTable;
+import org.larkspur.site.boundary.Findings;
+import org.larkspur.site.boundary.Received;
+
+/** An audit's findings for a terminal. */
+final class TextReport {
+    private TextReport() {}
+
+    static String of(Findings findings) {
+        TextTable table = new TextTable("ANALYST", "JOB", "AGGREGATES", "REFUSED", "CELLS", "BYTES", "FEWEST ROWS");
+        findings.jobs().forEach(job -> add(table, job.analyst(), job.job(), job.received()));
+        findings.byRecipient().forEach((node, received) -> add(table, "all", "to " + node, received));
+        return table + "\n\n" + (findings.clean() ? approval(findings) : problems(findings));
+    }
+
+    private static void add(TextTable table, String analyst, String job, Received received) {
+        table.add(
+                analyst,
+                job,
+                received.aggregates(),
+                received.refusals(),
+                received.cells(),
+                received.bytes(),
+                Objects.toString(received.fewestRows(), "-"));
+    }
+
+    private static String approval(Findings findings) {
+        String anchor = findings.anchor() > 0
+                ? "The anchor vouches for it up to line " + findings.anchor() + "."
+                : "No anchor vouches for it, so a rollback would not show.";
+        return String.format(
+                Locale.ROOT,
+                "The log of %s is whole and clean: %,d lines.%n%s",
+                findings.site(),
+                findings.head().seq(),
+                anchor);
+    }
+
+    private static String problems(Findings findings) {
+        String count = findings.problemCount() + (findings.problemCount() == 1 ? " problem." : " problems.");
+        return findings.problems().stream()
+                .map(problem -> problem.place() + ": " + problem.what() + "\n")
+                .collect(Collectors.joining("", "", "FAILED: " + count));
+    }
+}
