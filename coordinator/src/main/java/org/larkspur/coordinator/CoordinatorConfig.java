@@ -98,6 +98,12 @@ public record CoordinatorConfig(
         JSON.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), this);
     }
 
+    /** All that it listens on. */
+    List<InetSocketAddress> addresses() {
+        return (coordinators.size() > 1 ? List.of(apiPort, sitePort, ledgerPort) : List.of(apiPort, sitePort))
+                .stream().map(port -> new InetSocketAddress(bindHost, port)).toList();
+    }
+
     LedgerConfig ledger(Credentials credentials) {
         Map<String, InetSocketAddress> peers = coordinators.stream()
                 .filter(peer -> !peer.name().equals(name))

@@ -29,6 +29,7 @@ import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
 import org.larkspur.protocol.link.LinkServer;
+import org.larkspur.protocol.link.PortWait;
 import org.larkspur.protocol.link.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,10 @@ public final class CoordinatorNode implements AutoCloseable {
      * @throws IOException if it cannot start the first time
      */
     public static void serve(CoordinatorConfig config) throws IOException, InterruptedException {
+        // Before the ledger opens, since a leader that then failed to listen would have spent an attempt of each job.
+        for (InetSocketAddress address : config.addresses()) {
+            PortWait.untilFree(address, PortWait.PATIENCE, LOG::warn);
+        }
         for (CoordinatorNode next = new CoordinatorNode(config); ; next = startOnceAble(config)) {
             try (CoordinatorNode node = next) {
                 while (node.ledger.standing().role() != Standing.Role.STOPPED) {

@@ -1,10 +1,12 @@
 package org.larkspur.site;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import org.larkspur.protocol.link.PortWait;
 import org.larkspur.site.disk.Durable;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.warmup.WarmUp;
@@ -50,6 +52,8 @@ public final class SiteMain {
                     .daemon()
                     .name("warm-up")
                     .start(() -> WarmUp.run(config.stateDir().resolve("warm-up")));
+            PortWait.untilFree(
+                    new InetSocketAddress(config.http().host(), config.http().port()), PortWait.PATIENCE, LOG::warn);
             try (SiteHttp http = new SiteHttp(config)) {
                 Runtime.getRuntime()
                         .addShutdownHook(new Thread(() -> http.node().ifPresent(SiteNode::silence)));

@@ -56,7 +56,8 @@ public final class LocalCluster {
             if (!Patience.await(ORDERLY_STOP, () -> !isRunning(node))) {
                 return false;
             }
-            if (!Patience.await(FORCED_STOP, () -> hasFreePorts(node))) {
+            // A coordinator waits for its ports by itself, and may be the only one that knows the latest results.
+            if (!layout.coordinators().contains(node) && !Patience.await(FORCED_STOP, () -> hasFreePorts(node))) {
                 throw new CommandFailure("another program holds one of " + node + "'s ports, "
                         + layout.ports().ownedBy(node));
             }

@@ -82,12 +82,17 @@ public final class Ledger implements Closeable {
 
     public byte[] read(JobId id, Document document) throws IOException {
         List<Extent> extents = extents(id, document);
-        return read(extents, 0, extents.stream().mapToInt(Extent::length).sum());
+        return read(
+                id,
+                document,
+                extents,
+                0,
+                extents.stream().mapToInt(Extent::length).sum());
     }
 
     /** Reads from the disk only the extents that hold that range. */
     public byte[] read(JobId id, Document document, long from, int length) throws IOException {
-        return read(extents(id, document), from, length);
+        return read(id, document, extents(id, document), from, length);
     }
 
     @Override
@@ -109,6 +114,10 @@ public final class Ledger implements Closeable {
         return replica.mark();
     }
 
+    Replica replica() {
+        return replica;
+    }
+
     private JobTable table() {
         return replica.machine().table();
     }
@@ -119,13 +128,14 @@ public final class Ledger implements Closeable {
                 .orElseThrow(() -> new IOException("the ledger holds no " + document + " of job " + id));
     }
 
-    private byte[] read(List<Extent> extents, long from, int length) throws IOException {
+    private byte[] read(JobId id, Document document, List<Extent> extents, long from, int length) throws IOException {
         ByteBuffer out = ByteBuffer.allocate(length);
         long skip = from;
-        for (Extent extent : extents) {
+        for (int i = 0; i < extents.size(); i++) {
+            Extent extent = extents.get(i);
             if (skip < extent.length() && out.hasRemaining()) {
                 int taken = (int) Math.min(extent.length() - skip, out.remaining());
-                out.put(replica.machine().packs().read(extent), (int) skip, taken);
+                out.put(replica.mender().read(new Mender.Piece(id, document, i), extent), (int) skip, taken);
             }
             skip = Math.max(0, skip - extent.length());
         }

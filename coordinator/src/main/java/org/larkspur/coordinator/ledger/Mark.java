@@ -13,13 +13,14 @@ import java.util.Optional;
  * is far smaller than a sector, so it is overwritten in place; one that fails its checksum counts as missing.
  */
 final class Mark implements Closeable {
-    private static final int BYTES = Position.BYTES + Long.BYTES;
+    private static final int BYTES = Position.BYTES + 2 * Long.BYTES;
 
     /** Not a channel, which an interrupt would close for good. */
     private final RandomAccessFile file;
 
     private Position position;
     private long ledTerm;
+    private long edition;
 
     Mark(Path folder) throws IOException {
         Files.createDirectories(folder);
@@ -32,6 +33,7 @@ final class Mark implements Closeable {
                 ByteBuffer in = ByteBuffer.wrap(content);
                 position = Position.read(in);
                 ledTerm = in.getLong();
+                edition = in.getLong();
             }
         }
     }
@@ -42,6 +44,19 @@ final class Mark implements Closeable {
 
     synchronized long ledTerm() {
         return ledTerm;
+    }
+
+    /** Grows with every write, so that a {@link Witness} can tell a mark that has gone back. */
+    synchronized long edition() {
+        return edition;
+    }
+
+    /** From now on the mark counts as missing. Its next edition will come after the given one. */
+    synchronized void discard(long latestEdition) throws IOException {
+        file.setLength(0);
+        file.getFD().sync();
+        position = null;
+        edition = Math.max(edition, latestEdition);
     }
 
     synchronized void moveTo(Position reached) throws IOException {
@@ -60,8 +75,10 @@ final class Mark implements Closeable {
     }
 
     private void write(Position reached, long term) throws IOException {
-        byte[] content =
-                reached.writeTo(ByteBuffer.allocate(BYTES)).putLong(term).array();
+        byte[] content = reached.writeTo(ByteBuffer.allocate(BYTES))
+                .putLong(term)
+                .putLong(edition + 1)
+                .array();
         file.seek(0);
         file.write(ByteBuffer.allocate(BYTES + Integer.BYTES)
                 .put(content)
@@ -71,5 +88,6 @@ final class Mark implements Closeable {
         file.getFD().sync();
         position = reached;
         ledTerm = term;
+        edition++;
     }
 }

@@ -47,6 +47,15 @@ final class Packs implements Closeable {
         return bytes;
     }
 
+    /** Puts back the bytes that an extent had. Safe on any thread. */
+    void overwrite(Extent extent, byte[] bytes) throws IOException {
+        try (RandomAccessFile pack = new RandomAccessFile(path(extent.pack()).toFile(), "rw")) {
+            pack.seek(extent.offset());
+            pack.write(bytes);
+            pack.getFD().sync();
+        }
+    }
+
     /** Makes all that has been appended durable, and leaves its file unchanged from now on. */
     void seal() throws IOException {
         if (open != null) {

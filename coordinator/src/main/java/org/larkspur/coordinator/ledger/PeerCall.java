@@ -11,7 +11,9 @@ enum PeerCall {
     /** An empty append that waits for no disk, and whose reply promises nothing. */
     PULSE,
     SNAPSHOT,
-    WORD;
+    WORD,
+    /** For a sound copy of a piece of a document. */
+    PIECE;
 
     private static final int MAX_BYTES = 16 << 20;
 

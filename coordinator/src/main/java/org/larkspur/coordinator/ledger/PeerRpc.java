@@ -3,9 +3,10 @@ package org.larkspur.coordinator.ledger;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -26,12 +27,19 @@ import org.apache.ratis.server.RaftServerRpc;
 final class PeerRpc implements RaftServerRpc {
     private final RaftServer server;
     private final Map<String, PeerLine> lines;
+    private final Map<String, Witness> witnesses;
     private final Probation probation;
     private final LedgerMachine machine;
 
-    PeerRpc(RaftServer server, Map<String, PeerLine> lines, Probation probation, LedgerMachine machine) {
+    PeerRpc(
+            RaftServer server,
+            Map<String, PeerLine> lines,
+            Map<String, Witness> witnesses,
+            Probation probation,
+            LedgerMachine machine) {
         this.server = server;
         this.lines = lines;
+        this.witnesses = witnesses;
         this.probation = probation;
         this.machine = machine;
     }
@@ -67,15 +75,6 @@ final class PeerRpc implements RaftServerRpc {
                 lineTo(request.getServerRequest()).call(PeerCall.PULSE, request.toByteArray()));
     }
 
-    /** Where all the other coordinators stand, taken together. */
-    Position askWordOfPeers() throws IOException {
-        Position furthest = Position.START;
-        for (PeerLine line : lines.values()) {
-            furthest = furthest.orLater(Position.read(ByteBuffer.wrap(line.call(PeerCall.WORD, new byte[0]))));
-        }
-        return furthest;
-    }
-
     byte[] respond(PeerCall call, byte[] request) throws IOException, InterruptedException {
         byte[] reply = switch (call) {
             case VOTE -> vote(RequestVoteRequestProto.parseFrom(request)).toByteArray();
@@ -83,13 +82,18 @@ final class PeerRpc implements RaftServerRpc {
                 append(AppendEntriesRequestProto.parseFrom(request)).toByteArray();
             case SNAPSHOT ->
                 install(InstallSnapshotRequestProto.parseFrom(request)).toByteArray();
-            case WORD ->
-                probation.word().writeTo(ByteBuffer.allocate(Position.BYTES)).array();
+            case WORD -> wordFor(new String(request, StandardCharsets.UTF_8)).encode();
+            case PIECE -> Mender.lend(machine, request);
         };
         if (call != PeerCall.PULSE) {
             probation.keepMark();
         }
         return reply;
+    }
+
+    private Word wordFor(String asker) {
+        return probation.word(
+                Optional.ofNullable(witnesses.get(asker)).map(Witness::edition).orElse(0L));
     }
 
     private byte[] send(RaftRpcRequestProto envelope, PeerCall call, byte[] request) throws IOException {

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.slf4j.Logger;
@@ -11,7 +12,8 @@ import org.slf4j.LoggerFactory;
  * been emptied, or put back to an earlier day.
  *
  * <p>Nothing leaves the coordinator until its {@link Mark} covers what is on its disk. At a restart the mark is
- * therefore a floor under all that it ever promised; without a mark, the furthest of all its peers serves as one. Until
+ * therefore a floor under all that it ever promised; without a mark, or with one that a peer knows to be old, the furthest of all
+ * its peers serves as one. Until
  * its log is back at the floor it neither votes, stands nor answers. It never again votes in the floor's term, or
  * follows a leader of an earlier one.
  */
@@ -26,7 +28,6 @@ final class Probation {
 
     Probation(Mark mark) {
         this.mark = mark;
-        floor = mark.position().orElse(null);
     }
 
     synchronized void watch(Supplier<Position> diskPosition) {
@@ -41,15 +42,40 @@ final class Probation {
         return over;
     }
 
+    /**
+     * Sets the floor, if the peers that answered are enough for that: one, to show that the mark is not old, or else
+     * all.
+     */
+    synchronized void hear(List<Word> words, int peers) throws IOException {
+        long witnessed = words.stream().mapToLong(Word::askersEdition).max().orElse(0);
+        if (witnessed > mark.edition()) {
+            if (mark.position().isPresent()) {
+                LOG.error(
+                        "the mark is at edition {}, but a peer has seen {}: this machine was put back to an earlier day",
+                        mark.edition(),
+                        witnessed);
+            }
+            mark.discard(witnessed);
+        }
+        if (mark.position().isPresent() && !words.isEmpty()) {
+            floor = mark.position().get();
+            keepMark();
+        } else if (words.size() == peers) {
+            takeWordOfPeers(words.stream().map(Word::position).reduce(Position.START, Position::orLater));
+        } else {
+            throw new IOException("%d of %d peers answer, which is too few to tell whether this disk is old"
+                    .formatted(words.size(), peers));
+        }
+    }
+
     /** @param furthest of all the other coordinators, since any one of them may hold the only other copy of an entry */
     synchronized void takeWordOfPeers(Position furthest) throws IOException {
         floor = furthest.orLater(disk.get());
         keepMark();
     }
 
-    /** What to tell a peer that has no mark. */
-    synchronized Position word() {
-        return disk.get().orLater(mark.position().orElse(Position.START));
+    synchronized Word word(long askersEdition) {
+        return new Word(disk.get().orLater(mark.position().orElse(Position.START)), mark.edition(), askersEdition);
     }
 
     /** To be called before a message is sent, and before an entry takes effect. */
@@ -79,7 +105,7 @@ final class Probation {
     /** The term below which leaders are refused. */
     long leastRaftTerm() throws IOException {
         if (floor == null) {
-            throw new IOException("the coordinator has no mark, and has yet to hear from all its peers");
+            throw new IOException("the coordinator has yet to hear from enough of its peers");
         }
         return floor.raftTerm();
     }

@@ -41,10 +41,12 @@ final class Replica implements Closeable {
     private final LedgerConfig config;
     private final Deque<Closeable> opened = new ArrayDeque<>();
     private final Map<String, PeerLine> lines = new HashMap<>();
+    private final Map<String, Witness> witnesses = new HashMap<>();
     private final ClientId client = ClientId.randomId();
     private final Mark mark;
     private final Probation probation;
     private LedgerMachine machine;
+    private Mender mender;
     private RaftServer server;
     private RaftServer.Division raft;
 
@@ -59,6 +61,8 @@ final class Replica implements Closeable {
             } else {
                 startAmongPeers();
             }
+            mender = own(new Mender(machine, lines.values()));
+            mender.start();
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -67,6 +71,14 @@ final class Replica implements Closeable {
 
     LedgerMachine machine() {
         return machine;
+    }
+
+    Mender mender() {
+        return mender;
+    }
+
+    Witness witnessOf(String peer) {
+        return witnesses.get(peer);
     }
 
     DivisionInfo info() {
@@ -81,12 +93,16 @@ final class Replica implements Closeable {
         return probation.isOver();
     }
 
-    /** Asks the peers for their word if there is no mark to go by, and notices when the log has caught up. */
+    /** Asks the peers for their word until there is a floor, and then notices when the log has caught up. */
     void checkProbation() throws IOException {
         if (probation.hasFloor()) {
             probation.keepMark();
         } else {
-            probation.takeWordOfPeers(rpc().askWordOfPeers());
+            probation.hear(
+                    witnesses.values().stream()
+                            .flatMap(witness -> witness.ask().stream())
+                            .toList(),
+                    witnesses.size());
         }
     }
 
@@ -148,6 +164,8 @@ final class Replica implements Closeable {
         // The port comes first, so that a second process with the same settings stops before it touches the disk.
         PeerPort port = own(new PeerPort(config.address(), tls, config.peers().keySet()));
         config.peers().forEach((name, address) -> lines.put(name, own(new PeerLine(name, address, tls))));
+        lines.forEach((name, line) -> witnesses.put(
+                name, own(new Witness(config.markDir().resolve(name + ".witnessed"), line, config.name()))));
         try {
             startRatis();
         } catch (IOException | CompletionException e) {
@@ -156,8 +174,8 @@ final class Replica implements Closeable {
             Files.move(folder(), damaged);
             startRatis();
         }
-        probation.keepMark();
         port.serve(rpc()::respond);
+        witnesses.values().forEach(Witness::start);
     }
 
     private void startRatis() throws IOException {
@@ -171,7 +189,8 @@ final class Replica implements Closeable {
                 .setGroup(RaftGroup.valueOf(GROUP, members))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(config, folder()))
-                .setParameters(PeerRpcType.parameters(built -> new PeerRpc(built, lines, probation, machine)))
+                .setParameters(
+                        PeerRpcType.parameters(built -> new PeerRpc(built, lines, witnesses, probation, machine)))
                 .setStateMachine(machine)
                 .build();
         own(server);

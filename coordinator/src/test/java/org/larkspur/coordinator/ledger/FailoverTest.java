@@ -155,7 +155,7 @@ class FailoverTest {
         Credentials genuine = authority.issueToCoordinator(fellow, List.of("127.0.0.1"));
         Credentials foreign = Authority.create().issueToCoordinator(fellow, List.of("127.0.0.1"));
 
-        assertThat(call(genuine)).hasSize(Position.BYTES);
+        assertThat(call(genuine)).hasSize(Word.BYTES);
         for (Credentials impostor : List.of(
                 authority.issueToSite(fellow),
                 authority.issueToCoordinator("coordinator-9", List.of("127.0.0.1")),

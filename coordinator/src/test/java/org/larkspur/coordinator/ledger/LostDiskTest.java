@@ -29,7 +29,8 @@ class LostDiskTest {
         OLD_DISK,
         EMPTY_DISK,
         EMPTY_DISK_AND_NO_MARK,
-        OLD_DISK_AND_NO_MARK
+        OLD_DISK_AND_NO_MARK,
+        OLD_DISK_AND_OLD_MARK
     }
 
     @TempDir
@@ -49,6 +50,7 @@ class LostDiskTest {
             String early = leader.ada().complete(1, 10);
             awaitServed(laggard, early);
             backUp(victim, early);
+            awaitWitnessed(victim, leader, laggard);
             laggard.stop();
             String late = leader.ada().complete(2, 10);
             leader.stop();
@@ -77,7 +79,7 @@ class LostDiskTest {
             backUp(victim, leader.ada().complete(1, 10));
             String late = leader.ada().complete(2, 10);
             awaitServed(victim, late);
-
+            awaitWitnessed(victim, leader, leader);
             suffer(victim, loss);
             victim.awaitRole(Standing.Role.FOLLOWER);
             assertThat(cluster.terms).as("the leader was not disturbed").hasSize(1);
@@ -156,21 +158,57 @@ class LostDiskTest {
         }
     }
 
+    @Test
+    void aDamagedResultIsMendedFromWhicheverPeerHasItWhole() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node leader = cluster.leader();
+            Node asked = cluster.others(leader).getFirst();
+            Node sound = cluster.others(leader).getLast();
+            String done = leader.ada().complete(1, 1000);
+            for (Node node : cluster.nodes) {
+                awaitServed(node, done);
+            }
+            for (Node node : List.of(leader, asked)) {
+                Folders.flipByte(Folders.named(node.stateDir, "pack-").getFirst(), 400_000);
+            }
+
+            asked.ada().assertDrawn(done, 1, 1000);
+            leader.ledger.replica().mender().scrub();
+
+            sound.stop();
+            asked.cut(true);
+            asked.ada().assertDrawn(done, 1, 1000);
+            leader.ada().assertDrawn(done, 1, 1000);
+        }
+    }
+
+    /** The node's mark moves on, and the witness hears of it. */
+    private static void awaitWitnessed(Node node, Node leader, Node witness) {
+        long edition = node.ledger.mark().edition();
+        leader.ada().complete(9, 10);
+        await().atMost(Coordinators.PATIENCE)
+                .until(() -> witness.ledger.replica().witnessOf(node.name).edition() > edition);
+    }
+
     private void backUp(Node node, String lastJob) throws IOException {
         awaitServed(node, lastJob);
         node.stop();
         Folders.copy(node.stateDir, folder.resolve("backup"));
+        Folders.copy(node.markDir, folder.resolve("mark-backup"));
         node.start();
     }
 
     private void suffer(Node node, Loss loss) throws IOException {
         node.stop();
         switch (loss) {
-            case OLD_DISK, OLD_DISK_AND_NO_MARK -> Folders.copy(folder.resolve("backup"), node.stateDir);
+            case OLD_DISK, OLD_DISK_AND_NO_MARK, OLD_DISK_AND_OLD_MARK ->
+                Folders.copy(folder.resolve("backup"), node.stateDir);
             case EMPTY_DISK, EMPTY_DISK_AND_NO_MARK -> Folders.empty(node.stateDir);
         }
         if (loss == Loss.EMPTY_DISK_AND_NO_MARK || loss == Loss.OLD_DISK_AND_NO_MARK) {
             Folders.empty(node.markDir);
+        } else if (loss == Loss.OLD_DISK_AND_OLD_MARK) {
+            Folders.copy(folder.resolve("mark-backup"), node.markDir);
         }
         node.start();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.AfterEach;
@@ -17,6 +18,7 @@ class ProbationTest {
     Path folder;
 
     private Position disk = at(5, 5, 100);
+    private long witnessed;
     private Mark mark;
     private Probation probation;
 
@@ -76,6 +78,21 @@ class ProbationTest {
         assertThat(probation.leastRaftTerm()).isEqualTo(8);
     }
 
+    @Test
+    void aMarkThatAPeerKnowsToBeOldIsNotBelievedEvenAfterARestart() throws IOException {
+        witnessed = mark.edition() + 7;
+
+        assertThatThrownBy(this::restart).hasMessageContaining("1 of 2 peers");
+        assertThat(probation.mayVote(vote(9))).isFalse();
+        restart();
+        Word unaware = new Word(at(5, 5, 100), 0, 0);
+        assertThatThrownBy(() -> probation.hear(List.of(unaware), 2)).hasMessageContaining("1 of 2 peers");
+
+        probation.hear(List.of(unaware, new Word(at(5, 5, 107), 0, witnessed)), 2);
+        assertThat(probation.isOver()).isFalse();
+        assertThat(mark.edition()).isGreaterThan(witnessed);
+    }
+
     private void restart() throws IOException {
         if (mark != null) {
             mark.close();
@@ -83,7 +100,9 @@ class ProbationTest {
         mark = new Mark(folder);
         probation = new Probation(mark);
         probation.watch(() -> disk);
-        probation.keepMark();
+        if (mark.position().isPresent()) {
+            probation.hear(List.of(new Word(Position.START, 0, witnessed)), 2);
+        }
     }
 
     private static Position at(long raftTerm, long entryTerm, long index) {
