@@ -3,6 +3,8 @@ import os
 # The references are many small products, which a pool of BLAS threads only slows.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
 
+LANES = ["consortium", "accuracy", "small", "others"]
+
 
 def pytest_addoption(parser):
     parser.addoption("--rows", type=int, default=210_000, help="of the generated loans; the stand-in has 2100000")
@@ -10,3 +12,19 @@ def pytest_addoption(parser):
     parser.addoption("--sweep", type=int, default=120, help="jobs in the accuracy sweep; a whole one has 583")
     parser.addoption("--scripts", type=int, default=200, help="random scripts")
     parser.addoption("--seed", type=int, default=1, help="of the data, the sweep and the scripts")
+    parser.addoption("--lane", choices=LANES, help="run only one of the parts that bin/test runs side by side")
+
+
+def pytest_collection_modifyitems(config, items):
+    if lane := config.getoption("--lane"):
+        config.hook.pytest_deselected(items=[test for test in items if lane_of(test) != lane])
+        items[:] = [test for test in items if lane_of(test) == lane]
+
+
+def lane_of(test) -> str:
+    """Tests that share a cluster share a lane, so that it is started once."""
+    if test.path.name == "test_accuracy.py":
+        return "accuracy"
+    if "book" in test.fixturenames:
+        return "consortium"
+    return "small" if "small" in test.fixturenames else "others"
