@@ -5,28 +5,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.SourceFiles;
 
 /** One site's part of one dataset: {@code DATA/<site>/<dataset>.parquet} or {@code .csv}. */
 public record DataFile(String site, String dataset, Path path) {
-    private static final Pattern EXTENSION = Pattern.compile("\\.(parquet|csv)$");
-
     public static List<DataFile> inSiteFolder(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
             throw new CommandFailure(Exit.USAGE, folder + " is not a folder");
         }
-        List<DataFile> files = new ArrayList<>();
-        for (Path file : Folders.list(folder)) {
-            String name = file.getFileName().toString();
-            String dataset = EXTENSION.matcher(name).replaceFirst("");
-            if (!dataset.equals(name)) {
-                files.add(new DataFile(folder.getFileName().toString(), dataset, file));
-            }
+        try {
+            String site = folder.getFileName().toString();
+            return SourceFiles.in(folder).entrySet().stream()
+                    .map(file -> new DataFile(site, file.getKey().name(), file.getValue()))
+                    .toList();
+        } catch (ImportException refused) {
+            throw new CommandFailure(refused.getMessage());
         }
-        if (files.isEmpty()) {
-            throw new CommandFailure(folder + " holds no <dataset>.parquet or <dataset>.csv file");
-        }
-        return files;
     }
 
     /** Every folder in {@code data} is a site. */

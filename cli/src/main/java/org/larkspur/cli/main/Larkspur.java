@@ -61,13 +61,6 @@ import picocli.CommandLine.ScopeType;
             AuditCommand.class,
             GenerateCommand.class,
             AutoComplete.GenerateCompletion.class
-        },
-        footerHeading = "%nExamples:%n",
-        footer = {
-            "  larkspur demo",
-            "  larkspur cluster up --dir run --rows 100000",
-            "  larkspur run examples/ridge-cg.dml X=loans Y=margins B=beta",
-            "  larkspur run --help"
         })
 public final class Larkspur {
     private Larkspur() {}
@@ -83,8 +76,15 @@ public final class Larkspur {
 
     public static CommandLine commandLine() {
         CommandLine larkspur = new CommandLine(new Larkspur());
+        // Set here, since every subcommand would inherit them from the annotation.
         larkspur.getCommandSpec()
                 .usageMessage()
+                .footerHeading("%nExamples:%n")
+                .footer(
+                        "  larkspur demo",
+                        "  larkspur cluster up --dir run --rows 100000",
+                        "  larkspur run examples/ridge-cg.dml X=loans Y=margins B=beta",
+                        "  larkspur run --help")
                 .exitCodeListHeading("%nExit codes:%n")
                 .exitCodeList(Exit.meanings());
         return larkspur.registerConverter(ByteSize.class, ByteSize::parse)
