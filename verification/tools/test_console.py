@@ -151,7 +151,7 @@ def test_a_follower_sends_the_browser_to_the_leader(page, named):
 
 
 def test_the_page_outlives_the_coordinator_that_served_it(page, client, named):
-    """Last, since it leaves another coordinator in the lead."""
+    """Last, since it leaves the cluster without a leader."""
     job = client.submit(DESCENT, {"iterations": 15_000})
     page.visit(f"#/jobs/{job.id}")
     page.find(".progress .note", "round trip")
@@ -161,3 +161,9 @@ def test_the_page_outlives_the_coordinator_that_served_it(page, client, named):
     page.find(".title button", "Cancel").click()
     page.find(".title .badge", "cancelled")
     assert page.all("#token") == []
+
+    named.kill(named.leader())
+    page.visit("#/sites")
+    page.find("#trouble", "out of date")
+    origin = page.driver.execute_script("return location.origin")
+    assert set(page.texts("#trouble a")) == set(named.description["api"]) - {origin}

@@ -5,11 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -60,6 +63,27 @@ class ApiTest {
         assertThat(job.at("/stats/round_trips").asInt()).isEqualTo(3);
         assertThat(job.at("/estimated_error/drawn").asDouble()).isEqualTo(1e-13);
         assertThat(job.has("error")).isFalse();
+    }
+
+    @Test
+    void onlyACoordinatorsOwnPageMayCallFromABrowser() throws IOException, InterruptedException {
+        String own = ada.get("/coordinators").json().at("/coordinators/0").asText();
+
+        assertThat(originAllowedOnRequestOf(own)).contains(own);
+        for (String other : List.of("https://evil.example", own + "0", own.replace("https", "http"), "null")) {
+            assertThat(originAllowedOnRequestOf(other)).isEmpty();
+        }
+    }
+
+    private Optional<String> originAllowedOnRequestOf(String origin) throws IOException, InterruptedException {
+        HttpRequest preflight = HttpRequest.newBuilder(ada.api().resolve("/v1/jobs"))
+                .method("OPTIONS", HttpRequest.BodyPublishers.noBody())
+                .header("Origin", origin)
+                .build();
+        return ada.http()
+                .send(preflight, HttpResponse.BodyHandlers.discarding())
+                .headers()
+                .firstValue("Access-Control-Allow-Origin");
     }
 
     @Test
