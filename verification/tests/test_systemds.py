@@ -47,6 +47,15 @@ def test_its_pca(small):
     expect.matches(outcome, components=references.pca(standardize(POINTS), 3)["components"])
 
 
+@needs_java_17
+def test_the_built_in_confusion_matrix_is_its_own(small):
+    call = """[counts, shares] = confusionMatrix(1 + (X[, 1] > mean(X[, 1])), 1 + (y > mean(y)))
+write(cbind(counts, shares), "both")"""
+    outcome = small.run(READ + call, {})
+    expect.matches(outcome, **systemds.run_pooled(READ + call, {}, {"points": POINTS, "target": TARGET}))
+    assert outcome.outputs["both"][:, :2].sum() == len(POINTS)
+
+
 def disagreements(runs: dict, may_crash: int = 0) -> dict:
     """Of runs given as name: (script, arguments, datasets, reference outputs). A crash is not an answer to compare."""
 
