@@ -3,6 +3,7 @@ package org.larkspur.cli.node;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,11 +43,19 @@ public final class JavaCommand {
             "-XX:CompileCommand=inline,org.larkspur.kernels.scan.RowPanel::window",
             "-XX:CompileCommand=inline,org.larkspur.kernels.scan.RowPanel::packedWeights");
 
+    /**
+     * With its usual budget the compiler copies each kernel into all its callers, and spends seconds on one method while
+     * the rest wait in the interpreter. These halve its work, and the code is as fast ({@code journal/0090}).
+     */
+    private static final List<String> INLINE_LESS = List.of("-XX:FreqInlineSize=70", "-XX:InlineSmallCode=1000");
+
+    private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
+
     private JavaCommand() {}
 
     public static List<String> site(Path file, SiteConfig config) throws IOException {
         long heap = config.memoryBytes() + SITE_HEAP_BEYOND_BUDGET;
-        List<String> flags = new ArrayList<>(NODE);
+        List<String> flags = nodeFlags();
         flags.add("-Xmx" + heap / MIB + "m");
         flags.add("-XX:MaxDirectMemorySize=" + SITE_DIRECT_MEMORY);
         flags.add("-XX:ActiveProcessorCount=" + Math.max(2, config.scanThreads()));
@@ -61,7 +70,7 @@ public final class JavaCommand {
     public static List<String> coordinator(Path file) throws IOException {
         long memory =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        List<String> flags = new ArrayList<>(NODE);
+        List<String> flags = nodeFlags();
         flags.addAll(List.of("-XX:+UseG1GC", "-Xms512m", "-Xmx" + Math.clamp(memory / 4 / MIB, 1024, 16_384) + "m"));
         flags.addAll(operatorFlags("LARKSPUR_COORDINATOR_JAVA_OPTIONS"));
         return command(flags, "coordinator", "org.larkspur.coordinator.CoordinatorMain", file);
@@ -71,6 +80,16 @@ public final class JavaCommand {
         List<String> flags = List.of(
                 "-XX:+UseSerialGC", "-Xms256m", "-Xmn192m", "-Xmx3g", "-XX:CICompilerCount=2", "-XX:-UsePerfData");
         return command(flags, "cli", ShaperMain.class.getName(), file);
+    }
+
+    private static List<String> nodeFlags() throws IOException {
+        List<String> flags = new ArrayList<>(NODE);
+        flags.addAll(INLINE_LESS);
+        // A scan empties the address cache, which all that runs beside it must then refill page by page.
+        if (Files.isReadable(HUGE_PAGES) && !Files.readString(HUGE_PAGES).contains("[never]")) {
+            flags.add("-XX:+UseTransparentHugePages");
+        }
+        return flags;
     }
 
     private static List<String> operatorFlags(String variable) {
