@@ -52,6 +52,30 @@ public final class Spectra {
 
     /** The thin decomposition. The signs are those of the right vectors. */
     public static Singular singular(Matrix matrix) {
+        return matrix.equals(matrix.transpose()) ? fromEigen(eigen(matrix)) : bidiagonalized(matrix);
+    }
+
+    /** A symmetric matrix has its eigenvectors for singular vectors, and they take half the work. */
+    private static Singular fromEigen(Eigen eigen) {
+        double[] values = eigen.values().values();
+        int size = values.length;
+        int[] descending = IntStream.range(0, size)
+                .boxed()
+                .sorted(Comparator.comparingDouble(i -> -Math.abs(values[i])))
+                .mapToInt(i -> i)
+                .toArray();
+        Matrix right =
+                Cellwise.tabulate(size, size, (row, col) -> eigen.vectors().get(row, descending[col]));
+        return new Singular(
+                Cellwise.tabulate(
+                        size,
+                        size,
+                        (row, col) -> values[descending[col]] < 0 ? -right.get(row, col) : right.get(row, col)),
+                Cellwise.tabulate(size, size, (row, col) -> row == col ? Math.abs(values[descending[row]]) : 0),
+                right);
+    }
+
+    private static Singular bidiagonalized(Matrix matrix) {
         double scale = Decomposable.inverseScale(Decomposable.largestCell(matrix));
         RawStore store = Stores.of(Cellwise.zip(BinaryOp.MULTIPLY, matrix, Matrix.scalar(scale)));
         SingularValue<Double> found = SingularValue.R064.make(store);

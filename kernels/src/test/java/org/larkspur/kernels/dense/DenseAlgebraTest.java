@@ -108,6 +108,21 @@ class DenseAlgebraTest {
                 .isSorted();
     }
 
+    @Test
+    void aSymmetricMatrixWithEigenvaluesOfBothSignsHasSingularValuesOfOne() {
+        Matrix half = gaussian(30, 30);
+        Matrix symmetric = Cellwise.zip(BinaryOp.ADD, half, half.transpose());
+        Spectra.Singular svd = Spectra.singular(symmetric);
+        Matrix nearly = Cellwise.tabulate(
+                30,
+                30,
+                (row, col) -> row == 1 && col == 0 ? Math.nextUp(symmetric.get(1, 0)) : symmetric.get(row, col));
+        Spectra.Singular general = Spectra.singular(nearly);
+        assertClose(svd.values(), general.values(), 1e-13);
+        assertClose(svd.left(), general.left(), 1e-10);
+        assertClose(svd.right(), general.right(), 1e-10);
+    }
+
     private Matrix gaussian(int rows, int cols) {
         return Cellwise.tabulate(rows, cols, (_, _) -> random.nextGaussian());
     }
