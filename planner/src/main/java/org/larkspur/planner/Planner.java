@@ -1,5 +1,6 @@
 package org.larkspur.planner;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.larkspur.algebra.catalog.Catalog;
@@ -8,6 +9,7 @@ import org.larkspur.language.Rounding;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.cost.Conditions;
 import org.larkspur.planner.cost.CostModel;
+import org.larkspur.planner.cost.Forecast;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /**
@@ -20,6 +22,7 @@ public final class Planner {
     private final Catalog catalog;
     private final Conditions conditions;
     private final Windfalls windfalls;
+    private final Map<Forcing, Forecast> foreseen = new HashMap<>();
 
     public Planner(Script script, Map<String, Object> args, Catalog catalog, Conditions conditions) {
         this.script = script;
@@ -32,17 +35,36 @@ public final class Planner {
     /** @throws LarkspurException for whatever can be refused before a row is read */
     public Plan plan(Forcing forcing) {
         SiteGroups groups = new SiteGroups(catalog);
-        return search(rehearse(groups, forcing), groups, forcing);
+        Forecast forecast = foreseen.remove(forcing);
+        return search(forecast == null ? rehearse(groups, forcing).forecast() : forecast, groups, forcing);
     }
 
     public Explanation explain(Forcing forcing) {
         SiteGroups groups = new SiteGroups(catalog);
         DryRun dryRun = rehearse(groups, forcing);
-        Plan plan = search(dryRun, groups, forcing);
+        foreseen.put(forcing, dryRun.forecast());
+        Plan plan = search(foreseen.get(forcing), groups, forcing);
         List<Explanation.Operator> operators = new OperatorListing(dryRun, plan, groups).operators();
         List<String> warnings = forcing.unmetBy(plan.choices());
         String text = PlanText.of(plan, operators, warnings, dryRun.rehearsal().endedEarly());
         return new Explanation(plan.estimate(), operators, plan.choices(), warnings, text);
+    }
+
+    /**
+     * Takes over the rehearsals of a planner that explained the same script and arguments, if it saw the same datasets.
+     * A rehearsal does not depend on the conditions, so plans are still priced as things stand now.
+     */
+    public void learnFrom(Planner earlier) {
+        if (catalog.isPartOf(earlier.catalog)) {
+            foreseen.putAll(earlier.foreseen);
+        }
+    }
+
+    /** A measure of the memory that its rehearsals take. */
+    public int asksForeseen() {
+        return foreseen.values().stream()
+                .mapToInt(forecast -> (int) forecast.asks().count())
+                .sum();
     }
 
     public PlannedRun start(Plan plan, Rounding rounding) {
@@ -55,7 +77,7 @@ public final class Planner {
         return new DryRun(script.rehearse(args, catalog, forcing.speculation()), groups, forcing);
     }
 
-    private Plan search(DryRun dryRun, SiteGroups groups, Forcing forcing) {
-        return new PlanSearch(dryRun.forecast(), new CostModel(groups, conditions), forcing).cheapest();
+    private Plan search(Forecast forecast, SiteGroups groups, Forcing forcing) {
+        return new PlanSearch(forecast, new CostModel(groups, conditions), forcing).cheapest();
     }
 }

@@ -3,6 +3,7 @@ package org.larkspur.algebra.catalog;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -35,6 +36,14 @@ public final class Catalog {
 
     public Collection<FederationMap> datasets() {
         return Collections.unmodifiableCollection(maps.values());
+    }
+
+    /** Whether the other says the same of each of these datasets, and of the sites that hold them. */
+    public boolean isPartOf(Catalog other) {
+        return maps.values().stream()
+                .allMatch(map -> map.equals(other.maps.get(map.dataset()))
+                        && map.sites().stream()
+                                .allMatch(site -> Objects.equals(optIns.get(site), other.optIns.get(site))));
     }
 
     /** @throws LarkspurException if there is no such dataset, or its sites disagree on its columns */

@@ -27,6 +27,7 @@ public final class Driver implements Engine {
     private final Conditions conditions;
     private final Convoys convoys;
     private final Combine combine = new Combine();
+    private final Rehearsed rehearsed = new Rehearsed();
 
     public Driver(Consortium consortium) {
         this(consortium, Timetable.SYSTEM);
@@ -56,8 +57,10 @@ public final class Driver implements Engine {
     @Override
     public Explanation explain(Submission submission, RunOptions options) {
         Script script = Script.compile(submission.script());
-        return new Planner(script, submission.args(), consortium.catalog(), conditions)
-                .explain(Forcing.parse(options.force()));
+        Planner planner = new Planner(script, submission.args(), consortium.catalog(), conditions);
+        Explanation explanation = planner.explain(Forcing.parse(options.force()));
+        rehearsed.keep(submission, planner);
+        return explanation;
     }
 
     @Override
@@ -87,6 +90,7 @@ public final class Driver implements Engine {
             Script script, Submission submission, RunOptions options, Forcing forcing, Federation federation)
             throws InterruptedException {
         Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
+        rehearsed.take(submission).ifPresent(planner::learnFrom);
         CheckedRun run = new CheckedRun(planner, forcing, federation, combine);
         try {
             return run.result(options.tolerance());
