@@ -25,6 +25,7 @@ import org.larkspur.coordinator.ledger.Leadership;
 import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.Standing;
 import org.larkspur.coordinator.ledger.Tenure;
+import org.larkspur.coordinator.warmup.WarmUp;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
@@ -123,7 +124,7 @@ public final class CoordinatorNode implements AutoCloseable {
         parts.push(ledger);
         own(new ApiServer(config.api(credentials), ledger, jobs, new Sites(hub::catalog, hub::health), meters));
         measure(meters, ledger, jobs, hub);
-        WarmUp.start();
+        own(new WarmUp(config.api(credentials), () -> !ledger.unfinished().isEmpty()));
         LOG.info(
                 "{} serves analysts on port {} and sites on port {}",
                 config.name(),
