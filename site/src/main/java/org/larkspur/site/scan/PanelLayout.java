@@ -28,7 +28,7 @@ final class PanelLayout {
         Arrays.setAll(statistics, table::statistics);
         rawShifts = new double[RowPanel.strideFor(table.cols())];
         for (int col = 0; col < statistics.length; col++) {
-            rawShifts[col] = wantsPivot(statistics[col]) ? -statistics[col].mean() : 0;
+            rawShifts[col] = wantsPivot(statistics[col]) ? -pivotOf(statistics[col]) : 0;
         }
         changed = IntStream.range(0, statistics.length)
                 .filter(col -> blanked(col) || rawShifts[col] != 0)
@@ -44,6 +44,12 @@ final class PanelLayout {
         double size = Math.abs(column.mean());
         double nearestZero = column.mean() > 0 ? column.min() : -column.max();
         return size > MEAN_IN_DEVIATIONS * column.deviation() && nearestZero > size / 2 && nearestZero > Lanes.FAINT;
+    }
+
+    /** It has no finer digits than the spread, so that products of whole numbers stay exact, and ties stay ties. */
+    private static double pivotOf(ColumnStatistics column) {
+        double grain = Math.scalb(1.0, Math.getExponent(Math.min(1, column.deviation())));
+        return column.deviation() < Math.ulp(column.mean()) ? column.mean() : Math.rint(column.mean() / grain) * grain;
     }
 
     boolean blanked(int col) {

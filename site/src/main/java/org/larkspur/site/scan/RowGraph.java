@@ -48,7 +48,8 @@ final class RowGraph {
         all.addAll(alongside);
         List<RowExpr> nodes = RowExpr.inputsFirst(all);
         views = ViewFinder.among(nodes);
-        nodes.forEach(this::add);
+        LiteralViews literal = new LiteralViews(nodes, views);
+        nodes.forEach(node -> add(node, literal.of(node)));
         roots.forEach(root -> of(root).root = true);
         for (Value value : order.reversed()) {
             if (value.needed()) {
@@ -57,9 +58,9 @@ final class RowGraph {
         }
     }
 
-    private void add(RowExpr node) {
+    private void add(RowExpr node, ColumnView view) {
         if (!byLineage.containsKey(node)) {
-            Value value = new Value(node, views.get(node));
+            Value value = new Value(node, view);
             byLineage.put(node, value);
             order.add(value);
         }

@@ -131,12 +131,18 @@ final class ViewFinder {
         double shift = leftConstant ? right.shifts()[r] : left.shifts()[l];
         double scale = leftConstant ? right.scales()[r] : left.scales()[l];
         return switch (function) {
-            case ADD -> set(view, col, column, shift - c / scale, scale);
-            case SUBTRACT -> set(view, col, column, shift + c / scale, leftConstant ? -scale : scale);
+            case ADD -> !undoes(shift, -c / scale) && set(view, col, column, shift - c / scale, scale);
+            case SUBTRACT ->
+                !undoes(shift, c / scale) && set(view, col, column, shift + c / scale, leftConstant ? -scale : scale);
             case MULTIPLY -> set(view, col, column, shift, scale * c);
             case DIVIDE -> rightConstant && set(view, col, column, shift, scale / c);
             default -> false;
         };
+    }
+
+    /** Adding a large offset rounds each cell, and taking it off again does not bring the digits back. */
+    private static boolean undoes(double shift, double more) {
+        return Math.abs(shift + more) < 0x1p-16 * Math.abs(shift);
     }
 
     private static boolean copy(ColumnView view, int col, ColumnView input, int from) {

@@ -1,0 +1,72 @@
+package org.larkspur.site.scan;
+
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+
+/**
+ * Finds the views that give the very bits of the script's own steps. Others will do as a side of a product, whose last
+ * bits are nobody's. They will not do where a step follows in each row: {@code 3 / 10 > 0.3} is false, but
+ * {@code 3 * (1 / 10) > 0.3} is true.
+ */
+final class LiteralViews {
+    private final Map<RowExpr, ColumnView> views;
+    private final Map<RowExpr, ColumnView> literal = new IdentityHashMap<>();
+
+    /** @param nodes inputs first */
+    LiteralViews(List<RowExpr> nodes, Map<RowExpr, ColumnView> views) {
+        this.views = views;
+        for (RowExpr node : nodes) {
+            if (views.containsKey(node) && isLiteral(node)) {
+                literal.put(node, views.get(node));
+            }
+        }
+    }
+
+    /** The view, or null. */
+    ColumnView of(RowExpr node) {
+        return literal.get(node);
+    }
+
+    private boolean isLiteral(RowExpr node) {
+        for (RowExpr input : node.inputs()) {
+            if (!literal.containsKey(input)) {
+                return false;
+            }
+        }
+        if (!(node.op() instanceof RowOp.Binary(BinaryOp function))) {
+            return true;
+        }
+        ColumnView left = views.get(node.input(0));
+        ColumnView right = views.get(node.input(1));
+        for (int col = 0; col < node.cols(); col++) {
+            int l = left.cols() == 1 ? 0 : col;
+            int r = right.cols() == 1 ? 0 : col;
+            boolean alike = left.columns()[l] == ColumnView.CONSTANT
+                    ? roundsAlike(function, right, r, left.scales()[l])
+                    : roundsAlike(function, left, l, right.scales()[r]);
+            if (!alike) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A view rounds once as it shifts and once as it scales. Powers of two do not round. */
+    private static boolean roundsAlike(BinaryOp function, ColumnView view, int col, double constant) {
+        boolean unscaled = isPowerOfTwo(view.scales()[col]);
+        return view.columns()[col] == ColumnView.CONSTANT
+                || switch (function) {
+                    case ADD, SUBTRACT -> constant == 0 || (unscaled && view.shifts()[col] == 0);
+                    case MULTIPLY -> unscaled || isPowerOfTwo(constant);
+                    default -> isPowerOfTwo(constant);
+                };
+    }
+
+    private static boolean isPowerOfTwo(double value) {
+        return Math.abs(value) == Math.scalb(1.0, Math.getExponent(value));
+    }
+}
