@@ -42,7 +42,7 @@ final class DryRun {
 
     DryRun(Rehearsal rehearsal, SiteGroups groups, Forcing forcing) {
         this.rehearsal = rehearsal;
-        this.lowering = new Lowering(groups, forcing.naive());
+        this.lowering = new Lowering(groups, forcing.keepsMasks());
         for (Residence residence : forcing.naive()
                 ? List.of(Residence.KEEP_ALL, Residence.RECOMPUTE)
                 : List.of(Residence.FUSE, Residence.KEEP, Residence.RECOMPUTE)) {

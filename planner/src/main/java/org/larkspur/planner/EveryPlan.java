@@ -1,11 +1,15 @@
 package org.larkspur.planner;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Demand;
@@ -24,6 +28,7 @@ import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.planner.rewrite.SeparateSites;
 import org.larkspur.planner.rewrite.SiteGroups;
+import org.larkspur.planner.rewrite.SkippedRows;
 
 /** Takes each aggregate of a rehearsal down every route that a {@link PlannedRun} might choose for it. */
 public final class EveryPlan implements Repertoire {
@@ -74,6 +79,13 @@ public final class EveryPlan implements Repertoire {
             fragments.add(piece.fragment());
             fragments.add(fusing.apply(piece.fragment()));
         }
+        Set<Bound> premises = new LinkedHashSet<>(lowering.premises(lowered));
+        if (!lowered.fragment().cohort().equals(demand.fragment().cohort())) {
+            demand.fragment().operands().forEach(operand -> premises.add(SkippedRows.finite(operand)));
+        }
+        premises.stream()
+                .flatMap(premise -> lowering.exceptions(premise, lowered).stream())
+                .forEach(count -> Collections.addAll(fragments, count, fusing.apply(count)));
         lowered.keptGram().ifPresent(match -> fragments.add(match.fragment()));
         if (lowered.keptGram().isEmpty()) {
             lowered.split().stream()

@@ -1,9 +1,11 @@
 package org.larkspur.planner;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Speculation;
@@ -11,24 +13,21 @@ import org.larkspur.planner.cost.GramPlace;
 import org.larkspur.planner.rewrite.Residence;
 
 /** The alternatives that the planner has been told to take, whatever they cost. */
-public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolean naive) {
-    public static final Forcing NONE = new Forcing(Optional.empty(), Optional.empty(), false);
-
-    /** Keeps to the script's own order of operations. */
-    public static final Forcing AS_WRITTEN =
-            new Forcing(Optional.of(GramPlace.SCAN), Optional.of(Residence.KEEP), false);
+public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolean naive, Set<Caution> cautions) {
+    public static final Forcing NONE = new Forcing(Optional.empty(), Optional.empty(), false, Set.of());
 
     static final String GRAM = "gram";
     static final String ROWS = "rows";
 
     /** Pushes each aggregate down as it was written, in a round trip of its own, and keeps every named vector. */
     private static final Forcing NAIVE =
-            new Forcing(Optional.of(GramPlace.SCAN), Optional.of(Residence.KEEP_ALL), true);
+            new Forcing(Optional.of(GramPlace.SCAN), Optional.of(Residence.KEEP_ALL), true, Set.of(Caution.KEEP_MASKS));
 
     public static Forcing parse(Map<String, String> alternatives) {
         Optional<GramPlace> gram = Optional.empty();
         Optional<Residence> rows = Optional.empty();
         boolean naive = false;
+        boolean fullTwin = false;
         for (Map.Entry<String, String> forced : alternatives.entrySet()) {
             switch (forced.getKey() + "=" + forced.getValue()) {
                 case "gram=scan" -> gram = Optional.of(GramPlace.SCAN);
@@ -38,14 +37,35 @@ public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolea
                 case "rows=fuse" -> rows = Optional.of(Residence.FUSE);
                 case "rows=keep" -> rows = Optional.of(Residence.KEEP);
                 case "planner=naive" -> naive = true;
+                case "twin=full" -> fullTwin = true;
                 default ->
                     throw new LarkspurException(
                             ErrorCode.SCRIPT_ERROR,
                             "that is not an alternative that can be forced",
-                            "The alternatives are gram=scan|sites|centre, rows=fuse|keep|recompute and planner=naive.");
+                            "The alternatives are gram=scan|sites|centre, rows=fuse|keep|recompute, planner=naive and twin=full.");
             }
         }
-        return naive ? NAIVE : new Forcing(gram, rows, false);
+        Forcing forcing = naive ? NAIVE : new Forcing(gram, rows, false, Set.of());
+        return fullTwin ? forcing.with(Caution.FULL_TWIN) : forcing;
+    }
+
+    public Forcing with(Caution caution) {
+        Set<Caution> all = EnumSet.of(caution);
+        all.addAll(cautions);
+        return new Forcing(gram, rows, naive, all);
+    }
+
+    /** Keeps to the script's own order of operations. */
+    public Forcing asWritten() {
+        return new Forcing(Optional.of(GramPlace.SCAN), Optional.of(Residence.KEEP), false, cautions);
+    }
+
+    public boolean leavesThePlanOpen() {
+        return gram.isEmpty() && rows.isEmpty();
+    }
+
+    boolean keepsMasks() {
+        return cautions.contains(Caution.KEEP_MASKS);
     }
 
     /**

@@ -4,7 +4,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Demand;
 import org.larkspur.planner.cost.CallSite;
@@ -24,19 +26,22 @@ import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
 import org.larkspur.planner.rewrite.SeparateSites;
 import org.larkspur.planner.rewrite.SiteGroups;
+import org.larkspur.planner.rewrite.SkippedRows;
 
 /** Takes one run's demands through the rules, and so finds the legal ways to answer each. */
 final class Lowering {
     private final SiteGroups groups;
-    private final boolean naive;
+    private final boolean keepsMasks;
     private final RowMemo<RowTraits> traits = RowTraits.memo();
     private final PushFilter pushFilter = new PushFilter(traits);
+    private final SkippedRows skippedRows;
     private final HoistGram hoistGram;
     private final SeparateSites separateSites;
 
-    Lowering(SiteGroups groups, boolean naive) {
+    Lowering(SiteGroups groups, boolean keepsMasks) {
         this.groups = groups;
-        this.naive = naive;
+        this.keepsMasks = keepsMasks;
+        this.skippedRows = new SkippedRows(traits, groups);
         this.hoistGram = new HoistGram(traits, groups);
         this.separateSites = new SeparateSites(groups);
     }
@@ -74,7 +79,7 @@ final class Lowering {
 
     Lowered lower(Demand demand) {
         Fragment written = demand.fragment();
-        Fragment fragment = naive ? written : pushFilter.apply(written);
+        Fragment fragment = keepsMasks ? written : pushFilter.apply(written);
         PlanCheck.sameShape("pushing filters", written, fragment);
         List<SeparateSites.Piece> pieces = separateSites.apply(fragment).orElse(List.of());
         Fragment split = pieces.isEmpty() ? SplitFactors.apply(fragment, groups) : fragment;
@@ -84,6 +89,19 @@ final class Lowering {
                         && found.needs().stream()
                                 .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
         return new Lowered(demand, CallSite.of(demand.line(), written), fragment, pieces, bilinear);
+    }
+
+    /** What must hold for the rows that its masks leave out to be skipped. */
+    Set<Bound> premises(Lowered lowered) {
+        Fragment written = lowered.demand.fragment();
+        return written.cohort().filters().isEmpty()
+                ? skippedRows.premises(written, lowered.fragment.cohort().filters())
+                : Set.of();
+    }
+
+    /** The count of the rows that break a premise, unless no one site could take it. */
+    Optional<Fragment> exceptions(Bound premise, Lowered lowered) {
+        return groups.localize(premise.exceptions(lowered.fragment.cohort().base()));
     }
 
     Question question(Fragment fragment, CallSite origin) {

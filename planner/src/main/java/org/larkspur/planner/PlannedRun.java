@@ -39,6 +39,7 @@ public final class PlannedRun {
     private final Execution execution;
     private final Rounding rounding;
     private final Lowering lowering;
+    private final Premises premises;
     private final Replanning replanning;
     private final TableShelf shelf = new TableShelf();
     private final FuseProducts fusing = new FuseProducts();
@@ -59,7 +60,8 @@ public final class PlannedRun {
         this.plan = plan;
         this.execution = execution;
         this.rounding = rounding;
-        this.lowering = new Lowering(groups, plan.forcing().naive());
+        this.lowering = new Lowering(groups, plan.forcing().keepsMasks());
+        this.premises = new Premises(lowering);
         this.replanning = new Replanning(plan, lowering, new CostModel(groups, conditions), windfalls);
     }
 
@@ -69,7 +71,7 @@ public final class PlannedRun {
      * @return the questions of the next round trip, or none if the script has ended
      */
     public List<Question> questions() {
-        while (finished == null && asking.isEmpty()) {
+        while (finished == null && asking.isEmpty() && !premises.isFull()) {
             if (open.isEmpty()) {
                 advance();
             }
@@ -82,6 +84,7 @@ public final class PlannedRun {
                 }
             }
         }
+        premises.ask().ifPresent(asking::add);
         return asking.stream().flatMap(route -> route.questions().stream()).toList();
     }
 
@@ -124,6 +127,10 @@ public final class PlannedRun {
     }
 
     private Optional<Route> route(Lowering.Lowered lowered) {
+        // A twin is too close to the script to need premises of its own.
+        if (rounding == Rounding.NONE && lowered.isLegal()) {
+            premises.add(lowered, this::fused);
+        }
         if (lowered.bilinear().isEmpty()) {
             return atSites(lowered, GramPlace.SCAN);
         }

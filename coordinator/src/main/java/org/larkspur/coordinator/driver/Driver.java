@@ -15,6 +15,7 @@ import org.larkspur.coordinator.convoy.Timetable;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.language.machine.Script;
+import org.larkspur.planner.Caution;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Planner;
@@ -71,9 +72,11 @@ public final class Driver implements Engine {
         Set<DatasetName> datasets = script.datasets(submission.args(), consortium.catalog());
         try (Federation federation = convoys.escort(consortium.open(attempt, submission, datasets))) {
             onPinned.accept(federation);
+            Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
+            rehearsed.take(submission).ifPresent(planner::learnFrom);
             JobResult result;
             try {
-                result = resultOf(script, submission, options, forcing, federation);
+                result = checked(planner, forcing, federation, options.tolerance());
             } catch (LarkspurException failure) {
                 // One flipped bit can make a row dominate a cell, or a result infinite.
                 if (failure.code() == ErrorCode.TOO_FEW_ROWS || failure.code() == ErrorCode.NUMERICALLY_UNSTABLE) {
@@ -86,20 +89,20 @@ public final class Driver implements Engine {
         }
     }
 
-    private JobResult resultOf(
-            Script script, Submission submission, RunOptions options, Forcing forcing, Federation federation)
+    /** Each new start gives up a shortcut for good, so there are few. */
+    private JobResult checked(Planner planner, Forcing forcing, Federation federation, double tolerance)
             throws InterruptedException {
-        Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
-        rehearsed.take(submission).ifPresent(planner::learnFrom);
         CheckedRun run = new CheckedRun(planner, forcing, federation, combine);
         try {
-            return run.result(options.tolerance());
+            return run.result(tolerance);
+        } catch (Caution.Needed needed) {
+            return checked(planner, forcing.with(needed.caution()), federation, tolerance);
         } catch (LarkspurException failure) {
             // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
-            if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE || !run.reordered() || !forcing.equals(Forcing.NONE)) {
+            if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE || !run.reordered() || !forcing.leavesThePlanOpen()) {
                 throw failure;
             }
-            return new CheckedRun(planner, Forcing.AS_WRITTEN, federation, combine).result(options.tolerance());
+            return checked(planner, forcing.asWritten(), federation, tolerance);
         }
     }
 }

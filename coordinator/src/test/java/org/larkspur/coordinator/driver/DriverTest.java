@@ -3,12 +3,11 @@ package org.larkspur.coordinator.driver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.coordinator.driver.MemoryConsortium.ROWS;
+import static org.larkspur.coordinator.driver.Scripts.table;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,13 +17,10 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.id.AnalystId;
-import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.algebra.id.JobId;
-import org.larkspur.language.machine.Script;
 
 class DriverTest {
     private static final int COLS = 8;
@@ -52,6 +48,7 @@ class DriverTest {
             .atLenders("y", table(1, (_, _) -> random.nextGaussian()))
             .atLenders("d", table(1, (_, _) -> random.nextInt(3) == 0 ? 1 : 0))
             .atPartner("Z", table(3, (_, _) -> random.nextGaussian() + 2));
+    private final Scripts scripts = new Scripts(consortium, READ);
 
     static Stream<String> scripts() {
         return Stream.of(
@@ -88,7 +85,7 @@ class DriverTest {
                 "planner=naive")) {
             Map<String, String> force =
                     forced.isEmpty() ? Map.of() : Map.of(forced.split("=")[0], forced.split("=")[1]);
-            assertThat(Nearness.drift(pooled(script), run(script, new RunOptions(1e-9, force))))
+            assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script, new RunOptions(1e-9, force))))
                     .as(forced)
                     .isLessThan(1e-11);
         }
@@ -96,13 +93,13 @@ class DriverTest {
 
     @Test
     void aLinearLoopRunsAtTheCentre() throws InterruptedException {
-        run(CG.replace("PRODUCT", "t(X) %*% (X %*% p)"));
+        scripts.run(CG.replace("PRODUCT", "t(X) %*% (X %*% p)"));
         assertThat(consortium.roundTrips).isLessThanOrEqualTo(3);
     }
 
     @Test
     void descentTakesOneRoundTripAnIterationAndItsTwinStaysAtTheSmallestSite() throws InterruptedException {
-        run(DESCENT.replace("STEP", "0.3"));
+        scripts.run(DESCENT.replace("STEP", "0.3"));
         assertThat(consortium.roundTrips).isEqualTo(41);
         assertThat(consortium.received.get(MemoryConsortium.lender(0))).hasSizeGreaterThan(70);
         assertThat(consortium.received.get(MemoryConsortium.lender(3))).hasSizeLessThan(55);
@@ -117,12 +114,14 @@ class DriverTest {
                     + "B = matrix(0, 3, 1); for (i in 1:100) { B = B / 2 - STEP * t(X) %*% sin(X %*% B + y) / n }";
             String asWritten = script.replace("STEP", Double.toString(step));
             double sensitivity = Nearness.drift(
-                    pooled(asWritten), pooled(script.replace("STEP", Double.toString(Math.nextUp(step)))));
+                    scripts.pooled(asWritten),
+                    scripts.pooled(script.replace("STEP", Double.toString(Math.nextUp(step)))));
             if (sensitivity > 1e-9) {
                 chaotic++;
-                assertFails(asWritten, ErrorCode.NUMERICALLY_UNSTABLE);
+                scripts.assertFails(asWritten, ErrorCode.NUMERICALLY_UNSTABLE);
             } else if (sensitivity < 1e-13) {
-                assertThat(Nearness.drift(pooled(asWritten), run(asWritten))).isLessThan(1e-9);
+                assertThat(Nearness.drift(scripts.pooled(asWritten), scripts.run(asWritten)))
+                        .isLessThan(1e-9);
             }
         }
         assertThat(chaotic).isBetween(1, 9);
@@ -130,7 +129,7 @@ class DriverTest {
 
     @Test
     void aCarriedVectorStaysAtTheSitesAndItsRecipeStaysShort() throws InterruptedException {
-        run(CARRIED);
+        scripts.run(CARRIED);
         assertThat(consortium.mostKept).isBetween(1, 4);
         assertThat(consortium.largestRecipe).isLessThan(20);
     }
@@ -138,7 +137,7 @@ class DriverTest {
     @Test
     void aCarriedVectorIsKeptThoughTheScriptHasRunPastIt() throws InterruptedException {
         String script = CARRIED.replace("tanh(v -", "tanh(0.9 * v + y -");
-        assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-12);
+        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-12);
         assertThat(consortium.mostKept).isBetween(1, 4);
         assertThat(consortium.largestRecipe).isLessThan(30);
     }
@@ -150,7 +149,8 @@ class DriverTest {
                 consortium.kept.remove(MemoryConsortium.lender(2));
             }
         };
-        assertThat(Nearness.drift(pooled(CARRIED), run(CARRIED))).isLessThan(1e-12);
+        assertThat(Nearness.drift(scripts.pooled(CARRIED), scripts.run(CARRIED)))
+                .isLessThan(1e-12);
         assertThat(consortium.roundTrips).isEqualTo(42);
     }
 
@@ -160,7 +160,7 @@ class DriverTest {
                 "H",
                 table(3, (row, col) -> col == 0 ? random.nextGaussian() : row == 601 || row % 2 == col - 1 ? 1 : 0));
         String script = "X = read('H')\n" + CG.replace("PRODUCT", "t(X) %*% (X %*% p)");
-        assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-11);
+        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-11);
         assertThat(consortium.received.get(MemoryConsortium.lender(3)))
                 .hasAtLeastOneElementOfType(Fragment.KeptGramProduct.class);
     }
@@ -180,7 +180,7 @@ class DriverTest {
                 "H",
                 table(3, (row, col) -> col == 0 ? random.nextGaussian() : row == 601 || row % 2 == col - 1 ? 1 : 0));
         String script = "X = read('H'); B = matrix(0, 3, 1)\n" + loop;
-        assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-11);
+        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-11);
         assertThat(consortium.received.get(MemoryConsortium.lender(3)))
                 .filteredOn(fragment -> !(fragment instanceof Fragment.KeptGramProduct))
                 .hasSizeLessThan(6);
@@ -192,7 +192,8 @@ class DriverTest {
         consortium.atLenders("fit", table(1, (row, _) -> x.get(row, 0) + x.get(row, 1) + 1e-4 * random.nextGaussian()));
         String script =
                 "X = X[,1:2]; B = matrix(1, 2, 1); for (i in 1:20) { B = B + sum((X %*% B - read('fit')) ^ 2) / n }";
-        assertThat(Nearness.drift(pooled(script), run(script, new RunOptions(1e-9, Map.of("gram", "sites")))))
+        assertThat(Nearness.drift(
+                        scripts.pooled(script), scripts.run(script, new RunOptions(1e-9, Map.of("gram", "sites")))))
                 .isLessThan(1e-12);
         assertThat(consortium.roundTrips).isEqualTo(22);
     }
@@ -200,32 +201,37 @@ class DriverTest {
     @Test
     void aForcedAlternativeThatCannotApplySaysSo() {
         RunOptions force = new RunOptions(1e-9, Map.of("gram", "sites", "rows", "fuse"));
-        assertThat(new Driver(consortium).explain(submission(CARRIED), force).warnings())
+        assertThat(new Driver(consortium)
+                        .explain(scripts.submission(CARRIED), force)
+                        .warnings())
                 .satisfiesExactly(
                         gram -> assertThat(gram).startsWith("gram=sites cannot apply"),
                         rows -> assertThat(rows).startsWith("rows=fuse cannot apply"));
         String linear = "B = matrix(0, 8, 1); r = y; for (i in 1:9) { B = t(X) %*% r / n; r = r - X %*% B / 9 }";
-        assertThat(new Driver(consortium).explain(submission(linear), force).warnings())
+        assertThat(new Driver(consortium)
+                        .explain(scripts.submission(linear), force)
+                        .warnings())
                 .isEmpty();
     }
 
     @Test
     void aHugeRecipeOverTwoSitesColumnsHitsALimit() {
         String recipe = "V = cbind(y %*% matrix(1, 1, 9000), Z); for (i in 1:2000) { V = sin(V) }; B = colSums(V)";
-        assertFails(recipe, ErrorCode.LIMIT_EXCEEDED);
+        scripts.assertFails(recipe, ErrorCode.LIMIT_EXCEEDED);
     }
 
     @Test
     void aCloseFitsResidualIsTakenFromTheRows() throws InterruptedException {
         String script =
                 "t = X %*% matrix(1, 8, 1) + y * 1e-5; b = solve(t(X) %*% X, t(X) %*% t); B = matrix(sum((t - X %*% b) ^ 2), 1, 1)";
-        assertThat(Nearness.drift(pooled(script), run(script, new RunOptions(1e-9, Map.of("gram", "centre")))))
+        assertThat(Nearness.drift(
+                        scripts.pooled(script), scripts.run(script, new RunOptions(1e-9, Map.of("gram", "centre")))))
                 .isLessThan(1e-9);
     }
 
     @Test
     void aLoopLongerThanItsRehearsalIsReplanned() throws InterruptedException {
-        run(
+        scripts.run(
                 "B = matrix(0, 8, 1); k = round(sum(d) / 4); X = X[,1:(8 + 0 * k)]; for (i in 1:k) { B = B + t(X) %*% (y - X %*% B) / (20 * n) }");
         assertThat(consortium.roundTrips).isLessThan(10);
     }
@@ -233,8 +239,8 @@ class DriverTest {
     @Test
     void cancellationIsRefusedUnlessTheAnalystAcceptsIt() throws InterruptedException {
         String script = "v = X[,1] + 1e6; B = matrix(sum(v ^ 2) - n * mean(v) ^ 2, 1, 1)";
-        assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
-        assertThat(Nearness.drift(pooled(script), run(script, new RunOptions(0.5, Map.of()))))
+        scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
+        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script, new RunOptions(0.5, Map.of()))))
                 .isLessThan(0.5);
     }
 
@@ -261,9 +267,9 @@ class DriverTest {
         double[] opened = random.doubles(ROWS, 1e9, 2e9).map(Math::rint).toArray();
         consortium.atLenders("T", table(2, (row, col) -> opened[row] + col * random.nextInt(5)));
         String script = "T = read('T'); D = T[,2] / 60 - T[,1] / 60; B = t(cbind(d, 1 - d)) %*% cbind(D, 2 * D)";
-        assertThatThrownBy(() -> run(script, new RunOptions(1e-9, Map.of("gram", "centre"))))
+        assertThatThrownBy(() -> scripts.run(script, new RunOptions(1e-9, Map.of("gram", "centre"))))
                 .hasMessageContaining("drift");
-        assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-12);
+        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-12);
     }
 
     @Test
@@ -271,10 +277,10 @@ class DriverTest {
         consortium.rates = new SiteRates(1e-6, 10, 1e9, 1e9, 1 << 20, 0);
         consortium.atLenders("wide", table(40, (_, _) -> random.nextGaussian()));
         String script = "B = colSds(read('wide'))";
-        run(script);
+        scripts.run(script);
         assertThat(consortium.received.get(MemoryConsortium.lender(0))).hasOnlyElementsOfType(Fragment.Sums.class);
         consortium.beforeEachTrip = () -> consortium.sharesTables = true;
-        assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-12);
+        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-12);
         assertThat(consortium.received.get(MemoryConsortium.lender(0)))
                 .hasAtLeastOneElementOfType(Fragment.Moments.class);
     }
@@ -291,14 +297,16 @@ class DriverTest {
         consortium.optingIn();
         for (String joined : List.of("X = cbind(X, Z)", "X = cbind(Z - colMeans(Z), X[,2:5]); y = y - Z[,1]")) {
             String script = joined + "\n" + CG.replace("PRODUCT", "t(X) %*% (X %*% p)");
-            assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-11);
+            assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script)))
+                    .isLessThan(1e-11);
         }
     }
 
     @Test
     void aJoinedModelThatIsNotFiniteIsRefusedByName() {
         consortium.optingIn();
-        assertFails("J = cbind(X, Z); B = t(J) %*% (J %*% matrix(0 / 0, 11, 1))", ErrorCode.NUMERICALLY_UNSTABLE);
+        scripts.assertFails(
+                "J = cbind(X, Z); B = t(J) %*% (J %*% matrix(0 / 0, 11, 1))", ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     /** Were all kept that is known of each step, each of these would take gigabytes. */
@@ -310,7 +318,7 @@ class DriverTest {
             })
     void aHugeRecipeIsPlannedInBoundedMemory(String recipe) {
         consortium.atLenders("W", table(400, (_, _) -> 1));
-        Submission script = submission(recipe + "; B = colSums(V)");
+        Submission script = scripts.submission(recipe + "; B = colSums(V)");
         assertThat(new Driver(consortium).explain(script, RunOptions.DEFAULT).operators())
                 .isNotEmpty();
     }
@@ -318,70 +326,27 @@ class DriverTest {
     @Test
     void onlySoManyMasksBecomeFilters() throws InterruptedException {
         String script = "for (i in 1:40) { X = X * (y > -i / 20) }; B = colSums(X)";
-        assertThat(Nearness.drift(pooled(script), run(script))).isLessThan(1e-12);
+        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-12);
         assertThat(consortium.received.get(MemoryConsortium.lender(3)))
+                .filteredOn(fragment -> Bound.countedBy(fragment).isEmpty())
+                .isNotEmpty()
                 .allSatisfy(fragment -> assertThat(fragment.cohort().filters()).hasSizeBetween(1, 32));
     }
 
     @Test
     void aResultThatIsNotFiniteIsRefused() {
-        assertFails("B = colSums(X) / 0", ErrorCode.NUMERICALLY_UNSTABLE);
+        scripts.assertFails("B = colSums(X) / 0", ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     @Test
     void twoSitesValuesInOneRowAreRefusedBeforeAnySiteIsAsked() {
         for (String script :
                 List.of("B = t(X) %*% Z", "B = colSums(Z * (X[,1] > 0))", "J = cbind(X, Z); B = t(J) %*% J")) {
-            assertThatThrownBy(() -> new Driver(consortium).explain(submission(script), RunOptions.DEFAULT))
+            assertThatThrownBy(() -> new Driver(consortium).explain(scripts.submission(script), RunOptions.DEFAULT))
                     .isInstanceOfSatisfying(
                             LarkspurException.class,
                             failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CROSS_SITE_ROWS));
         }
         assertThat(consortium.received).isEmpty();
-    }
-
-    private void assertFails(String script, ErrorCode code) {
-        assertThatThrownBy(() -> run(script))
-                .isInstanceOfSatisfying(
-                        LarkspurException.class,
-                        failure -> assertThat(failure.code()).isEqualTo(code));
-    }
-
-    private Matrix run(String script) throws InterruptedException {
-        return run(script, RunOptions.DEFAULT);
-    }
-
-    private Matrix run(String script, RunOptions options) throws InterruptedException {
-        AttemptId attempt = new AttemptId(new JobId("job"), 1);
-        return new Driver(consortium)
-                .run(attempt, submission(script), options, _ -> {})
-                .outputs()
-                .getFirst()
-                .value();
-    }
-
-    private Matrix pooled(String script) {
-        return Script.compile(submission(script).script())
-                .runPooled(Map.of(), consortium::pooled)
-                .outputs()
-                .getFirst()
-                .value();
-    }
-
-    private static Submission submission(String script) {
-        return new Submission(new AnalystId("analyst"), READ + script + "\nwrite(B, 'B')", new TreeMap<>());
-    }
-
-    private interface Cell {
-        double at(int row, int col);
-    }
-
-    private static Matrix table(int cols, Cell cell) {
-        return new Matrix(
-                ROWS,
-                cols,
-                IntStream.range(0, ROWS * cols)
-                        .mapToDouble(i -> cell.at(i / cols, i % cols))
-                        .toArray());
     }
 }

@@ -64,9 +64,9 @@ public final class GramTable {
     }
 
     private void addRow(int row, double factor, double[] sums) {
-        // Skipping a zero also skips any cell of its row that was withheld.
-        if (factor != 0) {
-            int first = row * width;
+        // Skipping a zero also skips any cell of its row that was withheld. But zero times a column with a gap is NaN.
+        int first = row * width;
+        if (factor != 0 || !Double.isFinite(cells[first + right.ones()])) {
             for (int col = 0; col < sums.length; col++) {
                 sums[col] += factor * cells[first + col];
             }

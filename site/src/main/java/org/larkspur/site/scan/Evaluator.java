@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -99,8 +100,9 @@ public final class Evaluator implements AutoCloseable {
         for (int i = 0; i < verdicts.length; i++) {
             int index = i;
             Fragment fragment = fragments.get(i);
-            if (inspections.get(i).objection().isPresent()) {
-                verdicts[i] = inspections.get(i).objection().get();
+            Optional<Verdict> atOnce = inspections.get(i).objection().or(() -> BoundProof.settle(request, fragment));
+            if (atOnce.isPresent()) {
+                verdicts[i] = atOnce.get();
             } else if (fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct) {
                 running.add(fromMoments(request, fragment).thenAccept(verdict -> verdicts[index] = verdict));
             } else {

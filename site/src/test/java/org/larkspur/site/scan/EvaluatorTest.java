@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
@@ -66,6 +67,41 @@ class EvaluatorTest {
     @AfterEach
     void close() {
         lender.close();
+    }
+
+    @Test
+    void aStepAfterAShiftOrAScaleSeesTheScriptsOwnBits() {
+        RowExpr tenths = zip(loans.select(SEGMENT), BinaryOp.DIVIDE, 10);
+        RowExpr thereAndBack = zip(zip(complete, BinaryOp.ADD, 1e12), BinaryOp.SUBTRACT, 1e12);
+        RowExpr above = zip(tenths, BinaryOp.GREATER, 0.3);
+
+        lender.assertAnswers(new Fragment.Sums(EVERYONE, above));
+        lender.assertAnswers(new Fragment.Sums(where(above), complete));
+        lender.assertAnswers(
+                new Fragment.Sums(EVERYONE, zip(tenths, BinaryOp.SUBTRACT, 0.7).map(UnaryOp.SIGN)));
+        lender.assertAnswers(new Fragment.Sums(EVERYONE, thereAndBack));
+    }
+
+    @Test
+    void aScoreOfWholeNumbersIsExactThoughAColumnHasAPivot(@TempDir Path spill) {
+        Matrix codes = table(ROWS, 8, (_, col) -> random.nextInt(8) + (col == 0 ? 2015 : 0));
+        try (Lender other = new Lender(Map.of(LOANS, codes), spill)) {
+            RowExpr score = other.read(LOANS).times(table(8, 1, (row, _) -> 7 - row));
+            other.assertAnswers(new Fragment.Sums(EVERYONE, zip(score, BinaryOp.MODULO, 2)));
+            other.assertAnswers(new Fragment.Sums(EVERYONE, score.map(UnaryOp.FLOOR)));
+        }
+    }
+
+    @Test
+    void aBoundThatFollowsFromTheColumnsRangesNeedsNoPass() {
+        RowExpr odds = complete.times(weights(complete.cols(), 1)).map(UnaryOp.EXP);
+        lender.assertAnswers(new Bound(odds.zip(BinaryOp.MULTIPLY, labels), Double.MAX_VALUE).exceptions(LOANS));
+        lender.assertAnswers(new Bound(zip(complete, BinaryOp.DIVIDE, 3), 10).exceptions(LOANS));
+        assertThat(lender.evaluator().gauges().scannedBytes()).isZero();
+
+        lender.assertAnswers(new Bound(loans, Double.MAX_VALUE).exceptions(LOANS));
+        lender.assertAnswers(new Bound(odds.map(UnaryOp.LOG).map(UnaryOp.LOG), 1e9).exceptions(LOANS));
+        lender.assertAnswers(new Bound(complete, 3).exceptions(LOANS));
     }
 
     private Matrix weights(int rows, int cols) {

@@ -1,0 +1,29 @@
+package org.larkspur.planner;
+
+/** A shortcut that a run does without. A run that finds its shortcut unsafe is void, and the script starts again. */
+public enum Caution {
+    /** Masks stay weights, and no row is skipped for them. */
+    KEEP_MASKS,
+    /** The accuracy check's twins are evaluated at every site. */
+    FULL_TWIN;
+
+    public Needed needed() {
+        return new Needed(this);
+    }
+
+    /** Ends a run that should have had a caution. */
+    public static final class Needed extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private final Caution caution;
+
+        private Needed(Caution caution) {
+            super(caution.name(), null, false, false);
+            this.caution = caution;
+        }
+
+        public Caution caution() {
+            return caution;
+        }
+    }
+}
