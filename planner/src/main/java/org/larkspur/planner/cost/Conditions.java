@@ -7,6 +7,7 @@ import org.larkspur.planner.masked.MaskedProduct;
 
 /** The state of the consortium that a plan's cost depends on. */
 public interface Conditions {
+    /** What has been measured of a site and its link. */
     SiteRates rates(SiteId site);
 
     /** Whether other jobs have had this table built, or are having it built. */
