@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.larkspur.protocol.link.PortWait;
 import org.larkspur.site.disk.Durable;
 import org.larkspur.site.source.ImportException;
@@ -48,13 +49,15 @@ public final class SiteMain {
             if (lock.tryLock() == null) {
                 throw new IOException(config.name() + " is running already: another process holds " + lockFile);
             }
-            Thread.ofPlatform()
-                    .daemon()
-                    .name("warm-up")
-                    .start(() -> WarmUp.run(config.stateDir().resolve("warm-up")));
             PortWait.untilFree(
                     new InetSocketAddress(config.http().host(), config.http().port()), PortWait.PATIENCE, LOG::warn);
             try (SiteHttp http = new SiteHttp(config)) {
+                BooleanSupplier busy = () ->
+                        http.node().filter(node -> node.gateway().hasJobs()).isPresent();
+                Thread.ofPlatform()
+                        .daemon()
+                        .name("warm-up")
+                        .start(() -> WarmUp.run(config.stateDir().resolve("warm-up"), busy));
                 Runtime.getRuntime()
                         .addShutdownHook(new Thread(() -> http.node().ifPresent(SiteNode::silence)));
                 while (true) {

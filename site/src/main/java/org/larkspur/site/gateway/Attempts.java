@@ -82,6 +82,10 @@ final class Attempts {
         this.clock = clock;
     }
 
+    synchronized boolean any() {
+        return !leases.isEmpty();
+    }
+
     long fence() {
         return fence.term();
     }

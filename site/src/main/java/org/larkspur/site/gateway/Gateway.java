@@ -63,6 +63,10 @@ public final class Gateway implements AutoCloseable {
         };
     }
 
+    public boolean hasJobs() {
+        return attempts.any();
+    }
+
     @Override
     public synchronized void close() {
         closed = true;

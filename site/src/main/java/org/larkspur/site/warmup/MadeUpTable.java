@@ -1,18 +1,8 @@
 package org.larkspur.site.warmup;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -25,39 +15,67 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Table;
 
-/** A few blocks of noise. Every eighth column holds only zeros and ones, and the others lie between -1 and 1. */
+/** Noise in the kinds of column that real tables have, since code is compiled only for the branches that it has taken. */
 final class MadeUpTable implements Table {
-    private static final int ROWS = 4 * BLOCK_ROWS - 100;
+    /** Columns come in runs of this many, and the last four of a run are special. */
+    static final int RUN = 32;
+
+    private enum Kind {
+        SIGNED(-1, 1, 0, 0.58, 1),
+        FLAG(0, 1, 0.5, 0.5, 0.5),
+        CODE(1, 4, 2.5, 1.12, 1),
+        FAR_FROM_ZERO(99, 101, 100, 0.58, 1),
+        RARE(0, 1, 0.06, 0.24, 0.06);
+
+        final double low;
+        final double high;
+        final double mean;
+        final double deviation;
+        final double filled;
+
+        Kind(double low, double high, double mean, double deviation, double filled) {
+            this.low = low;
+            this.high = high;
+            this.mean = mean;
+            this.deviation = deviation;
+            this.filled = filled;
+        }
+
+        double draw(SplittableRandom random) {
+            return switch (this) {
+                case SIGNED, FAR_FROM_ZERO -> random.nextDouble(low, high);
+                case FLAG, RARE -> random.nextDouble() < filled ? 1 : 0;
+                case CODE -> random.nextInt(4) + 1;
+            };
+        }
+    }
 
     private final Holding holding;
     private final MemorySegment cells;
 
-    MadeUpTable(String name, int cols, Path folder) {
+    /** A table of one column holds labels. */
+    MadeUpTable(String name, int rows, int cols) {
         List<String> columns =
                 IntStream.range(0, cols).mapToObj(col -> "c" + col).toList();
-        holding = new Holding(new SiteId("nobody"), new DatasetName(name), columns, ROWS, 0, KeyDigest.EMPTY);
+        holding = new Holding(new SiteId("nobody"), new DatasetName(name), columns, rows, 0, KeyDigest.EMPTY);
         SplittableRandom random = new SplittableRandom(cols);
-        double[] values = new double[ROWS * cols];
-        Arrays.setAll(values, cell -> flag(cell % cols) ? random.nextInt(4) / 3 : random.nextDouble(-1, 1));
-        cells = mapped(values, folder.resolve(name));
+        double[] values = new double[rows * cols];
+        Arrays.setAll(values, cell -> kindOf(cell % cols).draw(random));
+        // The class of segment that stored tables have: code compiled for another is thrown away at the first job.
+        cells = Arena.ofAuto().allocateFrom(ValueLayout.JAVA_DOUBLE, values).asReadOnly();
     }
 
-    /** Mapped as real tables are: code compiled for another kind of memory would be thrown away at the first job. */
-    private static MemorySegment mapped(double[] values, Path file) {
-        try (FileChannel channel = FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
-            ByteBuffer bytes = ByteBuffer.allocate(values.length * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-            bytes.asDoubleBuffer().put(values);
-            while (bytes.hasRemaining()) {
-                channel.write(bytes);
-            }
-            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private Kind kindOf(int col) {
+        if (holding.columns().size() == 1) {
+            return Kind.FLAG;
         }
-    }
-
-    private static boolean flag(int col) {
-        return col % 8 == 0;
+        return switch (RUN - col % RUN) {
+            case 4 -> Kind.FLAG;
+            case 3 -> Kind.CODE;
+            case 2 -> Kind.FAR_FROM_ZERO;
+            case 1 -> Kind.RARE;
+            default -> Kind.SIGNED;
+        };
     }
 
     RowExpr source() {
@@ -78,8 +96,8 @@ final class MadeUpTable implements Table {
     /** As expected rather than as counted, since no answer is used. */
     @Override
     public ColumnStatistics statistics(int column) {
-        return flag(column)
-                ? new ColumnStatistics(0, 1, 0.25, 0.43, ROWS / 4, 0)
-                : new ColumnStatistics(-1, 1, 0, 0.58, ROWS, 0);
+        Kind kind = kindOf(column);
+        return new ColumnStatistics(
+                kind.low, kind.high, kind.mean, kind.deviation, (long) (kind.filled * (double) rows()), 0);
     }
 }

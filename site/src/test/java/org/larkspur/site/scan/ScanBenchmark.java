@@ -54,7 +54,7 @@ public final class ScanBenchmark {
 
     public static void main(String[] args) throws IOException, InterruptedException {
         int[] given = Arrays.stream(args).mapToInt(Integer::parseInt).toArray();
-        WarmUp.run(Files.createTempDirectory("spill"));
+        WarmUp.run(Files.createTempDirectory("spill"), () -> false);
         System.out.printf("warmed up in %.1f processor seconds%n", processorSeconds());
         new ScanBenchmark(given[0], given[1]).run(given[2], given[3], given[4]);
     }

@@ -3,14 +3,25 @@ package org.larkspur.site.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.site.gate.Cleared;
+import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.scan.Evaluator;
 
 class WarmUpTest {
     /** A refusal would cut the work short, and leave the code cold. */
     @Test
-    void everyFragmentRunsToItsEnd(@TempDir Path folder) {
-        assertThat(WarmUp.run(folder)).isNotEmpty().hasOnlyElementsOfType(Cleared.class);
+    void everyFragmentRunsToItsEnd(@TempDir Path folder) throws InterruptedException {
+        List<Verdict> verdicts = new ArrayList<>();
+        try (Evaluator evaluator = new Evaluator(2, 1 << 20, folder)) {
+            WarmUp warmUp = new WarmUp(evaluator, () -> false);
+            for (WarmUp.Plan plan : WarmUp.PLANS) {
+                warmUp.follow(new WarmUp.Plan(1, 3, plan.rows(), plan.cols()), verdicts::add);
+            }
+        }
+        assertThat(verdicts).isNotEmpty().hasOnlyElementsOfType(Cleared.class);
     }
 }
