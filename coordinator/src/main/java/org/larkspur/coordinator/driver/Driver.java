@@ -5,11 +5,8 @@ import java.util.function.Consumer;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
-import org.larkspur.algebra.catalog.SiteRates;
-import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.convoy.Convoys;
 import org.larkspur.coordinator.convoy.Timetable;
 import org.larkspur.coordinator.federation.Consortium;
@@ -19,13 +16,10 @@ import org.larkspur.planner.Caution;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Planner;
-import org.larkspur.planner.cost.Conditions;
-import org.larkspur.planner.masked.MaskedProduct;
 
 /** Runs scripts over the consortium, and returns a result only if its accuracy can be vouched for. */
 public final class Driver implements Engine {
     private final Consortium consortium;
-    private final Conditions conditions;
     private final Convoys convoys;
     private final Combine combine = new Combine();
     private final Rehearsed rehearsed = new Rehearsed();
@@ -37,28 +31,12 @@ public final class Driver implements Engine {
     public Driver(Consortium consortium, Timetable timetable) {
         this.consortium = consortium;
         this.convoys = new Convoys(consortium, timetable);
-        this.conditions = new Conditions() {
-            @Override
-            public SiteRates rates(SiteId site) {
-                return consortium.rates(site);
-            }
-
-            @Override
-            public boolean shares(Fragment.Moments moments) {
-                return consortium.shares(moments);
-            }
-
-            @Override
-            public boolean holds(MaskedProduct product) {
-                return consortium.holds(product);
-            }
-        };
     }
 
     @Override
     public Explanation explain(Submission submission, RunOptions options) {
         Script script = Script.compile(submission.script());
-        Planner planner = new Planner(script, submission.args(), consortium.catalog(), conditions);
+        Planner planner = new Planner(script, submission.args(), consortium.catalog(), consortium);
         Explanation explanation = planner.explain(Forcing.parse(options.force()));
         rehearsed.keep(submission, planner);
         return explanation;
@@ -72,7 +50,7 @@ public final class Driver implements Engine {
         Set<DatasetName> datasets = script.datasets(submission.args(), consortium.catalog());
         try (Federation federation = convoys.escort(consortium.open(attempt, submission, datasets))) {
             onPinned.accept(federation);
-            Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
+            Planner planner = new Planner(script, submission.args(), federation.catalog(), consortium);
             rehearsed.take(submission).ifPresent(planner::learnFrom);
             JobResult result;
             try {
