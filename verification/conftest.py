@@ -3,7 +3,7 @@ import os
 # The references are many small products, which a pool of BLAS threads only slows.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
 
-LANES = ["consortium", "accuracy", "small", "others"]
+LANES = ["consortium", "accuracy", "small", "processes", "others"]
 
 
 def pytest_addoption(parser):
@@ -25,6 +25,6 @@ def lane_of(test) -> str:
     """Tests that share a cluster share a lane, so that it is started once."""
     if test.path.name == "test_accuracy.py":
         return "accuracy"
-    if "book" in test.fixturenames:
-        return "consortium"
-    return "small" if "small" in test.fixturenames else "others"
+    if test.path.name in ("test_cluster.py", "test_deployment.py"):
+        return "processes"
+    return next((cluster for cluster in ("consortium", "small") if cluster in test.fixturenames), "others")
