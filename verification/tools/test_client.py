@@ -57,7 +57,7 @@ def test_results_are_arrays_without_pandas(client, monkeypatch):
     monkeypatch.setitem(sys.modules, "pandas", None)
     means = result.frame("means", index=LOANS.columns, columns=["mean"])
     assert isinstance(means, np.ndarray)
-    heading, *lines = map(str.split, str(means).splitlines())
+    heading, *lines = (line.rsplit(maxsplit=1) for line in str(means).splitlines())
     assert heading == ["mean"]
     assert {name: float(value) for name, value in lines} == pytest.approx(dict(LOANS.mean()), rel=1e-5)
     assert "mean" not in str(means[:2])
