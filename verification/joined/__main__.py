@@ -1,11 +1,8 @@
 """Fits joined models on a fresh cluster whose sites opt in, and times each against the wire time of its masked bytes."""
 
-import argparse
 import sys
-import tempfile
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 
@@ -15,6 +12,7 @@ from ..benchmark.mixes import mix
 from ..harness.cluster import Cluster, eventually, running_cluster
 from ..harness.data import LoanData
 from ..harness.error import TOLERANCE, worst_error
+from ..harness.measurement import loans_and_scratch, measurement_parser
 from .scripts import PCA, cg
 
 PARTNERS = ("bureau", "telco", "payroll")
@@ -107,17 +105,14 @@ def disturb_burst(cluster: Cluster, columns: int, jobs: int, iterations: int) ->
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python3 -m verification.joined", description=__doc__)
-    parser.add_argument("--rows", type=int, default=2_100_000)
+    parser = measurement_parser("joined", __doc__)
     parser.add_argument("--columns", type=int, default=360, help="of the lenders' 400")
     parser.add_argument("--jobs", type=int, default=200, help="in the burst; 0 leaves it out")
     parser.add_argument("--iterations", type=int, default=300, help="of each logistic job in the burst")
-    parser.add_argument("--data", type=Path, metavar="FOLDER", help="keep the data there, as `larkspur bench` does")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="larkspur-joined-") as scratch:
-        data = LoanData.generate(options.data or Path(scratch) / "data", options.rows, 1)
+    with loans_and_scratch(options) as (data, scratch):
         pooled = Pooled(data, options.columns)
-        with running_cluster(Path(scratch) / "run", data.sites, allow_masked_joins=True) as cluster:
+        with running_cluster(scratch / "run", data.sites, allow_masked_joins=True) as cluster:
             sound = fit_models(cluster, pooled)
             if options.jobs:
                 sound &= disturb_burst(cluster, options.columns, options.jobs, options.iterations)

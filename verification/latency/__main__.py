@@ -8,8 +8,6 @@ the pooled matrix, since all the sites share this machine's cores.
 import argparse
 import statistics
 import sys
-import tempfile
-from pathlib import Path
 
 from ..benchmark.jobs import Job, Logistic, Pca, Ridge
 from ..benchmark.mixes import mix
@@ -17,8 +15,8 @@ from ..benchmark.pooled import pooled_batch
 from ..benchmark.scripts import submission
 from ..harness.api import Api
 from ..harness.cluster import running_cluster
-from ..harness.data import LoanData
 from ..harness.error import TOLERANCE, worst_error
+from ..harness.measurement import loans_and_scratch, measurement_parser
 
 ROUND_TRIP = 0.08
 MOST_ROUND_TRIPS = 10
@@ -27,13 +25,10 @@ TIMED_FITS = 10
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m verification.latency", description=__doc__)
-    parser.add_argument("--rows", type=int, default=2_100_000)
-    parser.add_argument("--seed", type=int, default=1)
+    parser = measurement_parser("latency", __doc__)
     parser.add_argument("--iterations", type=int, default=300)
     parser.add_argument("--repeats", type=int, default=3, help="logistic jobs")
     parser.add_argument("--coordinators", type=int, default=3)
-    parser.add_argument("--data", type=Path, metavar="FOLDER", help="keep the data there, and reuse it")
     return parser.parse_args()
 
 
@@ -59,11 +54,10 @@ def main() -> None:
     options = parse_options()
     kinds = jobs_on_all_rows(options)
     jobs = [job for kind in kinds for job in kind]
-    with tempfile.TemporaryDirectory(prefix="larkspur-latency-") as scratch:
-        data = LoanData.generate(options.data or Path(scratch, "data"), options.rows, options.seed)
+    with loans_and_scratch(options) as (data, scratch):
         pooled = pooled_batch(data, jobs, reuse=False)
         answers = dict(zip(jobs, pooled.answers))
-        with running_cluster(Path(scratch, "run"), data.sites, coordinators=options.coordinators) as cluster:
+        with running_cluster(scratch / "run", data.sites, coordinators=options.coordinators) as cluster:
             with cluster.analyst() as api:
                 ridge, pca, logistic = ([seconds_of(api, job, answers[job]) for job in kind] for kind in kinds)
 

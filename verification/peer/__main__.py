@@ -8,7 +8,6 @@ import os
 import re
 import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -23,6 +22,7 @@ from ..harness import systemds
 from ..harness.command import ROOT
 from ..harness.data import LoanData
 from ..harness.error import TOLERANCE, worst_error
+from ..harness.measurement import loans_and_scratch, measurement_parser
 from .tuned import tuned_script
 from .workers import Workers, shaper_command
 
@@ -41,17 +41,14 @@ class Run:
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m verification.peer", description=__doc__)
+    parser = measurement_parser("peer", __doc__)
     add = parser.add_argument
-    add("--rows", type=int, default=2_100_000)
-    add("--seed", type=int, default=1)
     add("--iterations", type=int, default=300)
     add("--jobs", type=int, nargs="+", default=[20, 40], help="it stops after a burst that does not finish")
     add("--scripts", choices=SCRIPTS, nargs="+", default=["gathering", "resident"], help="the best one counts")
     add("--timeout", type=float, default=900, metavar="SECONDS", help="for each burst")
     add("--memory", type=float, default=0.6, metavar="SHARE", help="of the machine's, for the workers' heaps")
     add("--worker-options", default="", metavar="TEXT", help="as in --worker-options='-lineage reuse_full'")
-    add("--data", type=Path, metavar="FOLDER", help="keep the data there, and reuse it")
     add("--dir", type=Path, metavar="RUN", help="work in this new folder, and keep the scripts and logs")
     return parser.parse_args()
 
@@ -129,10 +126,9 @@ def main() -> None:
     if not systemds.java_17():
         sys.exit("SystemDS needs Java 17: set JAVA_17_HOME")
     enter_private_network()
-    with tempfile.TemporaryDirectory(prefix="larkspur-peer-") as scratch:
-        folder = (options.dir or Path(scratch, "run")).resolve()
+    with loans_and_scratch(options) as (data, scratch):
+        folder = (options.dir or scratch / "run").resolve()
         folder.mkdir(parents=True)
-        data = LoanData.generate(options.data or Path(scratch, "data"), options.rows, options.seed)
         workers = Workers.prepare(
             data, folder, sorted({name for each in options.scripts for name in datasets_of(each)})
         )

@@ -1,36 +1,30 @@
 """Runs the models, round trips, traffic and errors of single jobs on 17 sites, and prints each figure."""
 
-import argparse
 import shutil
 import sys
-import tempfile
 from itertools import chain
-from pathlib import Path
 
 from ..harness.cluster import running_cluster
 from ..harness.data import LoanData
+from ..harness.measurement import loans_and_scratch, measurement_parser
 from . import claims
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python3 -m verification.standin", description=__doc__)
-    parser.add_argument("--rows", type=int, default=2_100_000)
-    parser.add_argument("--seed", type=int, default=1)
+    parser = measurement_parser("standin", __doc__)
     parser.add_argument("--rtt-ms", type=float, default=80)
-    parser.add_argument("--data", type=Path, metavar="FOLDER", help="keep the data there, and reuse it")
     options = parser.parse_args()
 
     missed = []
     print("| Claim | Seen | Holds |\n|---|---|---|")
-    with tempfile.TemporaryDirectory(prefix="larkspur-standin-") as scratch:
-        small = Path(scratch, "third")
+    with loans_and_scratch(options) as (book, scratch):
+        small = scratch / "third"
         third = LoanData.generate(small / "data", options.rows // 3, options.seed)
         with running_cluster(small / "run", third.sites, rtt_ms=options.rtt_ms) as cluster:
             few = claims.bytes_sent(cluster)
         shutil.rmtree(small)
 
-        book = LoanData.generate(options.data or Path(scratch, "data"), options.rows, options.seed)
-        with running_cluster(Path(scratch, "run"), book.sites, rtt_ms=options.rtt_ms) as cluster:
+        with running_cluster(scratch / "run", book.sites, rtt_ms=options.rtt_ms) as cluster:
             for figure in chain(
                 claims.traffic(few, claims.bytes_sent(cluster)),
                 claims.round_trips(cluster),
