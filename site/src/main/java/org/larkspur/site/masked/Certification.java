@@ -2,6 +2,7 @@ package org.larkspur.site.masked;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -27,7 +28,10 @@ final class Certification {
         this.assignment = assignment;
         this.shape = assignment.shape();
         this.pivoted = Survey.of(operand, shape, rules, courtesy);
-        this.raw = operand.pivoted() ? Survey.of(operand.raw(), shape, rules, courtesy) : pivoted;
+        Operand unshifted = operand.raw();
+        this.raw = Arrays.equals(unshifted.pivots(), operand.pivots())
+                ? pivoted
+                : Survey.of(unshifted, shape, rules, courtesy);
     }
 
     int[] exponents() {

@@ -1,16 +1,21 @@
 package org.larkspur.site.masked;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.masked.FixedPoint;
+import org.larkspur.site.scan.ColumnView;
 import org.larkspur.site.scan.RowCursor;
 
 /**
@@ -26,12 +31,28 @@ record Operand(Function<List<RowExpr>, RowCursor> range, Fragment.Moments side, 
         return pivots.length + 1;
     }
 
-    boolean pivoted() {
-        return Arrays.stream(pivots).anyMatch(pivot -> pivot != 0);
+    /** The datasets' own columns: without the pivots, and without any shift that the coordinator has put on them. */
+    Operand raw() {
+        List<RowExpr> parts = new ArrayList<>();
+        Deque<RowExpr> open = new ArrayDeque<>(List.of(side.left()));
+        while (!open.isEmpty()) {
+            RowExpr part = open.pop();
+            if (part.op() instanceof RowOp.Concat) {
+                part.inputs().reversed().forEach(open::push);
+            } else {
+                parts.add(part);
+            }
+        }
+        return new Operand(
+                range, side, parts.stream().flatMapToDouble(Operand::offsetsOf).toArray());
     }
 
-    Operand raw() {
-        return new Operand(range, side, new double[pivots.length]);
+    /** What each column holds where the dataset holds a zero. */
+    private static DoubleStream offsetsOf(RowExpr part) {
+        Optional<ColumnView> view = ColumnView.of(part).filter(ColumnView::shifted);
+        return IntStream.range(0, part.cols())
+                .mapToDouble(col ->
+                        view.map(it -> 0 - it.shifts()[col] * it.scales()[col]).orElse(0.0));
     }
 
     Reader read() {

@@ -37,6 +37,7 @@ final class Switchboard implements AutoCloseable {
     private final Map<SiteId, InetSocketAddress> partners;
     private final Predicate<SiteId> welcome;
     private final Optional<ServerSocket> port;
+    private final Lobby lobby = new Lobby(MOST_RINGING);
     private final Semaphore ringing = new Semaphore(MOST_RINGING);
     private final Map<Extension, Call> onHold = new HashMap<>();
 
@@ -103,11 +104,8 @@ final class Switchboard implements AutoCloseable {
         while (!server.isClosed()) {
             try {
                 Socket socket = server.accept();
-                if (ringing.tryAcquire()) {
-                    Thread.ofPlatform().name("masked-call").daemon().start(() -> answer(socket));
-                } else {
-                    hangUp(socket);
-                }
+                lobby.enter(socket);
+                Thread.ofVirtual().name("masked-call").start(() -> answer(socket));
             } catch (IOException e) {
                 LOG.debug("A call was not accepted", e);
             }
@@ -117,14 +115,7 @@ final class Switchboard implements AutoCloseable {
     private void answer(Socket socket) {
         boolean putThrough = false;
         try {
-            socket.setSoTimeout(RINGING_MILLIS);
-            PeerLine line = new PeerLine(socket, tls, false);
-            if (!welcome.test(line.peer())) {
-                throw new IOException("the policy does not allow masked exchange with " + line.peer());
-            }
-            Call call = new Call(line, line.readFrame(PeerWire.OptIn.getDefaultInstance()));
-            socket.setSoTimeout(0);
-            putThrough = hold(new Extension(line.peer(), call.optIn().getStamp()), call);
+            putThrough = putThrough(identify(socket), socket);
         } catch (IOException | IllegalArgumentException e) {
             LOG.info("Turned a caller away: {}", e.getMessage());
         } catch (InterruptedException e) {
@@ -133,6 +124,31 @@ final class Switchboard implements AutoCloseable {
             if (!putThrough) {
                 hangUp(socket);
             }
+        }
+    }
+
+    private PeerLine identify(Socket socket) throws IOException {
+        try {
+            socket.setSoTimeout(RINGING_MILLIS);
+            PeerLine line = new PeerLine(socket, tls, false);
+            if (!welcome.test(line.peer())) {
+                throw new IOException("the policy does not allow masked exchange with " + line.peer());
+            }
+            return line;
+        } finally {
+            lobby.leave(socket);
+        }
+    }
+
+    private boolean putThrough(PeerLine line, Socket socket) throws IOException, InterruptedException {
+        if (!ringing.tryAcquire()) {
+            return false;
+        }
+        try {
+            Call call = new Call(line, line.readFrame(PeerWire.OptIn.getDefaultInstance()));
+            socket.setSoTimeout(0);
+            return hold(new Extension(line.peer(), call.optIn().getStamp()), call);
+        } finally {
             ringing.release();
         }
     }

@@ -7,8 +7,11 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Refusal;
@@ -32,6 +36,7 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.RingProduct;
 import org.larkspur.protocol.Wire;
@@ -43,6 +48,7 @@ import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
 import org.larkspur.site.scan.Declined;
+import org.larkspur.site.scan.Lender;
 
 /** Two real sites over real TLS, under a coordinator that the test plays, and that does not always behave. */
 @Timeout(120)
@@ -65,6 +71,7 @@ class ExchangeTest {
     private Party lender;
     private Party partner;
     private Tap tap;
+    private InetSocketAddress port;
     private int tries;
 
     private record Try(
@@ -184,13 +191,51 @@ class ExchangeTest {
         assertThat(tap.toCaller.size()).isZero();
     }
 
+    /** The two sparse columns share three rows. Shifted by a little, they look dense and get no pivot. */
+    @Test
+    void aShiftDoesNotMakeSparseColumnsDense() throws Exception {
+        int start = FIRST_ROW + ROWS / 3 - 3;
+        start(
+                AUTHORITY.issueToSite("partner"),
+                AUTHORITY.issueToSite("lender"),
+                Lender.table(ROWS, 4, (row, _) -> row < ROWS / 3 ? 1 : 0),
+                Lender.table(Z.rows(), 3, (row, _) -> row >= start && row < start + ROWS / 3 ? 1 : 0));
+        for (Party party : List.of(lender, partner)) {
+            RowExpr shifted = Lender.zip(party.side.left(), BinaryOp.ADD, 0.5);
+            party.bring(shifted);
+        }
+        Try forged = begin(FIRST_ROW, seed(1), seed(2));
+
+        assertThat(forged.lenders).failsWithin(Duration.ofMinutes(1));
+        assertThat(refusalOf(forged.lenders)).isEqualTo(Refusal.UNCERTIFIED_CELL);
+        assertThat(lender.logText() + partner.logText()).doesNotContain("\"masked\"");
+    }
+
+    @Test
+    void strangersWhoCrowdThePortKeepNoLenderOut() throws Exception {
+        start(AUTHORITY.issueToSite("partner"), AUTHORITY.issueToSite("lender"));
+        List<Socket> strangers = new ArrayList<>();
+        try {
+            for (int i = 0; i < 200; i++) {
+                strangers.add(new Socket(port.getHostString(), port.getPort()));
+            }
+            assertThat(begin(FIRST_ROW, seed(1), seed(2)).lenders).succeedsWithin(Duration.ofMinutes(1));
+        } finally {
+            strangers.forEach(Switchboard::hangUp);
+        }
+    }
+
     private void start(Credentials tapAsHost, Credentials tapAsCaller) throws Exception {
+        start(tapAsHost, tapAsCaller, X, Z);
+    }
+
+    private void start(Credentials tapAsHost, Credentials tapAsCaller, Matrix x, Matrix z) throws Exception {
         SiteId host = new SiteId("partner");
-        InetSocketAddress port = Tap.freeAddress();
-        partner = new Party(root, AUTHORITY.issueToSite("partner"), Map.of(host, port), Z, row -> 3 * row);
+        port = Tap.freeAddress();
+        partner = new Party(root, AUTHORITY.issueToSite("partner"), Map.of(host, port), z, row -> 3 * row);
         tap = new Tap(tapAsHost, tapAsCaller, port);
         lender = new Party(
-                root, AUTHORITY.issueToSite("lender"), Map.of(host, tap.address()), X, row -> 3 * (FIRST_ROW + row));
+                root, AUTHORITY.issueToSite("lender"), Map.of(host, tap.address()), x, row -> 3 * (FIRST_ROW + row));
     }
 
     private Try begin(long firstRow, ByteString lendersSeed, ByteString partnersSeed) {

@@ -42,7 +42,7 @@ final class Party implements AutoCloseable {
     static final AnalystId ADA = new AnalystId("ada");
 
     final SiteId id;
-    final Fragment.Moments side;
+    Fragment.Moments side;
     final MaskedJoins joins;
     private final Path root;
     private final SiteStore store;
@@ -73,6 +73,10 @@ final class Party implements AutoCloseable {
 
     void exchangeWith(String... peers) throws IOException {
         SitePolicy.OPEN.withMaskedJoins(Set.of(peers)).write(root.resolve("policy.json"));
+    }
+
+    void bring(RowExpr columns) {
+        side = new Fragment.Moments(side.cohort(), columns, RowExpr.ONE, RowExpr.ONE);
     }
 
     DataVersion version() {
