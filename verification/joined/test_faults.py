@@ -1,5 +1,6 @@
 """Masked products while nodes fail. The links are slow, so that a build is under way for some seconds."""
 
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,6 +8,7 @@ import numpy as np
 import pytest
 
 from ..harness.cluster import eventually
+from ..privacy.tap import node_folder
 from ..tests import expect
 from .consortium import DENSE, READ, U, Z, joined_cluster, masked_lines
 
@@ -74,3 +76,20 @@ def test_products_outlive_the_coordinator(joined):
 
     expect.matches(joined.run(script, {}), s=DENSE.T @ Z)
     assert len(masked_lines(joined)) == sent
+
+
+def test_a_build_goes_on_when_the_analyst_who_began_it_is_shut_out(joined):
+    script, answer = wide_product(6)
+    policy = node_folder(joined, "north") / "policy.json"
+    terms = policy.read_text()
+    with joined.analyst(1) as one, joined.analyst(2) as other:
+        first = one.submit(script, {}).body["id"]
+        eventually(lambda: "masked" in (one.job(first).get("waiting_for") or ""), 60, "the build")
+        second = other.submit(script, {}).body["id"]
+        eventually(lambda: "masked" in (other.job(second).get("waiting_for") or ""), 60, "the second job to wait")
+        try:
+            policy.write_text(json.dumps(json.loads(terms) | {"analysts": ["analyst-002"]}))
+            assert one.wait(first)["error"]["code"] == "POLICY_DENIED"
+            assert np.allclose(other.outputs(other.wait(second))["s"], answer, rtol=1e-9)
+        finally:
+            policy.write_text(terms)

@@ -11,13 +11,16 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
@@ -51,8 +54,21 @@ final class MaskedBuilds {
 
     private static final class Build {
         final CompletableFuture<MaskedBuild.Outcome> outcome = new CompletableFuture<>();
+        final AnalystId analyst;
         Thread thread;
         int waiters;
+
+        Build(AnalystId analyst) {
+            this.analyst = analyst;
+        }
+
+        /** A site that shuts out the analyst who began the build has said nothing of the others who wait for it. */
+        boolean wasDeniedToOtherThan(AnalystId waiter) {
+            return !waiter.equals(analyst)
+                    && outcome.state() == Future.State.SUCCESS
+                    && outcome.resultNow() instanceof MaskedBuild.Refused(SiteId _, Refusal refusal)
+                    && refusal == Refusal.NOT_ADMITTED;
+        }
     }
 
     private final Hub hub;
@@ -97,11 +113,12 @@ final class MaskedBuilds {
         Map<Pairing, Build> open = new HashMap<>();
         BlockingQueue<Pairing> ended = new LinkedBlockingQueue<>();
         try {
-            for (Pairing pairing : largestFirst(products)) {
+            Consumer<Pairing> follow = pairing -> {
                 Build build = join(pairing, attempt, analyst);
                 open.put(pairing, build);
                 build.outcome.whenComplete((_, _) -> ended.add(pairing));
-            }
+            };
+            largestFirst(products).forEach(follow);
             meanwhile.run();
             while (!open.isEmpty()) {
                 waiting.put(
@@ -109,7 +126,10 @@ final class MaskedBuilds {
                         "masked products, of which %d of %d are built"
                                 .formatted(outcomes.size(), outcomes.size() + open.size()));
                 Pairing pairing = ended.take();
-                if (open.containsKey(pairing)) {
+                if (open.containsKey(pairing) && open.get(pairing).wasDeniedToOtherThan(analyst)) {
+                    leave(pairing, open.remove(pairing));
+                    follow.accept(pairing);
+                } else if (open.containsKey(pairing)) {
                     MaskedBuild.Outcome outcome = outcomeOf(open.get(pairing));
                     outcomes.put(pairing, outcome);
                     products.stream()
@@ -137,7 +157,9 @@ final class MaskedBuilds {
 
     private synchronized Build join(Pairing pairing, AttemptId attempt, AnalystId analyst) {
         Lineage name = pairing.name();
-        Build build = builds.containsKey(name) ? builds.get(name) : new Build();
+        Build build = Optional.ofNullable(builds.get(name))
+                .filter(known -> !known.wasDeniedToOtherThan(analyst))
+                .orElseGet(() -> new Build(analyst));
         if (build.waiters == 0) {
             if (builds.size() >= MOST_BUILDS) {
                 throw new LarkspurException(
@@ -159,7 +181,7 @@ final class MaskedBuilds {
 
     private synchronized void leave(Pairing pairing, Build build) {
         if (--build.waiters == 0) {
-            builds.remove(pairing.name());
+            builds.remove(pairing.name(), build);
             if (!build.outcome.isDone()) {
                 build.thread.interrupt();
             }
