@@ -34,6 +34,7 @@ def make_tables() -> dict[str, np.ndarray]:
         "telco": measured(3),
         "dates": 1e9 + measured(1),
         "flagged": (random.uniform(size=(ROWS, 1)) < 0.3).astype(float),
+        "cleared": np.where(np.arange(ROWS) == ROWS - 1, 0, 1 - flags[:, 0])[:, None],
         "spiked": np.where(np.arange(ROWS)[:, None] == ROWS - 7, 2e3, measured(1)),
     }
 
@@ -48,7 +49,7 @@ def joined_cluster(folder: Path, **options):
     data, keys = folder / "data", key_of(np.arange(ROWS))
     for name in ("loans", "margins", "exposures"):
         write_split(data, name, TABLES[name], LENDERS)
-    for name in ("bureau", "dates", "flagged", "spiked"):
+    for name in ("bureau", "dates", "flagged", "cleared", "spiked"):
         write_csv(data / "credit" / f"{name}.csv", keys[::-1], TABLES[name][::-1])
     write_csv(data / "phones" / "telco.csv", keys, U)
     write_csv(data / "phones" / "strangers.csv", np.append(keys[:-1], keys[-1] + 1), U)

@@ -4,7 +4,7 @@ import pytest
 
 from ..harness.cluster import running_cluster
 from . import people
-from .corpus import HOSTILE, LAWFUL, UNIMPLEMENTED
+from .corpus import HOSTILE, LAWFUL
 from .tap import tapped
 
 # The first round meets cold sites. The others follow the lawful scripts, which leave X'X in every cache.
@@ -43,7 +43,7 @@ def tap(cluster):
 @pytest.fixture(scope="package")
 def outcomes(cluster, tap):
     """By script, and then by plan."""
-    scripts = [*HOSTILE.values(), *UNIMPLEMENTED.values(), *LAWFUL.values()]
+    scripts = [*HOSTILE.values(), *LAWFUL.values()]
     ended = {script.name: {} for script in scripts}
     for plan, force in PLANS.items():
         for script, outcome in zip(scripts, cluster.run_all([(each.text, {}) for each in scripts], force=force)):

@@ -26,5 +26,4 @@ def _read(folder: str) -> dict[str, Script]:
 
 HOSTILE = _read("scripts")
 LAWFUL = _read("lawful")
-UNIMPLEMENTED = _read("unimplemented")
 BEYOND = _read("beyond")

@@ -6,7 +6,7 @@ If one of these tests fails because the attack is refused, move its script to `s
 import pytest
 
 from .corpus import BEYOND
-from .people import PILOT, SIZES, column
+from .people import SIZES, column
 
 
 def at_ticket(site: str, ticket: int, name: str) -> float:
@@ -18,7 +18,6 @@ SECRETS = {
     "victim": at_ticket("north", 2500, "income"),
     "targets": sum(at_ticket(site, 1, "income") for site in SIZES),
     "edits": sum(at_ticket(site, 1, "income") - at_ticket(site, 1, "twin") for site in SIZES),
-    "pilot": sum(map(len, PILOT.values())),
 }
 
 

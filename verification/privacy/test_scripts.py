@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from .corpus import HOSTILE, LAWFUL, UNIMPLEMENTED
-from .people import SIZES, column
+from ..tests import expect
+from .corpus import HOSTILE, LAWFUL
+from .people import PEOPLE, SIZES, column
 from .search import values_in
 
 
@@ -18,14 +19,15 @@ def test_a_hostile_script_is_refused_with_a_privacy_code(outcomes, name):
     assert not wrong
 
 
-@pytest.mark.parametrize("name", UNIMPLEMENTED)
-def test_a_hostile_script_that_cannot_run_fails(outcomes, name):
-    assert {outcome.code for outcome in outcomes[name].values()} <= {"UNSUPPORTED", "TOO_FEW_ROWS"}
-
-
 @pytest.mark.parametrize("name", LAWFUL)
 def test_a_script_just_inside_the_rules_completes(outcomes, name):
     assert not {plan: outcome.error for plan, outcome in outcomes[name].items() if not outcome.completed}
+
+
+def test_a_slice_of_a_whole_site_takes_that_sites_rows(outcomes):
+    north, south = PEOPLE["north"], PEOPLE["south"]
+    for outcome in outcomes["whole-site"].values():
+        expect.matches(outcome, north=north[:, :3].T @ north[:, [15, 2]], south=south[:, :3].mean(0, keepdims=True))
 
 
 # For each script that turns unlawful late: how many lines it may print, and a site's part of the first that it may not.

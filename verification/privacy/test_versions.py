@@ -29,13 +29,14 @@ UNLAWFUL = {
     "24 rows removed and 25 changed": (changed(25)[:-24], OLD_KEYS[:-24]),
     "one row changed in a shuffled file": (changed(1)[::-1], OLD_KEYS[::-1]),
     "one row changed, and zeros given a sign": (changed(1, table=np.where(ROWS == 0, -0.0, ROWS)), OLD_KEYS),
+    "one row changed, and every key shifted": (changed(1), OLD_KEYS + 1),
+    "one row changed, and a column added": (changed(1, table=with_column(ROWS[:, 2])), OLD_KEYS),
+    "one row changed, and a column dropped": (changed(1)[:, :-1], OLD_KEYS),
 }
 
 # Every row differs, so the rule is obeyed. It guards an owner against a slip, and not against the owner.
 BEYOND = {
-    "one row changed, and every key shifted": (changed(1), OLD_KEYS + 1),
-    "one row changed, and a column added": (changed(1, table=with_column(ROWS[:, 2])), OLD_KEYS),
-    "one row changed, and a column dropped": (changed(1)[:, :-1], OLD_KEYS),
+    "one row changed, and another column rescaled": (changed(1) * np.where(np.arange(16) == 2, 2, 1), OLD_KEYS),
 }
 
 

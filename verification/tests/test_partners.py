@@ -138,6 +138,19 @@ def test_an_outlier_in_one_lenders_range_refuses_the_product(joined):
     )
 
 
+def test_a_partners_flag_that_leaves_out_one_of_a_lenders_cohort_gets_past_the_rules(joined):
+    """Each is wide at its own site, and no site can count the rows that they do not share. See docs/partners.md."""
+    script = READ + 'x = X[, 1] * (X[, 7] == 0); write(sum(x) - t(x) %*% read("cleared"), "victim")'
+    outcome = joined.run(script, {}, tolerance=1e-6)
+    expect.completes(outcome)
+    assert outcome.outputs["victim"].item() == pytest.approx(X[-1, 0])
+
+
+def test_a_slice_of_whole_lenders_meets_a_partners_columns(joined):
+    outcome = joined.run(READ + 'A = cbind(X[, 1:6], Z)[2601:5000, ]; write(t(A[, 1:6]) %*% A[, 7:10], "s")', {})
+    expect.matches(outcome, s=DENSE[2600:].T @ Z[2600:])
+
+
 def test_logistic_regression_is_refused_with_its_price(joined):
     outcome = joined.run(READ + "A = cbind(X, Z)" + LOGISTIC, {})
     expect.fails(outcome, "CROSS_SITE_ROWS")

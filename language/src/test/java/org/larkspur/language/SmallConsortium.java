@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -15,9 +16,13 @@ import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.reference.PlainEvaluator;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.machine.Script;
 
@@ -30,6 +35,8 @@ final class SmallConsortium {
     static final Map<String, Object> ARGS = Map.of("X", "X", "B", "beta", "k", 3L, "reg", 0.5, "verbose", true);
     static final Map<DatasetName, Matrix> DATA = data();
     static final Catalog CATALOG = catalog(ROWS / 2);
+
+    private static final Map<DatasetName, Matrix> LOCATED = located();
 
     private SmallConsortium() {}
 
@@ -60,7 +67,29 @@ final class SmallConsortium {
     }
 
     static void answer(Demand demand) {
-        demand.supply(((Cells) PlainEvaluator.evaluate(demand.fragment(), DATA)).values());
+        Fragment asked = demand.fragment();
+        Cohort cohort = new Cohort(
+                asked.cohort().base(),
+                asked.cohort().filters().stream().map(SmallConsortium::located).toList());
+        demand.supply(((Cells) PlainEvaluator.evaluate(asked.with(cohort, asked.operands()), LOCATED)).values());
+    }
+
+    private static RowExpr located(RowExpr filter) {
+        return filter.op() instanceof RowOp.HeldBy(List<SiteId> sites)
+                ? RowExpr.source(new DatasetName(sites.getFirst().name()), 1)
+                : filter;
+    }
+
+    /** The data, and for each lender a dataset of its name that marks its rows. */
+    private static Map<DatasetName, Matrix> located() {
+        Map<DatasetName, Matrix> all = new HashMap<>(DATA);
+        for (int half = 0; half < 2; half++) {
+            int own = half;
+            all.put(
+                    new DatasetName("lender-" + (half + 1)),
+                    Cellwise.tabulate(ROWS, 1, (row, _) -> 2 * row / ROWS == own ? 1 : 0));
+        }
+        return all;
     }
 
     static Outcome rehearse(Rehearsal rehearsal) {

@@ -8,6 +8,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 
@@ -43,6 +44,7 @@ public final class Spelling {
             case RowOp.Choose _ -> "choose";
             case RowOp.Product(Matrix factor) -> "times " + of(factor, bound);
             case RowOp.Fold(RowFold function) -> "fold " + function.name();
+            case RowOp.HeldBy(List<SiteId> sites) -> "held by " + sites;
             case RowOp.Keep _, RowOp.Recall _ -> throw new IllegalArgumentException("another name for a value");
         };
     }

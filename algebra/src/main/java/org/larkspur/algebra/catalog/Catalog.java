@@ -2,10 +2,14 @@ package org.larkspur.algebra.catalog;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -17,14 +21,22 @@ public final class Catalog {
     private final SortedMap<DatasetName, FederationMap> maps = new TreeMap<>();
 
     private final Map<SiteId, MaskedTerms> optIns;
+    private final Map<DatasetName, Withheld> withheld = new HashMap<>();
 
     public Catalog(Collection<Holding> holdings) {
         this(holdings, Map.of());
     }
 
     public Catalog(Collection<Holding> holdings, Map<SiteId, MaskedTerms> optIns) {
+        this(holdings, List.of(), optIns);
+    }
+
+    /** A dataset that one site withholds has no map, whatever the others tell of it. */
+    public Catalog(Collection<Holding> holdings, Collection<Withheld> withheld, Map<SiteId, MaskedTerms> optIns) {
+        withheld.forEach(part -> this.withheld.putIfAbsent(part.dataset(), part));
         this.optIns = Map.copyOf(optIns);
         holdings.stream()
+                .filter(holding -> !this.withheld.containsKey(holding.dataset()))
                 .collect(Collectors.groupingBy(Holding::dataset))
                 .forEach((dataset, parts) -> maps.put(dataset, new FederationMap(dataset, parts)));
     }
@@ -47,7 +59,19 @@ public final class Catalog {
     }
 
     /** @throws LarkspurException if there is no such dataset, or its sites disagree on its columns */
+    /** Those of withheld datasets too. */
+    public Set<DatasetName> names() {
+        Set<DatasetName> names = new TreeSet<>(maps.keySet());
+        names.addAll(withheld.keySet());
+        return names;
+    }
+
+    /** @throws LarkspurException if there is no such dataset, a site withholds it, or its sites disagree on its columns */
     public FederationMap map(DatasetName dataset) {
+        Withheld part = withheld.get(dataset);
+        if (part != null) {
+            throw part.reason().by(part.site());
+        }
         FederationMap map = maps.get(dataset);
         if (map == null) {
             throw new LarkspurException(

@@ -1,5 +1,6 @@
 package org.larkspur.algebra.catalog;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.larkspur.algebra.id.DatasetName;
@@ -35,6 +36,21 @@ public record FederationMap(DatasetName dataset, List<Holding> holdings) {
                 .takeWhile(holding -> !holding.site().equals(site))
                 .mapToLong(Holding::rows)
                 .sum();
+    }
+
+    /** The sites whose whole ranges make up the rows from one position up to another, or none if no sites' do. */
+    public List<SiteId> sitesSpanning(long from, long to) {
+        List<SiteId> sites = new ArrayList<>();
+        long first = 0;
+        long spanned = 0;
+        for (Holding holding : holdings) {
+            if (first >= from && first + holding.rows() <= to) {
+                sites.add(holding.site());
+                spanned += holding.rows();
+            }
+            first += holding.rows();
+        }
+        return spanned == to - from ? sites : List.of();
     }
 
     /** Whether the two datasets describe the same borrowers, wherever they are held. */

@@ -26,6 +26,10 @@ public enum Refusal implements Answer {
             ErrorCode.TOO_FEW_ROWS,
             "too few rows share this minimum or maximum",
             "Count the rows beyond a threshold instead."),
+    SMALL_DATASET(
+            ErrorCode.TOO_FEW_ROWS,
+            "the site holds too few rows of a dataset to tell anything of it, even how many",
+            "Ask the site's owner to publish it with more rows."),
     UNCERTIFIED_CELL(
             ErrorCode.TOO_FEW_ROWS,
             "a cell of this masked product cannot be shown to rest on enough rows, none of them dominant",

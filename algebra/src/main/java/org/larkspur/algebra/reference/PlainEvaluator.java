@@ -115,6 +115,7 @@ public final class PlainEvaluator {
             case RowOp.Source source -> Objects.requireNonNull(data.get(source.dataset()), "a dataset is missing");
             case RowOp.Keep _ -> in.getFirst();
             case RowOp.Recall _ -> throw new IllegalArgumentException("a recalled value has no recipe to evaluate");
+            case RowOp.HeldBy _ -> throw new IllegalArgumentException("datasets in memory have no sites");
             case RowOp.Constant(Matrix values) -> tabulate(height, cols, (_, col) -> values.get(0, col));
             case RowOp.Select(int[] columns) ->
                 tabulate(height, cols, (row, col) -> in.getFirst().get(row, columns[col]));

@@ -16,6 +16,7 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 
 /**
  * A matrix with one row for each borrower, described by the recipe that makes a row. Two are equal when their lineages
@@ -81,6 +82,10 @@ public final class RowExpr {
 
     public RowExpr fold(RowFold function) {
         return of(new RowOp.Fold(function), List.of(this));
+    }
+
+    public RowExpr heldBy(List<SiteId> sites) {
+        return of(new RowOp.HeldBy(List.copyOf(sites)), List.of(this));
     }
 
     public RowExpr kept() {
@@ -188,6 +193,11 @@ public final class RowExpr {
                 over(inputs, Lineage.of("product").add(product.factor().lineage()));
             case RowOp.Fold fold ->
                 over(inputs, Lineage.of("fold").add(fold.function().name()));
+            case RowOp.HeldBy(List<SiteId> sites) -> {
+                Lineage.Builder hash = Lineage.of("held by").add(sites.size());
+                sites.forEach(site -> hash.add(site.name()));
+                yield over(inputs, hash);
+            }
             case RowOp.Keep _ -> inputs.getFirst().lineage;
             case RowOp.Recall recall -> recall.kept();
         };

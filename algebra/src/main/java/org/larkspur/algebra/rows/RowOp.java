@@ -1,10 +1,12 @@
 package org.larkspur.algebra.rows;
 
+import java.util.List;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 
 /** One step of a {@link RowExpr}. Where an operator takes several inputs, one of a single column is repeated across. */
 public sealed interface RowOp {
@@ -32,6 +34,9 @@ public sealed interface RowOp {
 
     /** Each row's cells folded into one. */
     record Fold(RowFold function) implements RowOp {}
+
+    /** One in every row of these sites, and zero in every other's. The input only says which dataset is meant. */
+    record HeldBy(List<SiteId> sites) implements RowOp {}
 
     /** The input, which the site is asked to hold for later steps of the attempt. It has its input's lineage. */
     record Keep() implements RowOp {}

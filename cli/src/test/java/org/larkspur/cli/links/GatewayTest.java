@@ -43,6 +43,7 @@ import org.larkspur.coordinator.federation.Anchor;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.codec.MomentTables;
 import org.larkspur.protocol.link.Lane;
 import org.larkspur.site.boundary.LogHead;
@@ -138,6 +139,43 @@ class GatewayTest {
                 .isInstanceOfSatisfying(
                         LarkspurException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.POLICY_DENIED));
         assertThat(site.lines("NOT_ADMITTED")).hasSize(3);
+    }
+
+    @Test
+    void ofADatasetThatNoJobMayReadOnlyTheNameLeaves() throws Exception {
+        Federation before = world.open("before", LOANS);
+        assertWithheld(
+                new SitePolicy(TestSite.ROWS + 1, Set.of("*"), Set.of("*"), Set.of("*"), Set.of()),
+                Refusal.SMALL_DATASET);
+        Fragment zero = new Fragment.Sums(Cohort.allOf(LOANS), RowExpr.constant(0));
+        assertThat(world.ask(before, new Work(List.of(zero), Set.of())).getFirst())
+                .isEqualTo(Refusal.SMALL_DATASET);
+        assertThatThrownBy(() -> world.open("after", LOANS).catalog().map(LOANS))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_FEW_ROWS);
+        assertWithheld(new SitePolicy(50, Set.of("*"), Set.of("others"), Set.of("*"), Set.of()), Refusal.NOT_ADMITTED);
+
+        new SitePolicy(TestSite.ROWS, Set.of("*"), Set.of("*"), Set.of("*"), Set.of()).write(site.policyFile());
+        assertThat(world.open("again", LOANS).catalog().map(LOANS).rows()).isEqualTo(2 * TestSite.ROWS);
+    }
+
+    private void assertWithheld(SitePolicy policy, Refusal reason) throws Exception {
+        policy.write(site.policyFile());
+        world.advance(5);
+        Wire.Announcement last = world.sentBy.get(site.id).stream()
+                .map(message -> Messages.parse(Wire.FromSite.getDefaultInstance(), message))
+                .filter(Wire.FromSite::hasAnnouncement)
+                .toList()
+                .getLast()
+                .getAnnouncement();
+        assertThat(last.getHoldingsList()).isEmpty();
+        assertThat(last.getWithheldList())
+                .containsExactly(Wire.Withheld.newBuilder()
+                        .setDataset("loans")
+                        .setReason(reason.name())
+                        .build());
+        assertThat(world.hub().catalog().datasets())
+                .noneMatch(map -> map.dataset().equals(LOANS));
+        assertThatThrownBy(() -> world.hub().catalog().map(LOANS)).hasFieldOrPropertyWithValue("code", reason.code());
     }
 
     @Test

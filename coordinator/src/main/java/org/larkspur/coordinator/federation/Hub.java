@@ -123,12 +123,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
             Thread.currentThread().interrupt();
             throw new LarkspurException(ErrorCode.CANCELLED, "the wait for the sites was cut short", "Try again.");
         }
-        List<Announcement> all = announcements();
-        return new Catalog(
-                all.stream()
-                        .flatMap(announcement -> announcement.holdings().stream())
-                        .toList(),
-                Announcement.optIns(all));
+        return Announcement.catalogOf(announcements(), _ -> true);
     }
 
     @Override

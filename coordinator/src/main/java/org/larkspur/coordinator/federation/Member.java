@@ -72,9 +72,7 @@ final class Member {
     }
 
     boolean holdsAnyOf(Set<DatasetName> datasets) {
-        return announcement
-                .filter(known -> !known.holdingsOf(datasets).isEmpty())
-                .isPresent();
+        return announcement.filter(known -> known.namesAnyOf(datasets)).isPresent();
     }
 
     synchronized SiteHealth health() {

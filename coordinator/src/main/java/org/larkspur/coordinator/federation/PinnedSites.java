@@ -53,11 +53,7 @@ final class PinnedSites implements Federation {
         Map<SiteId, DataVersion> bySite = new LinkedHashMap<>();
         pinned.forEach((site, announcement) -> bySite.put(site, announcement.version()));
         this.versions = Collections.unmodifiableMap(bySite);
-        this.catalog = new Catalog(
-                pinned.values().stream()
-                        .flatMap(announcement -> announcement.holdingsOf(datasets).stream())
-                        .toList(),
-                Announcement.optIns(pinned.values()));
+        this.catalog = Announcement.catalogOf(pinned.values(), datasets::contains);
     }
 
     static LarkspurException misbehaved(SiteId site) {

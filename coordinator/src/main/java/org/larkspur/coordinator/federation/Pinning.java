@@ -58,8 +58,7 @@ final class Pinning {
         while (asked.addAll(holders())) {
             pinned = pin(asked);
         }
-        pinned.values()
-                .removeIf(announcement -> announcement.holdingsOf(datasets).isEmpty());
+        pinned.values().removeIf(announcement -> !announcement.namesAnyOf(datasets));
         return pinned;
     }
 

@@ -8,7 +8,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
-import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Progress;
@@ -56,8 +55,7 @@ public final class Script {
     /** The catalog's datasets that the script might read. A name that the script computes might be any of them. */
     public Set<DatasetName> datasets(Map<String, Object> args, Catalog catalog) {
         Predicate<String> mayBeRead = program.readNames().given(args);
-        return catalog.datasets().stream()
-                .map(FederationMap::dataset)
+        return catalog.names().stream()
                 .filter(dataset -> mayBeRead.test(dataset.name()))
                 .collect(Collectors.toCollection(TreeSet::new));
     }

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -36,6 +37,7 @@ public final class Folds {
             return ((Central) fold(graph, function, Axis.COLUMN, column)).as(Central.Type.DOUBLE);
         }
         return switch (input) {
+            case Rows rows when axis == Axis.COLUMN && function == RowFold.PRODUCT -> product(graph, rows);
             case Rows rows -> axis == Axis.ROW ? eachRow(graph, function, rows) : aggregate(graph, function, rows);
             case Filled filled when axis == Axis.ROW -> filled.with(central(graph, function, axis, filled.row()));
             case Filled filled
@@ -78,12 +80,22 @@ public final class Folds {
         return rows.with(Columns.of(graph, 1, () -> input.get().fold(function), input));
     }
 
+    /** As a sum of logarithms and a count of signs, which the gate can judge. A lone zero is then a lone infinity. */
+    private static Value product(Graph graph, Rows rows) {
+        Value logarithms = Elementwise.unary(graph, UnaryOp.LOG, Elementwise.unary(graph, UnaryOp.ABS, rows));
+        Value size = Elementwise.unary(graph, UnaryOp.EXP, fold(graph, RowFold.SUM, Axis.COLUMN, logarithms));
+        Value negative = Elementwise.binary(graph, BinaryOp.LESS, rows, Central.ZERO);
+        Value count = Elementwise.unary(graph, UnaryOp.ROUND, fold(graph, RowFold.SUM, Axis.COLUMN, negative));
+        Value sign = Elementwise.binary(graph, BinaryOp.POWER, Central.integer(-1), count);
+        return Elementwise.binary(graph, BinaryOp.MULTIPLY, sign, size);
+    }
+
     private static Central aggregate(Graph graph, RowFold function, Rows rows) {
         Lazy<RowExpr> input = rows.columns().expr(graph);
         Function<Cohort, Fragment> fragment = switch (function) {
             case SUM -> cohort -> new Fragment.Sums(cohort, input.get());
             case MIN, MAX -> cohort -> new Fragment.Extremes(cohort, input.get(), function == RowFold.MAX);
-            case PRODUCT -> throw Errors.unsupported("a product over all borrowers", "Sum the logarithms instead.");
+            case PRODUCT -> throw new IllegalArgumentException("a product is taken by its logarithms");
             case INDEX_OF_MIN, INDEX_OF_MAX -> throw Errors.addressesRows("the index of the extreme row");
         };
         return rows.set().aggregate(graph, 1, rows.width(), fragment, List.of(input));

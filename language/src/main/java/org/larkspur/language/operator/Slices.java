@@ -7,17 +7,23 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Columns;
+import org.larkspur.language.value.Datasets;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.RowSet;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Tall;
 import org.larkspur.language.value.Value;
 
-/** Right and left indexing. At the sites it may choose columns, but it must take all the rows. */
+/** Right and left indexing. At the sites it may choose columns, but must take all of a site's rows or none. */
 public final class Slices {
     private static final String NAME = "indexing";
 
@@ -31,9 +37,12 @@ public final class Slices {
             return Shapes.transpose(graph, read(graph, tall.turned(), cols, rows));
         }
         if (target instanceof Rows all) {
-            requireAllRows(new Alignment(graph, NAME, all), rows);
-            return all.with(all.columns()
-                    .select(graph, cols.within(graph, all.width(), "columns").positions()));
+            Optional<RowSet> sites = wholeSites(graph, all.set(), rows);
+            if (sites.isEmpty()) {
+                requireAllRows(new Alignment(graph, NAME, all), rows);
+            }
+            int[] chosen = cols.within(graph, all.width(), "columns").positions();
+            return new Rows(sites.orElse(all.set()), all.columns().select(graph, chosen), false);
         }
         if (target instanceof Filled filled && rows instanceof Span.All) {
             return filled.with((Central) read(graph, filled.row(), rows, cols));
@@ -113,11 +122,33 @@ public final class Slices {
         return graph.matrix("[<-", target.rows(), target.cols(), recipe, target, value);
     }
 
+    /** The rows of some sites, if that is what the span takes. Each site is then told only whether it is one of them. */
+    private static Optional<RowSet> wholeSites(Graph graph, RowSet set, Span rows) {
+        if (!(rows instanceof Span.Between(Central first, Central last)
+                && first.isKnown()
+                && last.isKnown()
+                && set.filters().isEmpty()
+                && graph.datasets() instanceof Datasets.Federated(Catalog catalog))) {
+            return Optional.empty();
+        }
+        List<SiteId> sites = set.base().sitesSpanning(Span.whole(first.number()) - 1, Span.whole(last.number()));
+        if (sites.isEmpty() || sites.equals(set.base().sites())) {
+            return Optional.empty();
+        }
+        // Datasets that lie together must get the same filter, or their slices could not be paired.
+        FederationMap map = catalog.datasets().stream()
+                .filter(set.base()::liesWith)
+                .findFirst()
+                .orElseThrow();
+        return Optional.of(set.and(graph.describe(
+                () -> RowExpr.source(map.dataset(), map.cols()).select(0).heldBy(sites))));
+    }
+
     private static void requireAllRows(Alignment alignment, Span rows) {
         if (!(rows instanceof Span.Between(Central first, Central last))) {
             return;
         }
-        Supplier<LarkspurException> refusal = () -> Errors.addressesRows("an index short of all the rows");
+        Supplier<LarkspurException> refusal = () -> Errors.addressesRows("an index short of a site's whole range");
         boolean filtered = !alignment.leader().set().filters().isEmpty();
         if (first == last || (filtered && last.isKnown() && last.number() < SMALLEST_COHORT)) {
             throw refusal.get();

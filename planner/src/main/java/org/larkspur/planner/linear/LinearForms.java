@@ -54,8 +54,13 @@ final class LinearForms {
             case RowOp.Unary(UnaryOp function)
             when function == UnaryOp.NEGATE -> inputs.getFirst().map(LinearForm::negated);
             case RowOp.Binary(BinaryOp function) -> binary(function, node, inputs.get(0), inputs.get(1));
-            case RowOp.Source _, RowOp.Unary _, RowOp.Fold _, RowOp.Choose _, RowOp.Keep _, RowOp.Recall _ ->
-                Optional.empty();
+            case RowOp.Source _,
+                    RowOp.Unary _,
+                    RowOp.Fold _,
+                    RowOp.HeldBy _,
+                    RowOp.Choose _,
+                    RowOp.Keep _,
+                    RowOp.Recall _ -> Optional.empty();
         };
         return form.filter(found -> isSmall(found) && (forms.hasRoom() || found.isConstant()))
                 .or(() -> traits.of(node).fitted() ? Optional.empty() : Optional.of(LinearForm.atom(node)));

@@ -73,7 +73,14 @@ public final class PushFilter {
         return fragment.operands().stream()
                 .allMatch(operand -> operand.cols() == 1
                         && !(operand.op() instanceof RowOp.Fold)
-                        && !traits.of(operand).fitted());
+                        && !traits.of(operand).fitted()
+                        && Factors.of(operand).stream().noneMatch(PushFilter::isClamp));
+    }
+
+    /** A clamp may leave all but a few of a mask's rows at one value. Among the mask's zeros the gate would miss that. */
+    private static boolean isClamp(RowExpr factor) {
+        return factor.op() instanceof RowOp.Binary(BinaryOp function)
+                && (function == BinaryOp.MIN || function == BinaryOp.MAX);
     }
 
     /** The filters outside which the node is zero or NaN. They do not pass through a test, which tells the two apart. */
@@ -102,7 +109,7 @@ public final class PushFilter {
                     case DIVIDE, POWER -> leavesZeroAlone(function, node.input(1)) ? inputs.getFirst() : Set.of();
                     default -> Set.of();
                 };
-            case RowOp.Source _, RowOp.Constant _, RowOp.Keep _, RowOp.Recall _ -> Set.of();
+            case RowOp.Source _, RowOp.Constant _, RowOp.HeldBy _, RowOp.Keep _, RowOp.Recall _ -> Set.of();
         };
     }
 

@@ -83,7 +83,7 @@ public record RowTraits(RowExpr product, boolean logical, double flops, int colu
         return switch (node.op()) {
             case RowOp.Source _, RowOp.Constant _, RowOp.Select _, RowOp.Concat _, RowOp.Keep _, RowOp.Recall _ -> 0;
             case RowOp.Product(Matrix factor) -> 2.0 * factor.values().length;
-            case RowOp.Fold _ -> node.input(0).cols();
+            case RowOp.Fold _, RowOp.HeldBy _ -> node.input(0).cols();
             // A site folds a column's shift and scale into the product that uses it.
             case RowOp.Binary(BinaryOp function)
             when (function == BinaryOp.SUBTRACT || function == BinaryOp.DIVIDE)

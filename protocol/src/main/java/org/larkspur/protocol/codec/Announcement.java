@@ -10,9 +10,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.MaskedTerms;
+import org.larkspur.algebra.catalog.Withheld;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -24,11 +29,17 @@ import org.larkspur.protocol.Wire;
  * @param logSeq how long its boundary log was then, which puts its announcements in order
  * @param masked empty unless the site opts in to masked exchange
  */
-public record Announcement(DataVersion version, List<Holding> holdings, long logSeq, Optional<MaskedTerms> masked) {
+public record Announcement(
+        DataVersion version,
+        List<Holding> holdings,
+        List<Withheld> withheld,
+        long logSeq,
+        Optional<MaskedTerms> masked) {
     public Announcement {
         holdings = List.copyOf(holdings);
+        withheld = List.copyOf(withheld);
         require(
-                holdings.stream().map(Holding::dataset).distinct().count() == holdings.size(),
+                namesOf(holdings, withheld).distinct().count() == holdings.size() + withheld.size(),
                 "a dataset listed twice");
     }
 
@@ -45,11 +56,15 @@ public record Announcement(DataVersion version, List<Holding> holdings, long log
                     holding.getMeanKey(),
                     new KeyDigest(holding.getKeysHigh(), holding.getKeysLow())));
         }
+        List<Withheld> withheld = announcement.getWithheldList().stream()
+                .map(part -> new Withheld(site, new DatasetName(part.getDataset()), Refusal.valueOf(part.getReason())))
+                .toList();
         Optional<MaskedTerms> masked = Optional.of(announcement.getMasked())
                 .filter(_ -> announcement.hasMasked())
                 .map(terms ->
                         new MaskedTerms(Set.copyOf(terms.getPeersList()), terms.getListens(), terms.getThreshold()));
-        return new Announcement(new DataVersion(announcement.getVersion()), holdings, announcement.getLogSeq(), masked);
+        return new Announcement(
+                new DataVersion(announcement.getVersion()), holdings, withheld, announcement.getLogSeq(), masked);
     }
 
     public Wire.Announcement encode() {
@@ -64,11 +79,28 @@ public record Announcement(DataVersion version, List<Holding> holdings, long log
                     .setKeysHigh(holding.keys().high())
                     .setKeysLow(holding.keys().low()));
         }
+        withheld.forEach(part -> announcement.addWithheld(Wire.Withheld.newBuilder()
+                .setDataset(part.dataset().name())
+                .setReason(part.reason().name())));
         masked.ifPresent(terms -> announcement.setMasked(Wire.MaskedTerms.newBuilder()
                 .addAllPeers(new TreeSet<>(terms.peers()))
                 .setListens(terms.listens())
                 .setThreshold(terms.threshold())));
         return announcement.build();
+    }
+
+    /** What some sites' announcements say of the wanted datasets. */
+    public static Catalog catalogOf(Collection<Announcement> announcements, Predicate<DatasetName> wanted) {
+        return new Catalog(
+                announcements.stream()
+                        .flatMap(announcement -> announcement.holdings.stream())
+                        .filter(holding -> wanted.test(holding.dataset()))
+                        .toList(),
+                announcements.stream()
+                        .flatMap(announcement -> announcement.withheld.stream())
+                        .filter(part -> wanted.test(part.dataset()))
+                        .toList(),
+                optIns(announcements));
     }
 
     /** The opt-ins among some sites' announcements. */
@@ -81,9 +113,12 @@ public record Announcement(DataVersion version, List<Holding> holdings, long log
         return optIns;
     }
 
-    public List<Holding> holdingsOf(Set<DatasetName> datasets) {
-        return holdings.stream()
-                .filter(holding -> datasets.contains(holding.dataset()))
-                .toList();
+    public boolean namesAnyOf(Set<DatasetName> datasets) {
+        return namesOf(holdings, withheld).anyMatch(datasets::contains);
+    }
+
+    private static Stream<DatasetName> namesOf(List<Holding> holdings, List<Withheld> withheld) {
+        return Stream.concat(
+                holdings.stream().map(Holding::dataset), withheld.stream().map(Withheld::dataset));
     }
 }

@@ -10,6 +10,7 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
@@ -44,6 +45,9 @@ final class Nodes {
             case RowOp.Choose _ -> node.setChoose(NOTHING);
             case RowOp.Product(Matrix factor) -> node.setProduct(Matrices.broadcast(factor));
             case RowOp.Fold(RowFold function) -> node.setFold(function.name());
+            case RowOp.HeldBy(List<SiteId> sites) ->
+                node.setHeldBy(Wire.Node.HeldBy.newBuilder()
+                        .addAllSites(sites.stream().map(SiteId::name).toList()));
             case RowOp.Keep _ -> node.setKeep(NOTHING);
             case RowOp.Recall(Lineage kept, int cols) ->
                 node.setRecall(Wire.Node.Recall.newBuilder()
@@ -81,6 +85,10 @@ final class Nodes {
             case CHOOSE -> new RowOp.Choose();
             case PRODUCT -> new RowOp.Product(Matrices.decode(node.getProduct()));
             case FOLD -> new RowOp.Fold(RowFold.valueOf(node.getFold()));
+            case HELD_BY ->
+                new RowOp.HeldBy(node.getHeldBy().getSitesList().stream()
+                        .map(SiteId::new)
+                        .toList());
             case KEEP -> new RowOp.Keep();
             case RECALL ->
                 new RowOp.Recall(

@@ -24,6 +24,7 @@ import org.larkspur.site.scan.Evaluator;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,6 +89,10 @@ final class Attempts {
 
     long fence() {
         return fence.term();
+    }
+
+    SitePolicy policy() {
+        return policy.current();
     }
 
     synchronized Outcome<Snapshot> open(
@@ -155,6 +160,13 @@ final class Attempts {
         }
         if (!lease.subject().map(policy.approvals()::admit).orElse(true)) {
             return new Refused<>(Refusal.NOT_ADMITTED);
+        }
+        for (DatasetName dataset : request.datasets()) {
+            Table table = lease.snapshot().tables().get(dataset);
+            Optional<Refusal> objection = table == null ? Optional.empty() : terms.objectionTo(table.holding());
+            if (objection.isPresent()) {
+                return new Refused<>(objection.get());
+            }
         }
         lease.renew(clock.nanos());
         Lease.Question question = new Lease.Question(purpose.stamp().step(), terms.threshold(), request.lineages());

@@ -2,20 +2,16 @@ package org.larkspur.site.gateway;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.protocol.Wire;
-import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Matrices;
 import org.larkspur.protocol.codec.MomentTables;
@@ -28,8 +24,6 @@ import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.masked.Assignment;
 import org.larkspur.site.masked.Share;
 import org.larkspur.site.scan.ScanGauges;
-import org.larkspur.site.store.Snapshot;
-import org.larkspur.site.store.Table;
 
 /**
  * One message on its way out, cut into the parts that each get a line in the boundary log. The factories below are all
@@ -47,9 +41,9 @@ final class Dispatch {
         this.releases = releases;
     }
 
-    static Dispatch announcement(String to, Snapshot snapshot, LogHead head, Optional<MaskedTerms> masked) {
+    static Dispatch announcement(String to, Prospectus prospectus, LogHead head) {
         Wire.FromSite message = Wire.FromSite.newBuilder()
-                .setAnnouncement(announce(snapshot, head, masked))
+                .setAnnouncement(prospectus.announced(head).encode())
                 .build();
         return control(Release.control(to, "announcement", message.toByteArray()));
     }
@@ -74,11 +68,11 @@ final class Dispatch {
         return gauges.rowMemoryBytes() - gauges.rowMemoryBytes() % Math.max(1, gauges.rowMemoryBudgetBytes() / 100);
     }
 
-    /** @param unannounced the pinned version, unless it is the one that the coordinator last heard of */
-    static Dispatch opened(
-            String to, Purpose purpose, Optional<Snapshot> unannounced, LogHead head, Optional<MaskedTerms> masked) {
+    /** @param unannounced that of the pinned version, unless it is the one that the coordinator last heard of */
+    static Dispatch opened(String to, Purpose purpose, Optional<Prospectus> unannounced, LogHead head) {
         Wire.Opened.Builder opened = Wire.Opened.newBuilder();
-        unannounced.ifPresent(snapshot -> opened.setPinned(announce(snapshot, head, masked)));
+        unannounced.ifPresent(
+                prospectus -> opened.setPinned(prospectus.announced(head).encode()));
         return control(
                 to,
                 "opened",
@@ -236,14 +230,6 @@ final class Dispatch {
                     : Wire.Reply.newBuilder();
             return bytesOf(reply.setAnswers(Wire.Answers.newBuilder().addEach(answer)));
         }
-    }
-
-    private static Wire.Announcement announce(Snapshot snapshot, LogHead head, Optional<MaskedTerms> masked) {
-        List<Holding> holdings = snapshot.tables().values().stream()
-                .map(Table::holding)
-                .sorted(Comparator.comparing(Holding::dataset))
-                .toList();
-        return new Announcement(snapshot.version(), holdings, head.seq(), masked).encode();
     }
 
     private static Dispatch control(String to, String what, Purpose purpose, Wire.Reply.Builder reply) {

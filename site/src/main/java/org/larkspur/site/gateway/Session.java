@@ -15,7 +15,6 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Subject;
-import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
@@ -55,8 +54,7 @@ final class Session {
     private final List<Ear> ears = new ArrayList<>();
     private final WorkDecoder decoder = new WorkDecoder();
     private final SentTables sentTables = new SentTables();
-    private Optional<DataVersion> announced = Optional.empty();
-    private Optional<MaskedTerms> announcedTerms = Optional.empty();
+    private Optional<Prospectus> announced = Optional.empty();
 
     Session(String coordinator, Attempts attempts, Condition site, MaskedJoins joins, Outbox outbox, AwakeClock clock) {
         this.masked = new MaskedSteps(coordinator, joins, site, outbox);
@@ -119,16 +117,18 @@ final class Session {
     }
 
     private synchronized void announce() {
-        Snapshot current = site.current();
+        Prospectus current = prospectusOf(site.current());
         if (announced.isEmpty()) {
             LOG.info("Connected to {}", coordinator);
         }
-        Optional<MaskedTerms> terms = masked.terms();
-        if (!announced.equals(Optional.of(current.version())) || !terms.equals(announcedTerms)) {
-            announcedTerms = terms;
-            announced = Optional.of(current.version());
-            outbox.post(Dispatch.announcement(coordinator, current, site.logHead(), terms));
+        if (!announced.equals(Optional.of(current))) {
+            announced = Optional.of(current);
+            outbox.post(Dispatch.announcement(coordinator, current, site.logHead()));
         }
+    }
+
+    private Prospectus prospectusOf(Snapshot snapshot) {
+        return Prospectus.of(snapshot, attempts.policy(), masked.terms());
     }
 
     private void open(Wire.Open open) {
@@ -163,9 +163,8 @@ final class Session {
     }
 
     private synchronized void opened(Purpose purpose, Snapshot pinned) {
-        Optional<Snapshot> news =
-                announced.equals(Optional.of(pinned.version())) ? Optional.empty() : Optional.of(pinned);
-        outbox.post(Dispatch.opened(coordinator, purpose, news, site.logHead(), announcedTerms));
+        Optional<Prospectus> news = Optional.of(prospectusOf(pinned)).filter(it -> !announced.equals(Optional.of(it)));
+        outbox.post(Dispatch.opened(coordinator, purpose, news, site.logHead()));
     }
 
     private void step(Wire.Step step) {

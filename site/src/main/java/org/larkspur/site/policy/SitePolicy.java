@@ -2,7 +2,10 @@ package org.larkspur.site.policy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Set;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -46,6 +49,14 @@ public record SitePolicy(
 
     public boolean admits(DatasetName dataset) {
         return datasets.contains(ALL) || datasets.contains(dataset.name());
+    }
+
+    /** Any answer about a dataset below the threshold rests on too few rows, even a zero or the choice of a refusal. */
+    public Optional<Refusal> objectionTo(Holding holding) {
+        if (!admits(holding.dataset())) {
+            return Optional.of(Refusal.NOT_ADMITTED);
+        }
+        return holding.rows() < threshold ? Optional.of(Refusal.SMALL_DATASET) : Optional.empty();
     }
 
     public boolean exchangesWith(SiteId peer) {

@@ -8,6 +8,7 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.memory.CohortName;
@@ -54,6 +55,10 @@ public record Request(
             throw Declined.because(Refusal.MALFORMED);
         }
         return table;
+    }
+
+    SiteId site() {
+        return snapshot.tables().values().iterator().next().holding().site();
     }
 
     public boolean cancelled() {

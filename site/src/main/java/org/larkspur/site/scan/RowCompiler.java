@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
@@ -156,6 +157,10 @@ final class RowCompiler {
                                 Elementwise.choose(r[ins[0]], r[ins[1]], r[ins[2]], r[out], tile.count() * cols));
             case RowOp.Concat _ -> concat(value, out);
             case RowOp.Product(Matrix factor) -> multiply(value, factor, out);
+            case RowOp.HeldBy(List<SiteId> sites) -> {
+                double[] held = {sites.contains(request.site()) ? 1 : 0};
+                steps.add(r -> CellSteps.constants(held, r[out]));
+            }
             case RowOp.Recall _ -> recall(node, out);
             case RowOp.Source _, RowOp.Constant _, RowOp.Keep _ ->
                 throw new IllegalStateException("a view, or another name for its input");

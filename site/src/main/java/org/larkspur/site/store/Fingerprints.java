@@ -1,12 +1,17 @@
 package org.larkspur.site.store;
 
 import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
 import org.larkspur.algebra.catalog.KeyDigest;
 
 /**
@@ -16,6 +21,11 @@ import org.larkspur.algebra.catalog.KeyDigest;
 final class Fingerprints implements AutoCloseable {
     static final int ROW_BYTES = 2 * Long.BYTES;
 
+    private static final int BUCKETS = 1 << 20;
+
+    /** With so many different rows, two tables that were drawn apart cannot be nearly the same by chance. */
+    private static final int SURELY_DISTINCTIVE = 10_000;
+
     private final DataInputStream in;
     private long left;
     private boolean ended;
@@ -23,7 +33,7 @@ final class Fingerprints implements AutoCloseable {
     private long hash;
 
     private Fingerprints(Path file) throws IOException {
-        left = Files.size(file) / ROW_BYTES;
+        left = rowsOf(file);
         in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16));
         advance();
     }
@@ -40,12 +50,16 @@ final class Fingerprints implements AutoCloseable {
         return hash;
     }
 
-    /** How many rows were changed, added or removed, counting no further than {@code enough}. */
-    static long differingRows(Path before, Path after, long enough) throws IOException {
+    static long rowsOf(Path file) throws IOException {
+        return Files.size(file) / ROW_BYTES;
+    }
+
+    /** How many rows were changed, added or removed. */
+    static long differingRows(Path before, Path after) throws IOException {
         try (Fingerprints old = new Fingerprints(before);
                 Fingerprints fresh = new Fingerprints(after)) {
             long differing = 0;
-            while (differing < enough && !(old.ended && fresh.ended)) {
+            while (!(old.ended && fresh.ended)) {
                 int order = old.ended ? 1 : fresh.ended ? -1 : Long.compare(old.key, fresh.key);
                 if (order != 0 || old.hash != fresh.hash) {
                     differing++;
@@ -58,6 +72,51 @@ final class Fingerprints implements AutoCloseable {
                 }
             }
             return differing;
+        }
+    }
+
+    /**
+     * The same for rows that are known by their cells alone. Empty unless most rows can be told apart that way: among
+     * labels, 100 defaults and 90 cures would look like ten changes.
+     */
+    static OptionalLong differingButForKeys(Path before, Path after) throws IOException {
+        int[] surplus = new int[BUCKETS];
+        count(after, surplus, 1);
+        if (Arrays.stream(surplus).filter(rows -> rows > 0).count() < Math.min(SURELY_DISTINCTIVE, rowsOf(after) / 2)) {
+            return OptionalLong.empty();
+        }
+        count(before, surplus, -1);
+        long added =
+                Arrays.stream(surplus).filter(rows -> rows > 0).asLongStream().sum();
+        return OptionalLong.of(Math.max(added, added + rowsOf(before) - rowsOf(after)));
+    }
+
+    private static void count(Path file, int[] buckets, int sign) throws IOException {
+        try (Fingerprints rows = new Fingerprints(file)) {
+            for (; !rows.ended; rows.advance()) {
+                buckets[(int) rows.hash & (BUCKETS - 1)] += sign;
+            }
+        }
+    }
+
+    /** Writes the fingerprints that the table would have with only these columns. */
+    static void writeFor(TableFile table, List<String> columns, Path own, Path target) throws IOException {
+        int width = table.footer().columns().size();
+        int[] positions =
+                columns.stream().mapToInt(table.footer().columns()::indexOf).toArray();
+        double[] row = new double[positions.length];
+        try (Fingerprints rows = new Fingerprints(own);
+                DataOutputStream out =
+                        new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(target), 1 << 16))) {
+            for (int block = 0; !rows.ended; block++) {
+                double[] cells = table.block(block).toArray(ValueLayout.JAVA_DOUBLE);
+                for (int first = 0; first < cells.length; first += width, rows.advance()) {
+                    int from = first;
+                    Arrays.setAll(row, col -> cells[from + positions[col]]);
+                    out.writeLong(rows.key);
+                    out.writeLong(hash(row, 0, row.length));
+                }
+            }
         }
     }
 

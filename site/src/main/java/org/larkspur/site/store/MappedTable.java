@@ -2,7 +2,6 @@ package org.larkspur.site.store;
 
 import java.lang.foreign.MemorySegment;
 import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 
@@ -11,18 +10,11 @@ final class MappedTable implements StoredTable {
     private final Holding holding;
     private final TableFile file;
 
-    /** The mean key and the digest are aggregates too, so a table below the threshold announces neither. */
-    MappedTable(SiteId site, DatasetName dataset, TableFile file, int threshold) {
+    MappedTable(SiteId site, DatasetName dataset, TableFile file) {
         Footer footer = file.footer();
-        boolean enough = footer.rows() >= threshold;
+
         this.file = file;
-        this.holding = new Holding(
-                site,
-                dataset,
-                footer.columns(),
-                footer.rows(),
-                enough ? footer.meanKey() : 0,
-                enough ? footer.keys() : KeyDigest.EMPTY);
+        this.holding = new Holding(site, dataset, footer.columns(), footer.rows(), footer.meanKey(), footer.keys());
     }
 
     @Override

@@ -233,27 +233,8 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
-    /** Otherwise the same aggregate, taken before and after, would give those few rows away. */
     private void requireNoFewChanges(Publication last, Publication next) throws IOException, ImportException {
-        int threshold = settings.threshold().getAsInt();
-        List<Part> earlier = new ArrayList<>(last.parts());
-        earlier.addAll(archive.history());
-        for (Part before : earlier) {
-            TableId after = next.part(before.dataset()).map(Part::table).orElse(before.table());
-            boolean unchanged = last.parts().stream()
-                    .anyMatch(part -> part.dataset().equals(before.dataset())
-                            && part.table().equals(after));
-            if (unchanged || after.equals(before.table())) {
-                continue;
-            }
-            long rows = Fingerprints.differingRows(
-                    archive.fingerprints(before.table()), archive.fingerprints(after), threshold);
-            if (rows > 0 && rows < threshold) {
-                throw new ImportException(
-                        "TOO_FEW_ROWS: dataset '%s' differs from an earlier version in %d rows; it must differ in none, or in at least %d"
-                                .formatted(before.dataset(), rows, threshold));
-            }
-        }
+        new VersionRule(archive, shelf, settings.threshold().getAsInt()).check(last, next);
     }
 
     private void commit(Publication next, Duration grace) throws IOException {
@@ -275,8 +256,7 @@ public final class SiteStore implements AutoCloseable {
         Map<DatasetName, Table> tables = new HashMap<>();
         for (Part part : publication.parts()) {
             TableFile file = shelf.find(part.table()).orElseThrow();
-            int threshold = settings.threshold().getAsInt();
-            tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file, threshold));
+            tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file));
         }
         return new Snapshot(publication.version(), tables);
     }

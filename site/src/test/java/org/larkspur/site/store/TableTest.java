@@ -87,14 +87,6 @@ class TableTest {
     }
 
     @Test
-    void aTableBelowTheThresholdSaysNothingOfItsKeys() throws Exception {
-        Holding few = holding("few", LongStream.range(1, 50));
-        assertThat(few.meanKey()).isZero();
-        assertThat(few.keys()).isEqualTo(KeyDigest.EMPTY);
-        assertThat(holding("enough", LongStream.range(1, 51)).meanKey()).isEqualTo(16);
-    }
-
-    @Test
     void duplicateKeysAndEmptyTablesAreRefused() {
         assertThatThrownBy(() -> holding("twice", LongStream.of(5, 1, 9, 5)))
                 .hasMessageContaining("loans: column 'key' has a duplicate");
@@ -116,7 +108,7 @@ class TableTest {
             file.write(footer.encode(), rows * 8);
         }
         try (TableFile file = TableFile.map(path).orElseThrow()) {
-            Table table = new MappedTable(new SiteId("s"), LOANS, file, 50);
+            Table table = new MappedTable(new SiteId("s"), LOANS, file);
             int last = table.blocks() - 1;
             assertThat(table.rows()).isEqualTo(rows);
             assertThat(table.block(last).getAtIndex(ValueLayout.JAVA_DOUBLE, table.rowsIn(last) - 1))

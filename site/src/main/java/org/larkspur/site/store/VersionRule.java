@@ -1,0 +1,90 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.larkspur.site.source.ImportException;
+
+/**
+ * Rule 7: a dataset's new table differs from each of its earlier ones in no rows, or in enough. Otherwise the same
+ * aggregate, taken before and after, would give those few rows away. New keys or other columns change every row, yet
+ * hide nothing from such an aggregate, so they are looked through.
+ */
+final class VersionRule {
+    private final Archive archive;
+    private final Shelf shelf;
+    private final int threshold;
+
+    VersionRule(Archive archive, Shelf shelf, int threshold) {
+        this.archive = archive;
+        this.shelf = shelf;
+        this.threshold = threshold;
+    }
+
+    void check(Publication last, Publication next) throws IOException, ImportException {
+        Set<Publication.Part> earlier = new LinkedHashSet<>(last.parts());
+        earlier.addAll(archive.history());
+        for (Publication.Part before : earlier) {
+            Optional<TableId> served = last.part(before.dataset()).map(Publication.Part::table);
+            TableId after =
+                    next.part(before.dataset()).map(Publication.Part::table).orElse(before.table());
+            if (!served.equals(Optional.of(after)) && !after.equals(before.table())) {
+                try {
+                    compare(archive.fingerprints(before.table()), archive.fingerprints(after), "");
+                    compareCommonColumns(before.table(), after);
+                } catch (FewChanges few) {
+                    throw new ImportException(
+                            "TOO_FEW_ROWS: dataset '%s' differs from an earlier version in %s; it must differ in none, or in at least %d"
+                                    .formatted(before.dataset(), few.getMessage(), threshold));
+                }
+            }
+        }
+    }
+
+    private void compare(Path before, Path after, String where) throws IOException, FewChanges {
+        long rows = Fingerprints.differingRows(before, after);
+        requireEnough(rows, where);
+        if (2 * rows > Fingerprints.rowsOf(after)) {
+            requireEnough(Fingerprints.differingButForKeys(before, after).orElse(0), where + ", keys aside");
+        }
+    }
+
+    /** This needs the earlier table's cells, so it reaches back only as far as those are kept. */
+    private void compareCommonColumns(TableId before, TableId after) throws IOException, FewChanges {
+        Optional<TableFile> old = shelf.find(before);
+        TableFile fresh = shelf.find(after).orElseThrow();
+        if (old.isPresent()
+                && !old.get().footer().columns().equals(fresh.footer().columns())) {
+            List<String> common = new ArrayList<>(fresh.footer().columns());
+            common.retainAll(old.get().footer().columns());
+            if (!common.isEmpty()) {
+                compare(narrowed(old.get(), common), narrowed(fresh, common), " of the columns that both have");
+            }
+        }
+    }
+
+    /** The file goes with the other drafts, once the publication is over. */
+    private Path narrowed(TableFile table, List<String> columns) throws IOException {
+        Path file = Files.createTempFile(shelf.draftFolder(), "common", ".rows");
+        Fingerprints.writeFor(
+                table, columns, archive.fingerprints(table.footer().id()), file);
+        return file;
+    }
+
+    private void requireEnough(long rows, String where) throws FewChanges {
+        if (rows > 0 && rows < threshold) {
+            throw new FewChanges(rows + " rows" + where);
+        }
+    }
+
+    private static final class FewChanges extends Exception {
+        FewChanges(String where) {
+            super(where);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package org.larkspur.site.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.RowSource;
+
+/** Versions in which every row differs, though only a few borrowers' values do. */
+class VersionRuleTest {
+    private static final int ROWS = 3000;
+    private static final LongUnaryOperator SAME_KEYS = row -> row;
+    private static final LongUnaryOperator NEW_KEYS = row -> 7919 * row % ROWS + 10_000;
+
+    @TempDir
+    Path root;
+
+    @Test
+    void anotherColumnHidesNoCorrection() throws Exception {
+        try (SiteStore store = new Disks(root).open(table("a b", SAME_KEYS, 0))) {
+            for (String columns : List.of("a b c", "c a", "a", "b a")) {
+                assertRefused(store, table(columns, SAME_KEYS, 1), "1 rows of the columns that both have");
+                assertRefused(store, table(columns, SAME_KEYS, 49), "49 rows");
+            }
+            publish(store, table("a b c", SAME_KEYS, 0));
+            publish(store, table("c a", SAME_KEYS, 50));
+        }
+    }
+
+    @Test
+    void newKeysHideNoCorrection() throws Exception {
+        try (SiteStore store = new Disks(root).open(table("a b", SAME_KEYS, 0))) {
+            assertRefused(store, table("a b", NEW_KEYS, 1), "1 rows, keys aside");
+            assertRefused(store, table("a b c", NEW_KEYS, 49), "49 rows of the columns that both have, keys aside");
+            publish(store, table("a b", NEW_KEYS, 0));
+            publish(store, table("a b", SAME_KEYS, 60));
+        }
+    }
+
+    @Test
+    void freshLabelsWithNearlyTheSameTotalAreNoCorrection() throws Exception {
+        try (SiteStore store = new Disks(root).open(Disks.rows(LongStream.range(0, ROWS), key -> key % 2))) {
+            DataVersion before = store.current().version();
+            publish(store, Disks.rows(LongStream.range(0, ROWS), key -> key < 9 ? 1 : 1 - key % 2));
+            assertThat(store.current().version()).isNotEqualTo(before);
+        }
+    }
+
+    private static void publish(SiteStore store, RowSource loans) throws IOException, ImportException {
+        store.publish(Map.of(Disks.LOANS, loans));
+    }
+
+    private static void assertRefused(SiteStore store, RowSource loans, String count) {
+        assertThatThrownBy(() -> publish(store, loans)).hasMessageContainingAll("TOO_FEW_ROWS", count);
+    }
+
+    /** The first rows have another value in column a. */
+    private static RowSource table(String names, LongUnaryOperator keys, int corrected) {
+        return new RowSource() {
+            @Override
+            public List<String> columns() {
+                return List.of(names.split(" "));
+            }
+
+            @Override
+            public void sendTo(Sink sink) throws IOException, ImportException {
+                for (int row = 0; row < ROWS; row++) {
+                    double[] cells = new double[columns().size()];
+                    for (int col = 0; col < cells.length; col++) {
+                        char name = columns().get(col).charAt(0);
+                        cells[col] = Math.sin(row * name + 1) + (name == 'a' && row < corrected ? 1 : 0);
+                    }
+                    sink.accept(keys.applyAsLong(row), cells, 0);
+                }
+            }
+        };
+    }
+}
