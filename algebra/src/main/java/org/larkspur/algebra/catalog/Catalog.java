@@ -52,13 +52,13 @@ public final class Catalog {
 
     /** Whether the other says the same of each of these datasets, and of the sites that hold them. */
     public boolean isPartOf(Catalog other) {
-        return maps.values().stream()
-                .allMatch(map -> map.equals(other.maps.get(map.dataset()))
-                        && map.sites().stream()
-                                .allMatch(site -> Objects.equals(optIns.get(site), other.optIns.get(site))));
+        return other.withheld.keySet().containsAll(withheld.keySet())
+                && maps.values().stream()
+                        .allMatch(map -> map.equals(other.maps.get(map.dataset()))
+                                && map.sites().stream()
+                                        .allMatch(site -> Objects.equals(optIns.get(site), other.optIns.get(site))));
     }
 
-    /** @throws LarkspurException if there is no such dataset, or its sites disagree on its columns */
     /** Those of withheld datasets too. */
     public Set<DatasetName> names() {
         Set<DatasetName> names = new TreeSet<>(maps.keySet());
