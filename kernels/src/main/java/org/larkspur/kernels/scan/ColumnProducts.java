@@ -5,42 +5,62 @@ import static org.larkspur.kernels.scan.Lanes.SPECIES;
 import static org.larkspur.kernels.scan.Lanes.load;
 
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import jdk.incubator.vector.DoubleVector;
 
 /**
- * {@code t(X) %*% r} for a stack of vectors, on some of a panel's rows. A strip of sums stays in registers while the
+ * {@code t(X) %*% r} for stacks of vectors, each on its own rows of a panel. A strip of sums stays in registers while the
  * rows go by. The blocks are unrolled by hand, since the compiler keeps only named vectors in registers.
  */
 public final class ColumnProducts {
     /** The columns in a strip, unless registers are few. */
     static final int STRIP = 5 * LANES;
 
-    /** A tall stack goes over a strip several times, so it takes only as many rows as stay in the first cache. */
-    private static final int ROWS_IN_FIRST_CACHE = 64;
+    /** All the stacks go over so many columns before any goes on. It is whole strips of either width. */
+    static final int BAND = Lanes.FEW_REGISTERS ? 2 * STRIP : STRIP;
+
+    /** And over so many rows, so that all but the first find them in the nearest cache. */
+    private static final int BATCH_ROWS = 128;
 
     private ColumnProducts() {}
 
-    /** Adds row {@code rows[i]}, times the i-th of each vector's weights, to its results, which are one a column. */
-    public static void accumulate(RowPanel panel, int[] rows, int count, VectorStack stack) {
-        int height = stack.height();
-        boolean narrow = Lanes.FEW_REGISTERS && height > 2;
-        int strip = narrow ? NarrowStrips.STRIP : STRIP;
-        int end = stack.endCol();
-        int start = Math.max(0, end - Math.ceilDiv(end - stack.firstCol(), strip) * strip);
-        int batch = height > VectorStack.TALLEST_BLOCK ? ROWS_IN_FIRST_CACHE : count;
-        for (int from = 0; from < count; from += batch) {
-            int to = Math.min(count, from + batch);
-            for (int col = start; col < end; col += strip) {
-                if (narrow) {
-                    NarrowStrips.accumulate(panel, rows, from, to, col, stack);
-                } else {
-                    accumulate(panel, rows, from, to, col, stack);
+    /** Adds a stack's i-th row, times the i-th of each vector's weights, to its results, which are one a column. */
+    public static void accumulate(RowPanel panel, List<VectorStack> stacks) {
+        int batchRows = Math.min(BATCH_ROWS, RowPanel.STRIPS_CELLS / panel.stride());
+        int[] done = new int[stacks.size()];
+        int[] next = new int[stacks.size()];
+        for (int top = 0; top < panel.rows(); top += batchRows) {
+            for (int s = 0; s < next.length; s++) {
+                done[s] = next[s];
+                next[s] = stacks.get(s).rows().before(top + batchRows);
+            }
+            for (int col = 0; col < panel.cols(); col += BAND) {
+                for (int s = 0; s < next.length; s++) {
+                    if (done[s] < next[s]) {
+                        band(panel, stacks.get(s), done[s], next[s], col);
+                    }
                 }
             }
         }
     }
 
-    private static void accumulate(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack) {
+    private static void band(RowPanel panel, VectorStack stack, int from, int to, int firstCol) {
+        int[] rows = stack.rows().list();
+        boolean narrow = Lanes.FEW_REGISTERS && stack.height() > 2;
+        int strip = narrow ? NarrowStrips.STRIP : STRIP;
+        for (int col = firstCol; col < Math.min(firstCol + BAND, stack.endCol()); col += strip) {
+            if (col + strip <= stack.firstCol()) {
+                continue;
+            }
+            if (narrow) {
+                NarrowStrips.accumulate(panel, rows, from, to, col, stack);
+            } else {
+                strip(panel, rows, from, to, col, stack);
+            }
+        }
+    }
+
+    private static void strip(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack) {
         for (int j = 0; j < stack.height(); j += stack.blockAt(j)) {
             switch (stack.blockAt(j)) {
                 case 1 -> stripByOne(panel, rows, from, to, col, stack, j);
@@ -52,7 +72,8 @@ public final class ColumnProducts {
     }
 
     private static void stripByFour(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack, int j) {
-        MemorySegment cells = panel.cells();
+        int top = rows[from], stride = panel.stride();
+        MemorySegment cells = Lanes.strips(panel, top, col);
         double[] a = stack.weights[j], b = stack.weights[j + 1], c = stack.weights[j + 2], d = stack.weights[j + 3];
         double[] aSums = stack.results[j],
                 bSums = stack.results[j + 1],
@@ -80,12 +101,12 @@ public final class ColumnProducts {
         DoubleVector d3 = DoubleVector.fromArray(SPECIES, dSums, col3);
         DoubleVector d4 = DoubleVector.fromArray(SPECIES, dSums, col4);
         for (int i = from; i < to; i++) {
-            long row = panel.offsetOf(rows[i]);
-            DoubleVector x0 = load(cells, row, col);
-            DoubleVector x1 = load(cells, row, col1);
-            DoubleVector x2 = load(cells, row, col2);
-            DoubleVector x3 = load(cells, row, col3);
-            DoubleVector x4 = load(cells, row, col4);
+            long row = Lanes.stripOffset(rows[i] - top, stride);
+            DoubleVector x0 = load(cells, row, 0);
+            DoubleVector x1 = load(cells, row, LANES);
+            DoubleVector x2 = load(cells, row, 2 * LANES);
+            DoubleVector x3 = load(cells, row, 3 * LANES);
+            DoubleVector x4 = load(cells, row, 4 * LANES);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);
@@ -134,7 +155,8 @@ public final class ColumnProducts {
     }
 
     private static void stripByThree(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack, int j) {
-        MemorySegment cells = panel.cells();
+        int top = rows[from], stride = panel.stride();
+        MemorySegment cells = Lanes.strips(panel, top, col);
         double[] a = stack.weights[j], b = stack.weights[j + 1], c = stack.weights[j + 2];
         double[] aSums = stack.results[j], bSums = stack.results[j + 1], cSums = stack.results[j + 2];
         int col1 = col + LANES, col2 = col + 2 * LANES, col3 = col + 3 * LANES, col4 = col + 4 * LANES;
@@ -154,12 +176,12 @@ public final class ColumnProducts {
         DoubleVector c3 = DoubleVector.fromArray(SPECIES, cSums, col3);
         DoubleVector c4 = DoubleVector.fromArray(SPECIES, cSums, col4);
         for (int i = from; i < to; i++) {
-            long row = panel.offsetOf(rows[i]);
-            DoubleVector x0 = load(cells, row, col);
-            DoubleVector x1 = load(cells, row, col1);
-            DoubleVector x2 = load(cells, row, col2);
-            DoubleVector x3 = load(cells, row, col3);
-            DoubleVector x4 = load(cells, row, col4);
+            long row = Lanes.stripOffset(rows[i] - top, stride);
+            DoubleVector x0 = load(cells, row, 0);
+            DoubleVector x1 = load(cells, row, LANES);
+            DoubleVector x2 = load(cells, row, 2 * LANES);
+            DoubleVector x3 = load(cells, row, 3 * LANES);
+            DoubleVector x4 = load(cells, row, 4 * LANES);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);
@@ -197,7 +219,8 @@ public final class ColumnProducts {
     }
 
     private static void stripByTwo(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack, int j) {
-        MemorySegment cells = panel.cells();
+        int top = rows[from], stride = panel.stride();
+        MemorySegment cells = Lanes.strips(panel, top, col);
         double[] a = stack.weights[j], b = stack.weights[j + 1];
         double[] aSums = stack.results[j], bSums = stack.results[j + 1];
         int col1 = col + LANES, col2 = col + 2 * LANES, col3 = col + 3 * LANES, col4 = col + 4 * LANES;
@@ -212,12 +235,12 @@ public final class ColumnProducts {
         DoubleVector b3 = DoubleVector.fromArray(SPECIES, bSums, col3);
         DoubleVector b4 = DoubleVector.fromArray(SPECIES, bSums, col4);
         for (int i = from; i < to; i++) {
-            long row = panel.offsetOf(rows[i]);
-            DoubleVector x0 = load(cells, row, col);
-            DoubleVector x1 = load(cells, row, col1);
-            DoubleVector x2 = load(cells, row, col2);
-            DoubleVector x3 = load(cells, row, col3);
-            DoubleVector x4 = load(cells, row, col4);
+            long row = Lanes.stripOffset(rows[i] - top, stride);
+            DoubleVector x0 = load(cells, row, 0);
+            DoubleVector x1 = load(cells, row, LANES);
+            DoubleVector x2 = load(cells, row, 2 * LANES);
+            DoubleVector x3 = load(cells, row, 3 * LANES);
+            DoubleVector x4 = load(cells, row, 4 * LANES);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);
@@ -244,7 +267,8 @@ public final class ColumnProducts {
     }
 
     private static void stripByOne(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack, int j) {
-        MemorySegment cells = panel.cells();
+        int top = rows[from], stride = panel.stride();
+        MemorySegment cells = Lanes.strips(panel, top, col);
         double[] a = stack.weights[j];
         double[] aSums = stack.results[j];
         int col1 = col + LANES, col2 = col + 2 * LANES, col3 = col + 3 * LANES, col4 = col + 4 * LANES;
@@ -254,12 +278,12 @@ public final class ColumnProducts {
         DoubleVector a3 = DoubleVector.fromArray(SPECIES, aSums, col3);
         DoubleVector a4 = DoubleVector.fromArray(SPECIES, aSums, col4);
         for (int i = from; i < to; i++) {
-            long row = panel.offsetOf(rows[i]);
-            DoubleVector x0 = load(cells, row, col);
-            DoubleVector x1 = load(cells, row, col1);
-            DoubleVector x2 = load(cells, row, col2);
-            DoubleVector x3 = load(cells, row, col3);
-            DoubleVector x4 = load(cells, row, col4);
+            long row = Lanes.stripOffset(rows[i] - top, stride);
+            DoubleVector x0 = load(cells, row, 0);
+            DoubleVector x1 = load(cells, row, LANES);
+            DoubleVector x2 = load(cells, row, 2 * LANES);
+            DoubleVector x3 = load(cells, row, 3 * LANES);
+            DoubleVector x4 = load(cells, row, 4 * LANES);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);

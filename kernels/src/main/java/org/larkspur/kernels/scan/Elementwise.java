@@ -52,6 +52,13 @@ public final class Elementwise {
         }
     }
 
+    /** {@code scale * (cell - shift)}. */
+    public static void standardize(double[] in, double shift, double scale, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(in, i).sub(shift).mul(scale).intoArray(out, i);
+        }
+    }
+
     /** Turns one row, which starts at {@code from} and needs no padding, into {@code scale * (cell - shift)}. */
     public static void standardize(double[] cells, int from, double[] shifts, double[] scales) {
         int whole = SPECIES.loopBound(shifts.length);

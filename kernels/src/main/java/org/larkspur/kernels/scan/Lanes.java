@@ -40,6 +40,16 @@ public final class Lanes {
                 + (long) index * LANES * Double.BYTES;
     }
 
+    /** From a cell of a panel on, in a segment whose size the compiler knows. */
+    static MemorySegment strips(RowPanel panel, int firstRow, int col) {
+        return panel.cells().asSlice(panel.offsetOf(firstRow) + (long) col * Double.BYTES, RowPanel.STRIPS_BYTES);
+    }
+
+    /** Where a row starts in {@link #strips}. This mask, too, is there to be seen by the compiler. */
+    static long stripOffset(int rowsDown, int stride) {
+        return (long) (rowsDown * stride & RowPanel.STRIPS_CELLS - 1) * Double.BYTES;
+    }
+
     static DoubleVector load(MemorySegment cells, long rowOffset, int col) {
         return DoubleVector.fromMemorySegment(
                 SPECIES, cells, rowOffset + (long) col * Double.BYTES, ByteOrder.LITTLE_ENDIAN);

@@ -25,7 +25,8 @@ final class NarrowStrips {
     }
 
     private static void stripByFour(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack, int j) {
-        MemorySegment cells = panel.cells();
+        int top = rows[from], stride = panel.stride();
+        MemorySegment cells = Lanes.strips(panel, top, col);
         double[] a = stack.weights[j], b = stack.weights[j + 1], c = stack.weights[j + 2], d = stack.weights[j + 3];
         double[] aSums = stack.results[j],
                 bSums = stack.results[j + 1],
@@ -41,8 +42,8 @@ final class NarrowStrips {
         DoubleVector d0 = DoubleVector.fromArray(SPECIES, dSums, col);
         DoubleVector d1 = DoubleVector.fromArray(SPECIES, dSums, col1);
         for (int i = from; i < to; i++) {
-            long row = panel.offsetOf(rows[i]);
-            DoubleVector x0 = load(cells, row, col), x1 = load(cells, row, col1);
+            long row = Lanes.stripOffset(rows[i] - top, stride);
+            DoubleVector x0 = load(cells, row, 0), x1 = load(cells, row, LANES);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);
@@ -67,7 +68,8 @@ final class NarrowStrips {
     }
 
     private static void stripByThree(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack, int j) {
-        MemorySegment cells = panel.cells();
+        int top = rows[from], stride = panel.stride();
+        MemorySegment cells = Lanes.strips(panel, top, col);
         // A block of two loads its last sums twice, and so stores the same values twice.
         int last = j + stack.blockAt(j) - 1;
         double[] a = stack.weights[j], b = stack.weights[j + 1], c = stack.weights[last];
@@ -80,8 +82,8 @@ final class NarrowStrips {
         DoubleVector c0 = DoubleVector.fromArray(SPECIES, cSums, col);
         DoubleVector c1 = DoubleVector.fromArray(SPECIES, cSums, col1);
         for (int i = from; i < to; i++) {
-            long row = panel.offsetOf(rows[i]);
-            DoubleVector x0 = load(cells, row, col), x1 = load(cells, row, col1);
+            long row = Lanes.stripOffset(rows[i] - top, stride);
+            DoubleVector x0 = load(cells, row, 0), x1 = load(cells, row, LANES);
             DoubleVector w = DoubleVector.broadcast(SPECIES, a[i]);
             a0 = x0.fma(w, a0);
             a1 = x1.fma(w, a1);

@@ -21,6 +21,14 @@ public final class RowPanel implements AutoCloseable {
 
     private static final long PACKED_BYTES = VectorStack.TALLEST_BLOCK * WINDOW_BYTES;
 
+    /** The rows of one batch of strips start within so many cells of each other. A power of two. */
+    static final int STRIPS_CELLS = 1 << 16;
+
+    static final long STRIPS_BYTES = (long) (STRIPS_CELLS + ColumnProducts.STRIP) * Double.BYTES;
+
+    /** Windows reach this far beyond the rows. */
+    private static final long SLACK_BYTES = Math.max(PACKED_BYTES, STRIPS_BYTES);
+
     private final int rows;
     private MemorySegment cells = MemorySegment.NULL;
     private Arena arena;
@@ -33,9 +41,7 @@ public final class RowPanel implements AutoCloseable {
 
     /** The length of the vectors that go with a panel of so many columns. */
     public static int strideFor(int cols) {
-        // Two strips of short vectors are whole narrow strips too, and whole cache lines.
-        int whole = Lanes.FEW_REGISTERS ? 2 * ColumnProducts.STRIP : ColumnProducts.STRIP;
-        return Math.ceilDiv(cols, whole) * whole;
+        return Math.ceilDiv(cols, ColumnProducts.BAND) * ColumnProducts.BAND;
     }
 
     /** Makes ready for rows of another width. What the panel held is lost. */
@@ -47,10 +53,10 @@ public final class RowPanel implements AutoCloseable {
         }
         int stride = strideFor(newCols);
         strideBytes = (long) stride * Double.BYTES;
-        if (cells.byteSize() < offsetOf(rows) + PACKED_BYTES) {
+        if (cells.byteSize() < offsetOf(rows) + SLACK_BYTES) {
             close();
             arena = Arena.ofConfined();
-            cells = arena.allocate(offsetOf(rows) + PACKED_BYTES, CACHE_LINE);
+            cells = arena.allocate(offsetOf(rows) + SLACK_BYTES, CACHE_LINE);
         }
         cols = newCols;
         for (int row = 0; row < rows; row++) {
@@ -124,6 +130,14 @@ public final class RowPanel implements AutoCloseable {
 
     MemorySegment cells() {
         return cells;
+    }
+
+    int rows() {
+        return rows;
+    }
+
+    int stride() {
+        return (int) (strideBytes / Double.BYTES);
     }
 
     long offsetOf(int row) {

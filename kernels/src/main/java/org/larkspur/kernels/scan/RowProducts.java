@@ -20,9 +20,11 @@ public final class RowProducts {
 
     private RowProducts() {}
 
-    /** Sets the i-th of each vector's results to the product of row {@code rows[i]} and its weights, one a column. */
-    public static void multiply(RowPanel panel, int[] rows, int count, VectorStack stack) {
-        for (int j = 0; j < stack.height(); j += stack.blockAt(j)) {
+    /** Sets the i-th of each vector's results to the product of the stack's i-th row and its weights, one a column. */
+    public static void multiply(RowPanel panel, VectorStack stack) {
+        int[] rows = stack.rows().list();
+        int count = stack.rows().count();
+        for (int j = 0; j < stack.height() && count > 0; j += stack.blockAt(j)) {
             int height = stack.blockAt(j);
             int from = stack.from(j, j + height);
             int to = stack.to(j, j + height);

@@ -2,7 +2,7 @@ package org.larkspur.kernels.scan;
 
 import java.util.Arrays;
 
-/** Vectors whose products with one panel are taken together. Arrays with a cell for each column have the panel's stride. */
+/** Vectors whose products with the same rows of a panel are taken together. Arrays with a cell for each column have the panel's stride. */
 public final class VectorStack {
     /** The most vectors that a kernel holds in registers at once. */
     public static final int TALLEST_BLOCK = 4;
@@ -11,7 +11,15 @@ public final class VectorStack {
     double[][] results = new double[TALLEST_BLOCK][];
     private int[] firstCols = new int[TALLEST_BLOCK];
     private int[] endCols = new int[TALLEST_BLOCK];
+    private final PanelRows rows;
     private int height;
+    private int firstCol = Integer.MAX_VALUE;
+    private int endCol;
+
+    /** @param rows whichever they are when a kernel runs, so that one stack serves tile after tile */
+    public VectorStack(PanelRows rows) {
+        this.rows = rows;
+    }
 
     /** The columns outside the range have zero weights, or results that nobody reads. */
     public void push(double[] weight, double[] result, int firstCol, int endCol) {
@@ -25,11 +33,13 @@ public final class VectorStack {
         results[height] = result;
         firstCols[height] = firstCol;
         endCols[height++] = endCol;
+        this.firstCol = Math.min(this.firstCol, firstCol - firstCol % Lanes.LANES);
+        this.endCol = Math.max(this.endCol, Lanes.padded(endCol));
     }
 
     /** A stack over all of a panel's columns. */
-    public static VectorStack of(double[][] weights, double[][] results, int cols) {
-        VectorStack stack = new VectorStack();
+    public static VectorStack of(PanelRows rows, double[][] weights, double[][] results, int cols) {
+        VectorStack stack = new VectorStack(rows);
         for (int j = 0; j < weights.length; j++) {
             stack.push(weights[j], results[j], 0, cols);
         }
@@ -40,24 +50,16 @@ public final class VectorStack {
         return height;
     }
 
-    public double[] weights(int j) {
-        return weights[j];
-    }
-
-    public double[] results(int j) {
-        return results[j];
+    public PanelRows rows() {
+        return rows;
     }
 
     public int firstCol() {
-        return from(0, height);
+        return firstCol;
     }
 
     public int endCol() {
-        return to(0, height);
-    }
-
-    public void clear() {
-        height = 0;
+        return endCol;
     }
 
     /** The height of the block that starts at a vector. Short blocks wait for their rows, so 5 is 3 and 2, not 4 and 1. */

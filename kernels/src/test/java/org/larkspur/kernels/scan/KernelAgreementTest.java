@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,7 +17,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
 
 class KernelAgreementTest {
-    private static final int ROWS = 96;
+    private static final int ROWS = 192;
     private static final double[] AWKWARD = {
         0,
         -0.0,
@@ -53,41 +56,64 @@ class KernelAgreementTest {
         return random.ints(length, -3, 4).asDoubleStream().toArray();
     }
 
+    private PanelRows someRows(double share) {
+        BitSet bits = new BitSet();
+        IntStream.range(0, ROWS).filter(_ -> random.nextDouble() < share).forEach(bits::set);
+        PanelRows chosen = new PanelRows(ROWS);
+        chosen.select(Arrays.copyOf(bits.toLongArray(), ROWS / Long.SIZE));
+        return chosen;
+    }
+
+    /** One vector, through both products. */
+    private record Job(PanelRows rows, double[] weights, double[] scores, double[] sums, int first, int end) {}
+
+    private Job job(PanelRows on, int cols) {
+        int first = random.nextInt(cols);
+        int end = random.nextInt(first, cols) + 1;
+        double[] weights = new double[RowPanel.strideFor(cols)];
+        System.arraycopy(wholeNumbers(cols), 0, weights, first, end - first);
+        return new Job(on, weights, new double[ROWS], new double[weights.length], first, end);
+    }
+
+    /** Wide panels are taken in shorter batches, and short stacks share their sweeps. */
     @Test
-    void stackedProductsOfEveryHeightAndWidth() {
+    void stackedProductsOfEveryHeightAndWidthOnManyCohorts() {
         for (int trial = 0; trial < 200; trial++) {
-            int cols = 1 + random.nextInt(130);
-            int height = 1 + trial % 9;
+            int cols = trial % 50 == 49 ? 600 + 10 * trial : 1 + random.nextInt(130);
             fill(cols);
-            double[][] weights = new double[height][];
-            double[][] scores = new double[height][ROWS];
-            double[][] sums = new double[height][RowPanel.strideFor(cols)];
-            int[] first = random.ints(height, 0, cols).toArray();
-            int[] end = Arrays.stream(first)
-                    .map(col -> random.nextInt(col, cols) + 1)
-                    .toArray();
-            VectorStack forward = new VectorStack();
-            VectorStack back = new VectorStack();
-            for (int j = 0; j < height; j++) {
-                weights[j] = new double[RowPanel.strideFor(cols)];
-                System.arraycopy(wholeNumbers(cols), 0, weights[j], first[j], end[j] - first[j]);
-                forward.push(weights[j], scores[j], first[j], end[j]);
-                back.push(scores[j], sums[j], first[j], end[j]);
+            List<Job> jobs = new ArrayList<>();
+            List<VectorStack> forward = new ArrayList<>();
+            List<VectorStack> back = new ArrayList<>();
+            for (int height : new int[] {1 + trial % 9, 1, 2, 1, 3}) {
+                PanelRows on = someRows(random.nextDouble(-0.1, 1.2));
+                forward.add(new VectorStack(on));
+                back.add(new VectorStack(on));
+                for (int j = 0; j < height; j++) {
+                    Job job = job(on, cols);
+                    jobs.add(job);
+                    forward.getLast().push(job.weights, job.scores, job.first, job.end);
+                    back.getLast().push(job.scores, job.sums, job.first, job.end);
+                }
             }
+            List<Carpool> pools = Carpool.of(forward);
+            forward.get(1).rows().select(someRows(0.5).bits());
 
-            RowProducts.multiply(panel, rows, count, forward);
-            ColumnProducts.accumulate(panel, rows, count, back);
-            ColumnProducts.accumulate(panel, rows, count, back);
+            pools.forEach(pool -> pool.multiply(panel));
+            ColumnProducts.accumulate(panel, back);
+            ColumnProducts.accumulate(panel, back);
 
-            for (int j = 0; j < height; j++) {
-                double[] once =
-                        Arrays.copyOfRange(ScalarTwins.columnProducts(cells, rows, count, scores[j]), first[j], end[j]);
-                assertThat(Arrays.copyOf(scores[j], count))
-                        .containsExactly(ScalarTwins.rowProducts(cells, rows, count, weights[j]), within(0.0));
-                assertThat(Arrays.copyOfRange(sums[j], first[j], end[j]))
-                        .containsExactly(ScalarTwins.zip(BinaryOp.ADD, once, once), within(0.0));
-            }
+            jobs.forEach(this::assertProducts);
         }
+    }
+
+    private void assertProducts(Job job) {
+        int[] on = job.rows.list();
+        int many = job.rows.count();
+        double[] once = Arrays.copyOfRange(ScalarTwins.columnProducts(cells, on, many, job.scores), job.first, job.end);
+        assertThat(Arrays.copyOf(job.scores, many))
+                .containsExactly(ScalarTwins.rowProducts(cells, on, many, job.weights), within(0.0));
+        assertThat(Arrays.copyOfRange(job.sums, job.first, job.end))
+                .containsExactly(ScalarTwins.zip(BinaryOp.ADD, once, once), within(0.0));
     }
 
     /** So many rounds that the later ones run the compiled code, which calls another library than the interpreter does. */

@@ -1,6 +1,7 @@
 package org.larkspur.kernels.scan;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -26,6 +27,7 @@ public class ScanKernelBenchmark {
     private final double[][] sums = matrix(16, RowPanel.strideFor(COLS));
     private final double[] out = new double[ROWS];
     private final int[] rows = IntStream.range(0, ROWS).toArray();
+    private final PanelRows all = new PanelRows(ROWS);
     private final RowPanel panel = new RowPanel(ROWS);
     private final RunningSums running = new RunningSums(RowPanel.strideFor(COLS));
     private final ColumnRanges ranges = new ColumnRanges(COLS);
@@ -45,13 +47,14 @@ public class ScanKernelBenchmark {
 
     @Setup
     public void fill() {
+        all.selectFirst(ROWS);
         panel.reshape(COLS);
         panel.copy(Stream.of(cells).flatMapToDouble(Arrays::stream).toArray(), ROWS);
     }
 
     @Benchmark
     public void rowProducts(Stack stack) {
-        RowProducts.multiply(panel, rows, ROWS, VectorStack.of(Arrays.copyOf(weights, stack.height), scores, COLS));
+        RowProducts.multiply(panel, VectorStack.of(all, Arrays.copyOf(weights, stack.height), scores, COLS));
     }
 
     @Benchmark
@@ -61,7 +64,7 @@ public class ScanKernelBenchmark {
 
     @Benchmark
     public void columnProducts(Stack stack) {
-        ColumnProducts.accumulate(panel, rows, ROWS, VectorStack.of(Arrays.copyOf(scores, stack.height), sums, COLS));
+        ColumnProducts.accumulate(panel, List.of(VectorStack.of(all, Arrays.copyOf(scores, stack.height), sums, COLS)));
     }
 
     @Benchmark

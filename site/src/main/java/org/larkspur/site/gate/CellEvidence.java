@@ -29,8 +29,11 @@ public final class CellEvidence {
         sum.add(tile.sum());
         contributing += count - tile.zeros();
         solid += count - tile.faint();
-        if (tile.notable() == 0 && Double.isFinite(tile.mass())) {
+        if (Double.isFinite(tile.mass())) {
             mass += tile.mass();
+            for (int i = 0; i < count && tile.notable() > 0; i++) {
+                rank(Math.abs(terms[i]));
+            }
         } else {
             for (int i = 0; i < count; i++) {
                 weigh(terms[i]);

@@ -1,6 +1,7 @@
 package org.larkspur.site.gate;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.RunningSums;
 import org.larkspur.kernels.scan.UnequalPairs;
@@ -26,6 +27,7 @@ public final class StackedEvidence {
     private final RunningSums sums;
     private final CellEvidence weights;
     private final double[] pairs;
+    private boolean seeking = true;
     private long rows;
     private int batchRows;
     private double batchWeight;
@@ -50,24 +52,32 @@ public final class StackedEvidence {
         return new StackedEvidence(rules, columns, batchLength, paired);
     }
 
-    /** Where the tile's products must be added before {@link #add} is called. */
+    /** Where a tile's products must be added, after {@link #expect}. */
     public double[] batch() {
         return sums.batch();
     }
 
-    public void add(RowPanel panel, int[] panelRows, int count, double[] tileWeights) {
-        batchWeight += weights.add(tileWeights, count);
-        if (!paired.get() && rows < (long) PATIENCE * rules.threshold()) {
-            UnequalPairs.count(panel, panelRows, count, columns.shifts(), tileWeights, pairs);
-            if (hasEnoughPairs()) {
-                paired.set(true);
-            }
+    /** Whether the next tile should be shown to {@link #pair}. */
+    public boolean seeksPairs() {
+        seeking = seeking && !paired.get() && rows < (long) PATIENCE * rules.threshold();
+        return seeking;
+    }
+
+    public void pair(RowPanel panel, PanelRows tileRows, double[] tileWeights) {
+        UnequalPairs.count(panel, tileRows.list(), tileRows.count(), columns.shifts(), tileWeights, pairs);
+        if (hasEnoughPairs()) {
+            paired.set(true);
         }
-        rows += count;
-        batchRows += count;
-        if (batchRows >= batchLength) {
+    }
+
+    /** Takes the weights of a tile whose products are about to be added. */
+    public void expect(double[] tileWeights, int count) {
+        if (batchRows > 0 && batchRows >= batchLength) {
             closeBatch();
         }
+        batchWeight += weights.add(tileWeights, count);
+        rows += count;
+        batchRows += count;
     }
 
     private boolean hasEnoughPairs() {

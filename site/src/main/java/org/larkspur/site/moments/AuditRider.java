@@ -58,7 +58,7 @@ record AuditRider(MomentRows rows, MomentAudit audit) implements Divisible<Momen
         return new ShowingLane(rows.newReader(), rows.moments(), audit);
     }
 
-    private static final class ShowingLane implements Lane {
+    private static final class ShowingLane implements Visitor {
         private final MomentRows.Reader reader;
         private final MomentAudit audit;
         private final Panel left;

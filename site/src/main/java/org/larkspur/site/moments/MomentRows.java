@@ -74,10 +74,6 @@ final class MomentRows {
         private final Operand weight = new Operand(moments.weight());
         private Tile tile;
 
-        void prepare(Tile next) {
-            frame.prepare(next);
-        }
-
         void load(Tile next) {
             tile = next;
             frame.run(next);

@@ -46,7 +46,7 @@ final class OriginScout implements Divisible<Optional<TableRider.Origin>> {
     @Override
     public Lane newLane() {
         MomentRows.Reader reader = rows.newReader();
-        return tile -> {
+        return (Visitor) tile -> {
             if (!satisfied()) {
                 reader.load(tile);
                 absorb(TableRider.guessOrigin(rows.moments(), reader, tile.count()));

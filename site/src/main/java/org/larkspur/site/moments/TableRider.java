@@ -133,7 +133,7 @@ final class TableRider implements Divisible<TableRider.Found> {
                 Arrays.stream(sample).mapToObj(row -> side.apply(row).clone()).toList(), cols);
     }
 
-    private final class SummingLane implements Lane {
+    private final class SummingLane implements Visitor {
         private final MomentRows.Reader reader = rows.newReader();
         private final GramSum.Share share = sum.newShare();
         private final Panel left = new Panel(shape.leftCols());
@@ -142,11 +142,6 @@ final class TableRider implements Divisible<TableRider.Found> {
         private final ColumnProfile seenLeft = new ColumnProfile(shape.leftCols());
         private final ColumnProfile seenRight = new ColumnProfile(shape.rightCols());
         private final WeightProfile seenWeights = new WeightProfile();
-
-        @Override
-        public void prepare(Tile tile) {
-            reader.prepare(tile);
-        }
 
         @Override
         public void visit(Tile tile) {

@@ -75,7 +75,7 @@ final class WitnessRider implements Divisible<WitnessRider.Found> {
     @Override
     public Lane newLane() {
         MomentRows.Reader reader = rows.newReader();
-        return tile -> {
+        return (Visitor) tile -> {
             reader.load(tile);
             for (int row = 0; row < tile.count(); row++) {
                 double weight = reader.weight(row);

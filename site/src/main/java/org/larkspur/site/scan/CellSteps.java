@@ -1,18 +1,14 @@
 package org.larkspur.site.scan;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.kernels.scan.Elementwise;
 import org.larkspur.site.store.Table;
 
 /** The steps that read, move and fold cells one by one. */
 final class CellSteps {
-    private static final ValueLayout.OfDouble CELL =
-            ValueLayout.JAVA_DOUBLE_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-
     private CellSteps() {}
 
     static Step constants(double[] row, double[] out) {
@@ -24,26 +20,35 @@ final class CellSteps {
     }
 
     static Step gather(Table table, ColumnView view, double[] out) {
-        if (view.cols() == 1) {
-            return tile -> gatherColumn(tile, table, view, 0, out);
+        if (view.cols() > 1 || view.columns()[0] == ColumnView.CONSTANT) {
+            return new GatherStep(table, view, out);
         }
-        return new GatherStep(table, view, out);
+        int col = view.columns()[0];
+        double shift = view.shifts()[0];
+        double scale = view.scales()[0];
+        return tile -> Elementwise.standardize(tile.column(table, col), shift, scale, out, tile.count());
     }
 
     static void gatherColumn(Tile tile, Table table, ColumnView view, int col, double[] out) {
         double scale = view.scales()[col];
         if (view.columns()[col] == ColumnView.CONSTANT) {
             Arrays.fill(out, 0, tile.count(), scale);
-            return;
+        } else {
+            Elementwise.standardize(
+                    tile.column(table, view.columns()[col]), view.shifts()[col], scale, out, tile.count());
         }
-        MemorySegment cells = tile.cells(table);
-        int[] rows = tile.rows();
-        long rowBytes = (long) table.cols() * Double.BYTES;
-        long offset = (long) view.columns()[col] * Double.BYTES;
-        double shift = view.shifts()[col];
-        for (int i = 0, count = tile.count(); i < count; i++) {
-            out[i] = scale * (cells.get(CELL, rows[i] * rowBytes + offset) - shift);
-        }
+    }
+
+    static Step map(RowCompiler.Mapping mapping, UnaryOp function, double[] in, double[] out, int cols) {
+        return tile -> mapping.map(function, in, out, tile.count() * cols);
+    }
+
+    static Step zip(BinaryOp function, double[] left, double[] right, double[] out, int cols) {
+        return tile -> Elementwise.zip(function, left, right, out, tile.count() * cols);
+    }
+
+    static Step choose(double[] condition, double[] ifTrue, double[] ifFalse, double[] out, int cols) {
+        return tile -> Elementwise.choose(condition, ifTrue, ifFalse, out, tile.count() * cols);
     }
 
     static Step select(double[] in, int inCols, int[] columns, double[] out) {

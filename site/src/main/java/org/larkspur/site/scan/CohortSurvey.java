@@ -3,6 +3,7 @@ package org.larkspur.site.scan;
 import java.util.Arrays;
 import java.util.Optional;
 import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.memory.Shard;
 
@@ -45,9 +46,9 @@ final class CohortSurvey {
         void survey(Tile all, int firstWord, long[] bits) {
             frame.run(all);
             for (int word = 0; word < Tile.WORDS; word++) {
-                long passing = Tile.allOf(word, all.count());
+                long passing = PanelRows.allOf(word, all.count());
                 for (int filter = 0; filter < takenHere.length; filter++) {
-                    long passes = nonZero(frame.values(filter), word) & Tile.allOf(word, all.count());
+                    long passes = nonZero(frame.values(filter), word) & PanelRows.allOf(word, all.count());
                     takenHere[filter] += Long.bitCount(passes);
                     passing &= passes;
                 }

@@ -114,7 +114,7 @@ final class ExactSum implements Summation {
         return List.of();
     }
 
-    private final class Lane implements Rider.Lane {
+    private final class Lane implements Rider.Visitor {
         private final Operand.Columns wideColumns;
         private final Operand.Columns narrowColumns;
         private final Evidence evidence = newEvidence();

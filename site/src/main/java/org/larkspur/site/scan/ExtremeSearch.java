@@ -47,7 +47,7 @@ final class ExtremeSearch implements Summation {
     public Rider.Lane newLane(RowProgram.Frame frame) {
         double[] values = frame.values(fragment.input());
         ExtremeEvidence[] columns = newEvidence();
-        return new Rider.Lane() {
+        return new Rider.Visitor() {
             @Override
             public void visit(Tile tile) {
                 for (int col = 0; col < columns.length; col++) {

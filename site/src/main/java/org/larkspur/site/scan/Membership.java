@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.site.memory.CohortName;
 
 /** How one ride knows its cohort's rows: they are all the rows, or are in the cache, or are surveyed on the way. */
@@ -63,7 +64,7 @@ final class Membership {
     /** Sets the bits of a tile of so many rows. Only for a cohort that is {@link #known}. */
     void bitsOf(int firstWord, int length, long[] bits) {
         for (int word = 0; word < Tile.WORDS; word++) {
-            bits[word] = entry.isPresent() ? entry.get().bits()[firstWord + word] : Tile.allOf(word, length);
+            bits[word] = entry.isPresent() ? entry.get().bits()[firstWord + word] : PanelRows.allOf(word, length);
         }
     }
 

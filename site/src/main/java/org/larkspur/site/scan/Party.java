@@ -53,22 +53,10 @@ final class Party implements Divisible<Party.Found> {
         Arrays.setAll(lanes, i -> sums.get(i).newLane(frame));
         return new Lane() {
             @Override
-            public void prepare(Tile tile) {
-                frame.prepare(tile);
-            }
-
-            @Override
-            public void visit(Tile tile) {
-                frame.run(tile);
+            public void join(Routine routine) {
+                frame.join(routine);
                 for (Lane lane : lanes) {
-                    lane.visit(tile);
-                }
-            }
-
-            @Override
-            public void complete(Tile tile) {
-                for (Lane lane : lanes) {
-                    lane.complete(tile);
+                    lane.join(routine);
                 }
             }
 

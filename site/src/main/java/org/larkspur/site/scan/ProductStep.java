@@ -65,25 +65,44 @@ final class ProductStep implements Step {
     }
 
     @Override
-    public void prepare(Tile tile) {
-        if (source instanceof Stacked(FoldedView view)) {
-            for (int col = 0; col < columns.length; col++) {
-                tile.multiply(view, factor.weights[col], columns[col]);
-            }
+    public void join(Routine routine) {
+        if (!(source instanceof Stacked(FoldedView view))) {
+            routine.add(this);
+            return;
+        }
+        for (int col = 0; col < columns.length; col++) {
+            routine.multiply(view, factor.weights[col], columns[col]);
+        }
+        double[] scores = out;
+        double offset = factor.offsets[0];
+        if (columns.length > 1) {
+            routine.add(tile -> assemble(tile.count()));
+        } else if (offset != 0) {
+            routine.add(tile -> Elementwise.shift(scores, offset, scores, tile.count()));
         }
     }
 
     @Override
     public void run(Tile tile) {
-        int count = tile.count();
-        if (source instanceof Register(double[] values, int cols)) {
-            if (cols >= FEWEST_COLUMNS_FOR_PANEL) {
-                RowPanel panel = tile.panel(values, cols);
-                RowProducts.multiply(panel, Tile.IN_ORDER, count, VectorStack.of(factor.weights, columns, cols));
-            } else {
-                multiplyNarrow(values, cols, count);
+        switch (source) {
+            case Stacked(FoldedView view) -> {
+                VectorStack alone = new VectorStack(tile.panelRows());
+                for (int col = 0; col < columns.length; col++) {
+                    alone.push(factor.weights[col], columns[col], view.firstCol(), view.endCol());
+                }
+                RowProducts.multiply(tile.panel(view.table(), view.firstCol(), view.endCol()), alone);
             }
+            case Register(double[] values, int cols)
+            when cols >= FEWEST_COLUMNS_FOR_PANEL ->
+                RowProducts.multiply(
+                        tile.panel(values, cols), VectorStack.of(tile.firstRows(), factor.weights, columns, cols));
+            case Register(double[] values, int cols) -> multiplyNarrow(values, cols, tile.count());
         }
+        assemble(tile.count());
+    }
+
+    /** Lays the product's columns side by side in the register. */
+    private void assemble(int count) {
         if (columns.length == 1 && !factor.adds) {
             Elementwise.shift(columns[0], factor.offsets[0], out, count);
             return;

@@ -16,18 +16,23 @@ public interface Rider {
         return false;
     }
 
-    /** One thread's share of a lap. For each tile, every lane of a cohort takes one step before any takes the next. */
+    /** One thread's share of a lap. */
     interface Lane {
-        /** Asks for the products that {@link #visit} will need, so that they are stacked with other riders'. */
-        default void prepare(Tile tile) {}
-
-        /** Never called with a tile of no rows. */
-        void visit(Tile tile);
-
-        /** The sums that {@link #visit} asked of the tile are ready. */
-        default void complete(Tile tile) {}
+        /** States what is to be done on each tile. It is asked again whenever the company on its thread changes. */
+        void join(Routine routine);
 
         /** The lap is over. Lanes finish one after another, so they may merge without a lock. */
         default void finish() {}
+    }
+
+    /** A lane that stacks nothing with other riders. */
+    interface Visitor extends Lane {
+        /** Never called with a tile of no rows. */
+        void visit(Tile tile);
+
+        @Override
+        default void join(Routine routine) {
+            routine.add(this::visit);
+        }
     }
 }

@@ -14,7 +14,6 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.kernels.scan.Elementwise;
 import org.larkspur.site.gate.FilterEvidence;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptName;
@@ -147,14 +146,10 @@ final class RowCompiler {
                 steps.add(r -> CellSteps.select(r[in], node.input(0).cols(), columns, r[out]));
             case RowOp.Fold(RowFold function) ->
                 steps.add(r -> CellSteps.fold(function, r[in], node.input(0).cols(), r[out]));
-            case RowOp.Unary(UnaryOp function) ->
-                steps.add(r -> tile -> mapping.map(function, r[in], r[out], tile.count() * cols));
+            case RowOp.Unary(UnaryOp function) -> steps.add(r -> CellSteps.map(mapping, function, r[in], r[out], cols));
             case RowOp.Binary(BinaryOp function) -> zip(value, function, out);
             case RowOp.Choose _ ->
-                overWidened(
-                        value,
-                        ins -> r -> tile ->
-                                Elementwise.choose(r[ins[0]], r[ins[1]], r[ins[2]], r[out], tile.count() * cols));
+                overWidened(value, ins -> r -> CellSteps.choose(r[ins[0]], r[ins[1]], r[ins[2]], r[out], cols));
             case RowOp.Concat _ -> concat(value, out);
             case RowOp.Product(Matrix factor) -> multiply(value, factor, out);
             case RowOp.HeldBy(List<SiteId> sites) -> {
@@ -171,11 +166,9 @@ final class RowCompiler {
         int cols = value.node.cols();
         if (square(value)) {
             int in = registerOf.get(value.inputs.getFirst());
-            steps.add(r -> tile -> Elementwise.zip(BinaryOp.MULTIPLY, r[in], r[in], r[out], tile.count() * cols));
+            steps.add(r -> CellSteps.zip(BinaryOp.MULTIPLY, r[in], r[in], r[out], cols));
         } else {
-            overWidened(
-                    value,
-                    ins -> r -> tile -> Elementwise.zip(function, r[ins[0]], r[ins[1]], r[out], tile.count() * cols));
+            overWidened(value, ins -> r -> CellSteps.zip(function, r[ins[0]], r[ins[1]], r[out], cols));
         }
     }
 

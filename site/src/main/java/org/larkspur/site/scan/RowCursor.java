@@ -1,6 +1,5 @@
 package org.larkspur.site.scan;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,7 +19,6 @@ public final class RowCursor implements AutoCloseable {
     private final ScanMeter meter;
     private final TileCache cache = new TileCache();
     private final Tile tile = new Tile(cache);
-    private final long[] bits = new long[Tile.WORDS];
     private final long end;
     private long next;
 
@@ -44,10 +42,9 @@ public final class RowCursor implements AutoCloseable {
         if (inBlock == 0) {
             cache.endBlock(meter);
         }
-        cache.startBlock((int) (next / Table.BLOCK_ROWS), false);
+        cache.startBlock((int) (next / Table.BLOCK_ROWS));
         cache.startTile(inBlock, count);
-        Arrays.setAll(bits, word -> Tile.allOf(word, count));
-        tile.select(bits, inBlock);
+        tile.selectAll();
         frame.run(tile);
         next += count;
         return count;

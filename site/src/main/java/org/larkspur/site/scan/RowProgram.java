@@ -1,6 +1,6 @@
 package org.larkspur.site.scan;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -102,32 +102,20 @@ public final class RowProgram {
     public final class Frame {
         private final double[][] registers = code.registers().allocate(code.constants());
         private final Step[] steps = new Step[code.steps().size()];
-        private final List<Step> products = new ArrayList<>();
-        private boolean prepared;
 
         private Frame() {
-            for (int i = 0; i < steps.length; i++) {
-                steps[i] = code.steps().get(i).bind(registers);
-                if (steps[i] instanceof ProductStep) {
-                    products.add(steps[i]);
-                }
+            Arrays.setAll(steps, i -> code.steps().get(i).bind(registers));
+        }
+
+        /** Has the frame run on every tile, with its products stacked with other riders'. */
+        void join(Routine routine) {
+            for (Step step : steps) {
+                step.join(routine);
             }
         }
 
-        /** Lets the tile stack this frame's products with others'. A lane that skips this has them taken alone. */
-        public void prepare(Tile tile) {
-            for (int i = 0; i < products.size(); i++) {
-                products.get(i).prepare(tile);
-            }
-            prepared = true;
-        }
-
+        /** Runs the frame by itself. */
         public void run(Tile tile) {
-            if (!prepared) {
-                prepare(tile);
-                tile.flush();
-            }
-            prepared = false;
             for (Step step : steps) {
                 step.run(tile);
             }

@@ -139,7 +139,7 @@ public final class SharedScan implements Scan {
 
     /** A method of its own, so that a thread that waits does not hold its last riders, whose memory is given back. */
     private boolean sweepNext(Sweeper sweeper, int thread) {
-        Leg leg = take(thread);
+        Leg leg = take(sweeper, thread);
         if (leg != null) {
             sweeper.sweep(leg.block(), leg.seats());
             giveBack(leg).forEach(Ride::finish);
@@ -148,7 +148,7 @@ public final class SharedScan implements Scan {
     }
 
     /** Waits for a block to work on. Null once the scan is closed and empty. */
-    private Leg take(int thread) {
+    private Leg take(Sweeper sweeper, int thread) {
         lock.lock();
         try {
             while (true) {
@@ -162,6 +162,7 @@ public final class SharedScan implements Scan {
                     changed.signalAll();
                     return null;
                 }
+                sweeper.rest();
                 changed.awaitUninterruptibly();
             }
         } finally {

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.scan.ColumnProducts;
 import org.larkspur.kernels.scan.ColumnRanges;
+import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.VectorStack;
 import org.larkspur.site.gate.Certificate;
@@ -182,61 +183,68 @@ final class StackedSum implements Summation {
         private final double[][] weights = new double[narrow.cols()][];
         private final double[][] batches = new double[narrow.cols()][];
 
+        /** Whether the weights are a register of the frame, as those of a gradient are. */
+        private final boolean inPlace = narrow instanceof Operand.Computed && narrow.cols() == 1;
+
         Lane(RowProgram.Frame frame) {
             narrowValues = narrow.bind(frame);
             wideValues =
                     wide instanceof WideSide.Copied copied ? copied.operand().bind(frame) : null;
             Arrays.setAll(stacks, k -> totals[k].newLane());
             Arrays.setAll(batches, k -> stacks[k].batch());
-            if (weights.length > 1) {
-                Arrays.setAll(weights, _ -> new double[Tile.ROWS]);
-            }
+            Arrays.setAll(weights, _ -> inPlace ? frame.values(narrow.roots().getFirst()) : new double[Tile.ROWS]);
         }
 
         @Override
-        public void visit(Tile tile) {
-            turn(narrowValues.apply(tile), tile.count());
-            if (wide instanceof WideSide.Folded(FoldedView view)) {
-                for (int k = 0; k < weights.length; k++) {
-                    tile.accumulate(view, weights[k], batches[k]);
-                }
-            } else {
-                RowPanel panel = tile.panel(wideValues.apply(tile), wide.panelCols());
-                ColumnProducts.accumulate(
-                        panel, Tile.IN_ORDER, tile.count(), VectorStack.of(weights, batches, panel.cols()));
-                seen.add(panel, Tile.IN_ORDER, tile.count(), ColumnRanges.of(panel, Tile.IN_ORDER, tile.count()));
-                record(panel, Tile.IN_ORDER, tile.count());
+        public void join(Routine routine) {
+            if (!inPlace) {
+                routine.add(tile -> turn(narrowValues.apply(tile), tile.count()));
+            }
+            switch (wide) {
+                case WideSide.Folded(FoldedView view) -> joinStack(routine, view);
+                case WideSide.Copied _ -> routine.add(this::sumAlone);
             }
         }
 
-        @Override
-        public void complete(Tile tile) {
-            if (wide instanceof WideSide.Folded(FoldedView view)) {
-                Table table = view.table();
-                if (seen != null) {
-                    // The side's evidence will serve other jobs, so it is of all the table's columns.
-                    seen.add(tile.panel(table, 0, table.cols()), tile.panelRows(), tile.count(), tile.ranges(table));
-                }
-                record(tile.panel(table, view.firstCol(), view.endCol()), tile.panelRows(), tile.count());
+        private void joinStack(Routine routine, FoldedView view) {
+            Table table = view.table();
+            if (seen != null) {
+                // The side's evidence will serve other jobs, so it is of all the table's columns.
+                routine.add(tile -> seen.add(
+                        tile.panel(table, 0, table.cols()), tile.panelRows().list(), tile.count(), tile.ranges(table)));
             }
+            for (int k = 0; k < stacks.length; k++) {
+                StackedEvidence stack = stacks[k];
+                double[] own = weights[k];
+                routine.add(tile -> {
+                    if (stack.seeksPairs()) {
+                        stack.pair(tile.panel(table, view.firstCol(), view.endCol()), tile.panelRows(), own);
+                    }
+                    stack.expect(own, tile.count());
+                });
+                routine.accumulate(view, own, batches[k]);
+            }
+        }
+
+        private void sumAlone(Tile tile) {
+            RowPanel panel = tile.panel(wideValues.apply(tile), wide.panelCols());
+            PanelRows rows = tile.firstRows();
+            seen.add(panel, rows.list(), rows.count(), ColumnRanges.of(panel, rows.list(), rows.count()));
+            for (int k = 0; k < stacks.length; k++) {
+                if (stacks[k].seeksPairs()) {
+                    stacks[k].pair(panel, rows, weights[k]);
+                }
+                stacks[k].expect(weights[k], rows.count());
+            }
+            ColumnProducts.accumulate(panel, List.of(VectorStack.of(rows, weights, batches, panel.cols())));
         }
 
         /** Makes a vector of each narrow column. */
         private void turn(double[] values, int count) {
-            if (weights.length == 1) {
-                weights[0] = values;
-                return;
-            }
             for (int k = 0; k < weights.length; k++) {
                 for (int i = 0; i < count; i++) {
                     weights[k][i] = values[i * weights.length + k];
                 }
-            }
-        }
-
-        private void record(RowPanel panel, int[] rows, int count) {
-            for (int k = 0; k < stacks.length; k++) {
-                stacks[k].add(panel, rows, count, weights[k]);
             }
         }
 

@@ -2,10 +2,12 @@ package org.larkspur.site.scan;
 
 /** One instruction of a {@link RowProgram}, bound to one lane's registers. A register holds a tile's rows, row-major. */
 interface Step {
-    /** Asks the tile for stacked products, before any step runs. */
-    default void prepare(Tile tile) {}
-
     void run(Tile tile);
+
+    /** Has the step run on every tile, sharing with other riders what it can. */
+    default void join(Routine routine) {
+        routine.add(this);
+    }
 
     /** The lap is over. Lanes finish one after another. */
     default void finish() {}

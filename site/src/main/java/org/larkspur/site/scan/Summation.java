@@ -13,7 +13,7 @@ interface Summation {
 
     long bytesPerLane();
 
-    /** The lane's {@code visit} is called once the frame has run. */
+    /** The lane's steps run after the frame's. */
     Rider.Lane newLane(RowProgram.Frame frame);
 
     /** A copy of a summation may ride elsewhere, as {@link Divisible} says. This is what it found there. */

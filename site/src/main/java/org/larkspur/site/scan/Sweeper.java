@@ -1,61 +1,58 @@
 package org.larkspur.site.scan;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.store.Table;
 
-/** One thread's work on one block: tile by tile, and within a tile cohort by cohort, while the rows are in its cache. */
+/**
+ * One thread's work on one block, tile by tile. While a tile is in the cache, all the riders' products are taken, then
+ * their steps run, and then their sums are taken.
+ */
 final class Sweeper implements AutoCloseable {
-    /** With more cohorts than this, nearly every row is wanted by one of them. */
-    private static final int FEW_COHORTS = 2;
+    /** Which cohorts share their products depends on their rows, and those may change along the table. */
+    private static final int BLOCKS_PER_ARRANGEMENT = 32;
 
     private final ScanMeter meter;
     private final TileCache cache = new TileCache();
     private final Tile allRows = new Tile(cache);
     private final List<Tile> tiles = new ArrayList<>();
-    private final Carpool carpool = new Carpool(cache);
-    private final long[] bits = new long[Tile.WORDS];
-
-    /** The riders of one cohort. */
-    private static final class Group {
-        final List<Ride.Seat> seats = new ArrayList<>();
-        Tile tile;
-        long flopsPerRow;
-        int rowsSoFar;
-
-        void fail(Throwable cause) {
-            seats.forEach(seat -> seat.ride().fail(cause));
-        }
-    }
+    private final List<Group> groups = new ArrayList<>();
+    private List<TableStacks> stacks = List.of();
+    private List<Ride.Seat> arranged = List.of();
+    private int blocksSinceArranged;
 
     Sweeper(ScanMeter meter) {
         this.meter = meter;
     }
 
-    /** A rider's failure ends its own ride only. */
     void sweep(int block, List<Ride.Seat> seats) {
         long start = System.nanoTime();
-        Collection<Group> groups = group(seats);
         Ride any = seats.getFirst().ride();
-        long firstRow = (long) block * Table.BLOCK_ROWS;
-        int rows = (int) Math.min(Table.BLOCK_ROWS, any.cohort.rows() - firstRow);
-        cache.startBlock(block, groups.size() > FEW_COHORTS);
-        for (int first = 0; first < rows; first += Tile.ROWS) {
-            cache.startTile(first, Math.min(Tile.ROWS, rows - first));
-            sweepTile(groups, (int) ((firstRow + first) / Long.SIZE));
+        List<Ride.Seat> riding = open(seats);
+        cache.startBlock(block);
+        try {
+            if (++blocksSinceArranged == BLOCKS_PER_ARRANGEMENT || !riding.equals(arranged)) {
+                arrange(riding);
+            }
+            long flops = sweepTiles((long) block * Table.BLOCK_ROWS, any.cohort.rows());
+            meter.swept(any.blocks(), flops, System.nanoTime() - start - cache.copyNanos());
+        } catch (RuntimeException | Error e) {
+            riding.forEach(seat -> seat.ride().fail(e));
+            rest();
         }
-        long flops = 0;
-        for (Group group : groups) {
-            flops += group.flopsPerRow * group.rowsSoFar;
-        }
-        meter.swept(any.blocks(), flops, System.nanoTime() - start - cache.copyNanos());
         cache.endBlock(meter);
+    }
+
+    /** Lets go of the last riders, whose memory is given back when their laps end. */
+    void rest() {
+        groups.clear();
+        stacks = List.of();
+        arranged = List.of();
+        blocksSinceArranged = 0;
     }
 
     @Override
@@ -63,116 +60,62 @@ final class Sweeper implements AutoCloseable {
         cache.close();
     }
 
-    private Collection<Group> group(List<Ride.Seat> seats) {
-        Map<CohortName, Group> groups = new LinkedHashMap<>();
+    /** The seats of the rides that want this block, each with its lane. */
+    private static List<Ride.Seat> open(List<Ride.Seat> seats) {
+        List<Ride.Seat> riding = new ArrayList<>(seats.size());
         for (Ride.Seat seat : seats) {
             try {
                 if (seat.ride().goesOn()) {
                     seat.open();
-                    Group group = groups.computeIfAbsent(seat.ride().cohort, _ -> new Group());
-                    group.seats.add(seat);
-                    group.flopsPerRow += seat.ride().flopsPerRow;
+                    riding.add(seat);
                 }
             } catch (RuntimeException | Error e) {
                 seat.ride().fail(e);
             }
         }
-        int index = 0;
-        for (Group group : groups.values()) {
-            if (index == tiles.size()) {
+        return riding;
+    }
+
+    private void arrange(List<Ride.Seat> seats) {
+        rest();
+        Map<CohortName, List<Ride.Seat>> byCohort = new LinkedHashMap<>();
+        for (Ride.Seat seat : seats) {
+            byCohort.computeIfAbsent(seat.ride().cohort, _ -> new ArrayList<>()).add(seat);
+        }
+        Map<Table, TableStacks> byTable = new IdentityHashMap<>(4);
+        for (List<Ride.Seat> ofCohort : byCohort.values()) {
+            if (groups.size() == tiles.size()) {
                 tiles.add(new Tile(cache));
             }
-            group.tile = tiles.get(index++);
+            groups.add(new Group(ofCohort, tiles.get(groups.size()), byTable));
         }
-        return groups.values();
+        stacks = List.copyOf(byTable.values());
+        arranged = seats;
     }
 
-    /** A cohort with a tall stack is dealt with at once. The others wait, to share their sweeps. */
-    private void sweepTile(Collection<Group> groups, int firstWord) {
-        List<Group> waiting = new ArrayList<>();
+    /** Returns the arithmetic that it took. */
+    private long sweepTiles(long firstRow, long tableRows) {
+        int rows = (int) Math.min(Table.BLOCK_ROWS, tableRows - firstRow);
+        groups.forEach(Group::startBlock);
+        for (int first = 0; first < rows; first += Tile.ROWS) {
+            cache.startTile(first, Math.min(Tile.ROWS, rows - first));
+            sweepTile((int) ((firstRow + first) / Long.SIZE));
+        }
+        return groups.stream().mapToLong(Group::flops).sum();
+    }
+
+    private void sweepTile(int firstWord) {
         for (Group group : groups) {
-            try {
-                if (!prepare(group, firstWord)) {
-                    continue;
-                }
-            } catch (RuntimeException | Error e) {
-                group.fail(e);
-                continue;
-            }
-            if (Carpool.hasRoom(group.tile)) {
-                waiting.add(group);
-            } else {
-                visit(List.of(group));
-            }
+            group.findRows(allRows, firstWord, cache.length());
         }
-        waiting.sort(Comparator.comparingInt(group -> -group.tile.count()));
-        visit(waiting);
-    }
-
-    /** Returns whether the cohort has rows in this tile. */
-    private boolean prepare(Group group, int firstWord) {
-        if (!findRows(group, firstWord)) {
-            return false;
+        for (TableStacks ofTable : stacks) {
+            ofTable.multiply(cache);
         }
-        group.tile.select(bits, group.rowsSoFar);
-        group.rowsSoFar += group.tile.count();
-        if (group.tile.count() > 0) {
-            forEachLane(group, Rider.Lane::prepare);
+        for (Group group : groups) {
+            group.runSteps();
         }
-        return group.tile.count() > 0;
-    }
-
-    private void visit(List<Group> groups) {
-        List<Tile> theirTiles = new ArrayList<>(groups.size());
-        groups.forEach(group -> theirTiles.add(group.tile));
-        try {
-            carpool.multiply(theirTiles);
-            groups.forEach(group -> forEachLane(group, Rider.Lane::visit));
-            carpool.accumulate(theirTiles);
-            groups.forEach(group -> forEachLane(group, Rider.Lane::complete));
-        } catch (RuntimeException | Error e) {
-            groups.forEach(group -> group.fail(e));
-        }
-    }
-
-    /** Sets the bits of the cohort's rows, unless every ride of the group has failed. Each survey must see every tile. */
-    private boolean findRows(Group group, int firstWord) {
-        boolean found = false;
-        for (Ride.Seat seat : group.seats) {
-            if (seat.ride().failed()) {
-                continue;
-            }
-            if (seat.surveyor() != null) {
-                found |= survey(seat, firstWord);
-            } else if (!found) {
-                seat.ride().membership.bitsOf(firstWord, cache.length(), bits);
-                found = true;
-            }
-        }
-        return found;
-    }
-
-    private boolean survey(Ride.Seat seat, int firstWord) {
-        try {
-            allRows.selectAll();
-            seat.surveyor().survey(allRows, firstWord, bits);
-            return true;
-        } catch (RuntimeException e) {
-            seat.ride().fail(e);
-            return false;
-        }
-    }
-
-    private void forEachLane(Group group, BiConsumer<Rider.Lane, Tile> action) {
-        for (int i = 0; i < group.seats.size(); i++) {
-            Ride.Seat seat = group.seats.get(i);
-            try {
-                if (!seat.ride().failed()) {
-                    action.accept(seat.lane(), group.tile);
-                }
-            } catch (RuntimeException e) {
-                seat.ride().fail(e);
-            }
+        for (TableStacks ofTable : stacks) {
+            ofTable.accumulate();
         }
     }
 }

@@ -1,73 +1,56 @@
 package org.larkspur.site.scan;
 
 import java.lang.foreign.MemorySegment;
-import java.util.stream.IntStream;
-import org.larkspur.kernels.scan.ColumnProducts;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 import org.larkspur.kernels.scan.ColumnRanges;
+import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
-import org.larkspur.kernels.scan.RowProducts;
-import org.larkspur.kernels.scan.VectorStack;
 import org.larkspur.site.store.Table;
 
-/**
- * A cohort's rows within a stretch of one block that fits the processor's cache. Products that riders ask of it wait
- * until {@link #flush}, and are then taken together.
- */
+/** A cohort's rows within a stretch of one block that fits the processor's cache. */
 public final class Tile {
     /** The most rows in a tile: 64, 128 or 256, so that some hundreds of columns fill less than half of the cache. */
     public static final int ROWS = Math.clamp(Long.highestOneBit(SecondCache.bytes() / 8192), Long.SIZE, 256);
 
     static final int WORDS = ROWS / Long.SIZE;
 
-    /** The rows of a panel that was filled from a register. */
-    static final int[] IN_ORDER = IntStream.range(0, ROWS).toArray();
+    private static final ValueLayout.OfDouble CELL =
+            ValueLayout.JAVA_DOUBLE_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private final TileCache cache;
-    private final long[] members = new long[WORDS];
+    private final PanelRows members = new PanelRows(ROWS);
     private final int[] rows = new int[ROWS];
-    private final int[] panelRows = new int[ROWS];
-    private final VectorStack products = new VectorStack();
-    private final VectorStack sums = new VectorStack();
-    private Table stacked;
+    private final double[] column = new double[ROWS];
     private int count;
     private int earlier;
+    private boolean listed;
     private Table ranged;
     private ColumnRanges ranges;
+    private MemorySegment columnBlock;
+    private int columnIndex;
 
     Tile(TileCache cache) {
         this.cache = cache;
     }
 
-    /** One word of the bits of a tile's first {@code length} rows. */
-    static long allOf(int word, int length) {
-        int bits = length - word * Long.SIZE;
-        return bits >= Long.SIZE ? -1L : bits <= 0 ? 0 : (1L << bits) - 1;
-    }
-
     /** Takes the rows whose bits are set. {@code before} of the cohort's rows precede them in the block. */
     void select(long[] bits, int before) {
-        int first = cache.first();
-        int found = 0;
-        for (int word = 0; word < WORDS; word++) {
-            members[word] = bits[word];
-            for (long rest = members[word]; rest != 0; rest &= rest - 1) {
-                int row = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
-                panelRows[found] = row;
-                rows[found++] = first + row;
-            }
-        }
-        count = found;
-        earlier = before;
-        ranged = null;
-        products.clear();
-        sums.clear();
+        members.select(bits);
+        moveOn(before);
     }
 
     void selectAll() {
-        for (int word = 0; word < WORDS; word++) {
-            members[word] = allOf(word, cache.length());
-        }
-        select(members, cache.first());
+        members.selectFirst(cache.length());
+        moveOn(cache.first());
+    }
+
+    private void moveOn(int before) {
+        count = members.count();
+        earlier = before;
+        listed = false;
+        ranged = null;
+        columnBlock = null;
     }
 
     public int block() {
@@ -80,12 +63,35 @@ public final class Tile {
 
     /** The first {@link #count} entries are the rows' positions in the block, ascending. Read them only. */
     public int[] rows() {
+        if (!listed) {
+            int first = cache.first();
+            int[] inPanel = members.list();
+            for (int i = 0; i < count; i++) {
+                rows[i] = first + inPanel[i];
+            }
+            listed = true;
+        }
         return rows;
     }
 
     /** The whole block of a table that has the cohort's keys. */
     public MemorySegment cells(Table table) {
         return cache.cells(table);
+    }
+
+    /** One column's cells on these rows, until another is asked for. The riders of a cohort often have one label. */
+    double[] column(Table table, int col) {
+        MemorySegment block = cells(table);
+        if (block != columnBlock || col != columnIndex) {
+            int[] at = rows();
+            int cols = table.cols();
+            for (int i = 0; i < count; i++) {
+                column[i] = block.getAtIndex(CELL, (long) at[i] * cols + col);
+            }
+            columnBlock = block;
+            columnIndex = col;
+        }
+        return column;
     }
 
     /** How many of the block's rows in the cohort come before this tile. */
@@ -95,79 +101,33 @@ public final class Tile {
 
     /** Some columns of the table's rows, as {@link PanelLayout} has them, at {@link #panelRows}. */
     RowPanel panel(Table table, int firstCol, int endCol) {
-        return cache.panel(table, members, firstCol, endCol);
+        return cache.panel(table, members.bits(), firstCol, endCol);
     }
 
     /** The ranges of all the table's columns on these rows, found once for the riders that all start together. */
     ColumnRanges ranges(Table table) {
         if (ranged != table) {
-            ranges = ColumnRanges.of(panel(table, 0, table.cols()), panelRows, count);
+            ranges = ColumnRanges.of(panel(table, 0, table.cols()), members.list(), count);
             ranged = table;
         }
         return ranges;
     }
 
-    int[] panelRows() {
-        return panelRows;
+    /** The same object for every tile. */
+    PanelRows panelRows() {
+        return members;
     }
 
-    /** A panel of a register's rows, at {@link #IN_ORDER}, which lasts until the next call. */
+    /** As many rows as the tile has, from the top of a panel. */
+    PanelRows firstRows() {
+        return cache.firstRows(count);
+    }
+
+    /** A panel whose {@link #firstRows} are a register's, which lasts until the next call. */
     RowPanel panel(double[] values, int cols) {
         RowPanel panel = cache.scratch();
         panel.reshape(cols);
         panel.copy(values, count);
         return panel;
-    }
-
-    /** Asks for each row's product with the weights. */
-    void multiply(FoldedView view, double[] weights, double[] out) {
-        stackOn(view.table());
-        products.push(weights, out, view.firstCol(), view.endCol());
-    }
-
-    /** Asks for the rows, each times its weight, to be added to {@code into}. */
-    void accumulate(FoldedView view, double[] weights, double[] into) {
-        stackOn(view.table());
-        sums.push(weights, into, view.firstCol(), view.endCol());
-    }
-
-    long[] members() {
-        return members;
-    }
-
-    VectorStack products() {
-        return products;
-    }
-
-    VectorStack sums() {
-        return sums;
-    }
-
-    /** The table whose products or sums are waiting. */
-    Table stacked() {
-        return stacked;
-    }
-
-    void stackOn(Table table) {
-        if (stacked != table) {
-            flush();
-            stacked = table;
-        }
-    }
-
-    private RowPanel panelFor(VectorStack stack) {
-        return panel(stacked, stack.firstCol(), Math.min(stack.endCol(), stacked.cols()));
-    }
-
-    void flush() {
-        if (products.height() > 0) {
-            RowProducts.multiply(panelFor(products), panelRows, count, products);
-            products.clear();
-        }
-        if (sums.height() > 0) {
-            ColumnProducts.accumulate(panelFor(sums), panelRows, count, sums);
-            sums.clear();
-        }
-        stacked = null;
     }
 }

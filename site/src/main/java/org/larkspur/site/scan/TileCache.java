@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.Table;
 
@@ -18,11 +19,11 @@ final class TileCache implements AutoCloseable {
     private final List<Slot> slots = new ArrayList<>();
     private final RowPanel scratch = new RowPanel(Tile.ROWS);
     private final int[] missing = new int[Tile.ROWS];
+    private final PanelRows firstRows = new PanelRows(Tile.ROWS);
     private int inUse;
     private int block;
     private int first;
     private int length;
-    private boolean crowded;
     private long copiedBytes;
     private long copyNanos;
 
@@ -39,10 +40,8 @@ final class TileCache implements AutoCloseable {
         int endCol;
     }
 
-    /** @param manyCohorts whether to copy all rows at once, since one long copy is faster than many short ones */
-    void startBlock(int index, boolean manyCohorts) {
+    void startBlock(int index) {
         block = index;
-        crowded = manyCohorts;
     }
 
     void startTile(int firstRow, int rows) {
@@ -91,6 +90,13 @@ final class TileCache implements AutoCloseable {
         return scratch;
     }
 
+    PanelRows firstRows(int count) {
+        if (firstRows.count() != count) {
+            firstRows.selectFirst(count);
+        }
+        return firstRows;
+    }
+
     MemorySegment cells(Table table) {
         return slotOf(table).cells;
     }
@@ -98,6 +104,10 @@ final class TileCache implements AutoCloseable {
     /** The table's panel, with at least some columns of the rows whose bits are set. Its other cells are finite. */
     RowPanel panel(Table table, long[] members, int firstCol, int endCol) {
         Slot slot = slotOf(table);
+        if (slot.layout == null) {
+            slot.layout = PanelLayout.of(table);
+            slot.panel.reshape(table.cols());
+        }
         if (firstCol < slot.firstCol || endCol > slot.endCol) {
             slot.firstCol = Math.min(slot.firstCol, firstCol - firstCol % COLUMN_STEP);
             slot.endCol =
@@ -120,13 +130,9 @@ final class TileCache implements AutoCloseable {
 
     private void load(Slot slot, long[] members) {
         long start = System.nanoTime();
-        if (slot.layout == null) {
-            slot.layout = PanelLayout.of(slot.table);
-            slot.panel.reshape(slot.table.cols());
-        }
         int count = 0;
         for (int word = 0; word < Tile.WORDS; word++) {
-            long wanted = (crowded ? Tile.allOf(word, length) : members[word]) & ~slot.loaded[word];
+            long wanted = members[word] & ~slot.loaded[word];
             slot.loaded[word] |= wanted;
             for (long rest = wanted; rest != 0; rest &= rest - 1) {
                 missing[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(rest);

@@ -62,7 +62,7 @@ class SharedScanTest {
         @Override
         public Lane newLane() {
             lanes.incrementAndGet();
-            return tile -> {
+            return (Visitor) tile -> {
                 before(tile);
                 for (int i = 0; i < tile.count(); i++) {
                     visits.incrementAndGet(tile.block() * Table.BLOCK_ROWS + tile.rows()[i]);

@@ -1,0 +1,109 @@
+package org.larkspur.kernels.scan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Takes the short stacks of several cohorts as one, over the union of their rows. A stack of one vector waits for its
+ * rows two thirds as long as a stack of four, so the products that are thrown away cost less than another sweep would.
+ */
+public final class Carpool {
+    /** What sharing saves on a row, net of moving values from the union, in products with one vector. */
+    private static final int ROW_COST = 3;
+
+    private final List<VectorStack> sharing = new ArrayList<>();
+    private final long[] union;
+    private int height;
+
+    /** Null while one stack has the pool to itself. */
+    private VectorStack merged;
+
+    private int[] placeInUnion;
+
+    private Carpool(VectorStack first) {
+        union = new long[first.rows().bits().length];
+        join(first);
+    }
+
+    /** Puts every stack in a pool. The rows that the stacks have now stand for those that they will have. */
+    public static List<Carpool> of(List<VectorStack> stacks) {
+        List<VectorStack> mostRowsFirst = new ArrayList<>(stacks);
+        mostRowsFirst.sort(Comparator.comparingInt(stack -> -stack.rows().count()));
+        List<Carpool> pools = new ArrayList<>();
+        for (VectorStack stack : mostRowsFirst) {
+            pools.stream()
+                    .filter(pool -> pool.gainsFrom(stack))
+                    .findFirst()
+                    .ifPresentOrElse(pool -> pool.join(stack), () -> pools.add(new Carpool(stack)));
+        }
+        pools.forEach(Carpool::merge);
+        return pools;
+    }
+
+    private boolean gainsFrom(VectorStack stack) {
+        int more = stack.height();
+        if (height + more > VectorStack.TALLEST_BLOCK) {
+            return false;
+        }
+        int before = 0;
+        int after = 0;
+        for (int word = 0; word < union.length; word++) {
+            before += Long.bitCount(union[word]);
+            after += Long.bitCount(union[word] | stack.rows().bits()[word]);
+        }
+        int apart = before * (ROW_COST + height) + stack.rows().count() * (ROW_COST + more);
+        return after * (ROW_COST + height + more) < apart;
+    }
+
+    private void join(VectorStack stack) {
+        sharing.add(stack);
+        height += stack.height();
+        stack.rows().addTo(union);
+    }
+
+    private void merge() {
+        if (sharing.size() > 1) {
+            int rows = union.length * Long.SIZE;
+            placeInUnion = new int[rows];
+            merged = new VectorStack(new PanelRows(rows));
+            for (VectorStack own : sharing) {
+                for (int j = 0; j < own.height(); j++) {
+                    merged.push(own.weights[j], new double[rows], own.firstCol(), own.endCol());
+                }
+            }
+        }
+    }
+
+    /** As {@link RowProducts#multiply} for each of the stacks. */
+    public void multiply(RowPanel panel) {
+        if (merged == null) {
+            RowProducts.multiply(panel, sharing.getFirst());
+            return;
+        }
+        Arrays.fill(union, 0);
+        for (VectorStack own : sharing) {
+            own.rows().addTo(union);
+        }
+        merged.rows().select(union);
+        RowProducts.multiply(panel, merged);
+        int[] rows = merged.rows().list();
+        for (int i = 0, count = merged.rows().count(); i < count; i++) {
+            placeInUnion[rows[i]] = i;
+        }
+        int seat = 0;
+        for (VectorStack own : sharing) {
+            for (int j = 0; j < own.height(); j++) {
+                narrow(merged.results[seat++], own.rows(), own.results[j]);
+            }
+        }
+    }
+
+    private void narrow(double[] ofUnion, PanelRows rows, double[] own) {
+        int[] list = rows.list();
+        for (int i = 0, count = rows.count(); i < count; i++) {
+            own[i] = ofUnion[placeInUnion[list[i]]];
+        }
+    }
+}

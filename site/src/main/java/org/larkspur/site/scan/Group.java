@@ -1,0 +1,99 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.site.store.Table;
+
+/** The riders of one cohort, on one thread. A rider's failure ends its own ride only. */
+final class Group {
+    private final Tile tile;
+    private final Step[] steps;
+    private final Ride[] owners;
+    private final List<Ride.Seat> surveying;
+
+    /** Null if every rider still has to find the cohort's rows. */
+    private final Membership known;
+
+    private final long[] bits = new long[Tile.WORDS];
+    private final long flopsPerRow;
+    private int rowsSoFar;
+
+    Group(List<Ride.Seat> seats, Tile tile, Map<Table, TableStacks> stacks) {
+        this.tile = tile;
+        Routine routine = new Routine(tile, stacks);
+        List<Ride> ownerOfStep = new ArrayList<>();
+        for (Ride.Seat seat : seats) {
+            seat.lane().join(routine);
+            ownerOfStep.addAll(Collections.nCopies(routine.steps().size() - ownerOfStep.size(), seat.ride()));
+        }
+        steps = routine.steps().toArray(Step[]::new);
+        owners = ownerOfStep.toArray(Ride[]::new);
+        surveying = seats.stream().filter(seat -> seat.surveyor() != null).toList();
+        known = seats.stream()
+                .filter(seat -> seat.surveyor() == null)
+                .map(seat -> seat.ride().membership)
+                .findFirst()
+                .orElse(null);
+        flopsPerRow = seats.stream().mapToLong(seat -> seat.ride().flopsPerRow).sum();
+    }
+
+    void startBlock() {
+        rowsSoFar = 0;
+    }
+
+    /** The arithmetic done since the block began. */
+    long flops() {
+        return flopsPerRow * rowsSoFar;
+    }
+
+    /** Gives the tile the cohort's rows. Each survey must see every tile. */
+    void findRows(Tile allRows, int firstWord, int length) {
+        Arrays.fill(bits, 0);
+        for (int i = 0; i < surveying.size(); i++) {
+            survey(surveying.get(i), allRows, firstWord);
+        }
+        if (known != null) {
+            known.bitsOf(firstWord, length, bits);
+        }
+        tile.select(bits, rowsSoFar);
+        rowsSoFar += tile.count();
+    }
+
+    /** A survey sets the bits only once nothing can fail any more. */
+    private void survey(Ride.Seat seat, Tile allRows, int firstWord) {
+        try {
+            if (!seat.ride().failed()) {
+                allRows.selectAll();
+                seat.surveyor().survey(allRows, firstWord, bits);
+            }
+        } catch (RuntimeException | Error e) {
+            drop(seat.ride(), e);
+        }
+    }
+
+    void runSteps() {
+        if (tile.count() == 0) {
+            return;
+        }
+        for (int i = 0; i < steps.length; i++) {
+            try {
+                steps[i].run(tile);
+            } catch (RuntimeException | Error e) {
+                drop(owners[i], e);
+            }
+        }
+    }
+
+    /** Its products and sums go on until the block ends, in arrays that nobody will read. */
+    private void drop(Ride ride, Throwable cause) {
+        ride.fail(cause);
+        for (int i = 0; i < steps.length; i++) {
+            if (owners[i] == ride) {
+                steps[i] = _ -> {};
+            }
+        }
+    }
+}

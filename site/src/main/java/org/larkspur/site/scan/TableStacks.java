@@ -1,0 +1,73 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.larkspur.kernels.scan.Carpool;
+import org.larkspur.kernels.scan.ColumnProducts;
+import org.larkspur.kernels.scan.RowPanel;
+import org.larkspur.kernels.scan.VectorStack;
+import org.larkspur.site.store.Table;
+
+/** The products and sums that the riders on one thread want of one table: a stack of each for each cohort. */
+final class TableStacks {
+    private final Table table;
+    private final List<VectorStack> products = new ArrayList<>();
+    private final List<VectorStack> sums = new ArrayList<>();
+    private final long[] wanted = new long[Tile.WORDS];
+    private List<Carpool> pools;
+    private VectorStack[] all;
+    private int firstCol;
+    private int endCol;
+    private RowPanel panel;
+
+    TableStacks(Table table) {
+        this.table = table;
+    }
+
+    VectorStack products(Tile tile) {
+        return stackFor(tile, products);
+    }
+
+    VectorStack sums(Tile tile) {
+        return stackFor(tile, sums);
+    }
+
+    /** Cohorts are added one after another. */
+    private static VectorStack stackFor(Tile tile, List<VectorStack> stacks) {
+        if (stacks.isEmpty() || stacks.getLast().rows() != tile.panelRows()) {
+            stacks.add(new VectorStack(tile.panelRows()));
+        }
+        return stacks.getLast();
+    }
+
+    /** Every cohort's tile has its rows by now. */
+    void multiply(TileCache cache) {
+        if (pools == null) {
+            arrange();
+        }
+        Arrays.fill(wanted, 0);
+        for (VectorStack stack : all) {
+            stack.rows().addTo(wanted);
+        }
+        panel = cache.panel(table, wanted, firstCol, endCol);
+        for (Carpool pool : pools) {
+            pool.multiply(panel);
+        }
+    }
+
+    void accumulate() {
+        ColumnProducts.accumulate(panel, sums);
+    }
+
+    private void arrange() {
+        pools = Carpool.of(products);
+        all = Stream.concat(products.stream(), sums.stream()).toArray(VectorStack[]::new);
+        firstCol = table.cols();
+        for (VectorStack stack : all) {
+            firstCol = Math.min(firstCol, stack.firstCol());
+            endCol = Math.max(endCol, Math.min(stack.endCol(), table.cols()));
+        }
+    }
+}
