@@ -40,8 +40,4 @@ public record DataFile(String site, String dataset, Path path) {
         }
         return files;
     }
-
-    public boolean isParquet() {
-        return path.toString().endsWith(".parquet");
-    }
 }

@@ -62,7 +62,23 @@ class PooledRunTest {
     @Test
     void aBadFileIsNamed() throws IOException {
         write("data/b/loans.csv", "x,key,y\n1,4,two\n");
-        run(COPY, "X=loans", "by=1", "B=b").failed(Exit.FAILED, "b/loans.csv", "column \"y\"");
+        run(COPY, "X=loans", "by=1", "B=b").failed(Exit.FAILED, "b/loans.csv", "column 'y'");
+    }
+
+    @Test
+    void aFileIsReadAsItsSiteWouldReadIt() throws IOException {
+        write("data/b/loans.csv", "x,key,y\nNA,4,true\n");
+
+        run(COPY, "X=loans", "by=1", "B=b").succeeded();
+
+        assertThat(scratch.resolve("out/b.csv")).content().startsWith("NaN,1.0\n");
+    }
+
+    @Test
+    void sitesThatDisagreeOnTheColumnsAreRefused() throws IOException {
+        write("data/b/loans.csv", "y,key,x\n1,4,2\n");
+
+        run(COPY, "X=loans", "by=1", "B=b").failed(Exit.FAILED, "b/loans.csv", "does not have the columns");
     }
 
     @Test
