@@ -1,0 +1,113 @@
+# The journal
+
+Each entry is one decision: the problem, what was tried, the numbers, and what went wrong. Start with the first six, which
+were written before the code. An entry tells how things stood then, and [`docs/`](../docs) how they stand now. The numbers
+have gaps. A commit that an entry names is on `main`, so `git show` finds a design that lost.
+
+## What Larkspur is for
+
+- [0001](0001-main-job-and-target.md) The main job, its number and the target
+- [0002](0002-share-the-scan.md) Jobs share one pass over the data
+- [0003](0003-what-1e-9-takes.md) Summing correctly is not enough for 1e-9
+- [0004](0004-what-50-rows-means.md) What "at least 50 rows" means
+- [0005](0005-partner-columns.md) Products of a lender's and a partner's columns
+- [0006](0006-planning-and-lineage.md) What earlier work says about planning and lineage
+
+## The language
+
+- [0010](0010-a-machine-that-can-wait.md) The script runs on a machine that can wait
+- [0011](0011-guess-the-branch.md) Guess the branch
+- [0012](0012-dense-algebra-at-the-centre.md) Dense algebra at the centre
+- [0013](0013-what-systemds-does.md) What SystemDS really does
+
+## Planning
+
+- [0051](0051-plan-by-rehearsal.md) The planner rehearses the script
+- [0052](0052-carried-vectors.md) A carried vector is fused away if it can be, and kept if not
+- [0055](0055-the-chosen-plan-against-the-forced.md) The chosen plan against the forced ones
+
+## Accuracy
+
+- [0025](0025-pivots.md) Pivots that tell nothing
+- [0050](0050-testing-nine-digits.md) How promise 1 is tested
+- [0053](0053-the-twin-at-the-smallest-sites.md) The twin of a loop that scans runs at the smallest sites
+
+## The shared scan and its kernels
+
+- [0015](0015-the-stacked-kernels.md) The stacked kernels
+- [0016](0016-views-are-folded.md) Jobs stack on the raw rows
+- [0019](0019-the-circle.md) Who rides, and how fast the circle turns
+- [0021](0021-a-third-more-from-the-scan.md) A third more from the scan
+- [0022](0022-sixteen-registers-and-a-cold-start.md) Sixteen registers, a small cache and a cold start
+- [0054](0054-convoys.md) Iterating jobs travel in two convoys
+- [0073](0073-slices-that-were-not-inlined.md) Slices that were not inlined
+- [0076](0076-a-shared-pass-is-not-a-short-one.md) A shared pass is not a short one
+
+## X'X and a cold start
+
+- [0023](0023-the-gram-kernel.md) One small register block builds X'X
+- [0026](0026-kept-gram-products.md) A product with a kept table, judged without a pass
+- [0027](0027-warming-a-site.md) A site warms up on made-up rows
+- [0042](0042-a-cold-coordinator.md) A cold coordinator is slow to accept a burst
+
+## Privacy and the boundary log
+
+- [0017](0017-certificates.md) The gate proves most cells without looking at their terms
+- [0018](0018-reading-the-rules.md) Where the rules needed reading
+- [0024](0024-evidence-for-80000-cells.md) Judging 80,000 cells for a fraction of summing them
+- [0030](0030-the-boundary-log.md) Two copies on disk before each release
+- [0031](0031-changes-and-keys.md) Counting changed rows, and speaking of keys
+- [0060](0060-a-hostile-reader.md) A hostile reader
+- [0061](0061-approving-shapes.md) Approving a script without reading it at the site
+
+## Partners' columns
+
+- [0064](0064-the-masked-product-on-the-stand-in.md) The masked product on the stand-in
+- [0065](0065-certifying-cells-that-no-site-holds.md) Certifying cells that no site holds
+- [0066](0066-what-the-dealer-may-see.md) What the dealer may see
+- [0079](0079-a-second-reader.md) A second reader of the masked product and the planner
+
+## A site's disk and memory
+
+- [0020](0020-kept-values.md) Kept values are pages that may be missing
+- [0028](0028-a-store-that-can-be-lost.md) A site's store can be lost at any time
+- [0029](0029-importing-files.md) Importing files larger than memory
+- [0075](0075-more-data-than-memory.md) More data than memory
+
+## Links
+
+- [0033](0033-two-links-to-each-site.md) Two links to each site, with wide windows
+- [0034](0034-send-what-repeats-once.md) What an iteration repeats is sent once
+- [0035](0035-who-is-unreachable.md) When a site counts as unreachable
+- [0036](0036-what-a-retry-must-not-cost.md) Retries, leases and stale announcements
+
+## The ledger, and recovery
+
+- [0039](0039-a-disk-that-went-back.md) A coordinator whose disk went back in time
+- [0040](0040-what-ratis-needed.md) Ratis keeps the log and the elections, but not the wire
+- [0041](0041-what-the-ledger-keeps.md) What the ledger keeps, and whom to believe
+- [0074](0074-a-disk-that-was-once-full.md) A disk that was once full
+
+## Checking the promises
+
+- [0068](0068-a-checker-from-outside.md) A checker that knows only the promises
+- [0069](0069-breaks-that-got-past.md) Two breaks that the checker missed at first
+- [0077](0077-a-seed-that-replays.md) A seed that replays
+- [0080](0080-tests-that-were-changed.md) Tests that their authors changed
+
+## The benchmark and the local cluster
+
+- [0044](0044-a-userland-shaper.md) The local WAN is a proxy of our own
+- [0045](0045-twenty-jvms-on-one-machine.md) Twenty JVMs on one machine
+- [0047](0047-the-baseline.md) The baseline
+- [0048](0048-the-mixes-and-the-yardstick.md) The frozen mixes, and how the yardstick is kept honest
+- [0049](0049-data-that-passes-the-gate.md) Synthetic loans that pass the gate at every size
+
+## Tools, and the code itself
+
+- [0043](0043-limits-at-the-api.md) Limits at the API
+- [0046](0046-builds-and-processes.md) Builds that never change, and no supervisor
+- [0071](0071-estimators-that-pass-the-check.md) Estimators that pass the accuracy check
+- [0072](0072-drawing-a-plan.md) Drawing a plan
+- [0123](0123-a-page-that-follows-the-leader.md) A page that follows the leader
+- [0124](0124-a-newcomers-reading.md) A newcomer's trial, and a newcomer's reading
