@@ -5,7 +5,7 @@ import math
 import statistics
 import sys
 import tempfile
-from collections import Counter, deque
+from collections import deque
 from itertools import count
 from pathlib import Path
 
@@ -23,9 +23,21 @@ HOPELESS = 2
 _limits = (0.9 + run * 1e-7 for run in count())
 
 
+def applicable(api: Api, pair: Pair) -> list[dict]:
+    """A force that cannot apply would only time another plan twice."""
+    args = pair.args | {"limit": next(_limits)}
+    return [force for force in pair.alternatives if not api.explain(pair.script, args, force=force).body["warnings"]]
+
+
+def lead(forced: dict[str, float]) -> tuple[str, float]:
+    """The fastest of the planner's alternatives, and how many times as long the next one took."""
+    (least, name), (second, _) = sorted((wait, name) for name, wait in forced.items() if name != "naive")[:2]
+    return name, min(second / least, HOPELESS)
+
+
 def median_seconds(api: Api, pair: Pair, repeats: int) -> dict[str, float]:
     """The plans take turns, after a round that warms the nodes. One that is refused or hopeless takes for ever."""
-    plans = {CHOSEN: {}} | {value: force for force in pair.alternatives for value in force.values()}
+    plans = {CHOSEN: {}} | {value: force for force in applicable(api, pair) for value in force.values()}
     seconds = {name: [] for name in plans}
     order = deque(plans.items())
     for _ in range(repeats + 1):
@@ -54,7 +66,7 @@ def main() -> int:
     parser.add_argument("--data", type=Path, metavar="FOLDER", help="keep the data there, and reuse it")
     options = parser.parse_args()
 
-    ratios, winners = [], Counter()
+    ratios, leads = [], {}
     print("| Links | Script | Explained | Chosen, s | Forced, s | Chosen / best |\n|---|---|---|---|---|---|")
     with tempfile.TemporaryDirectory(prefix="larkspur-plans-") as scratch:
         data = LoanData.generate(options.data or Path(scratch, "data"), options.rows, options.seed)
@@ -64,14 +76,15 @@ def main() -> int:
                     forced = median_seconds(api, pair, options.repeats)
                     chosen = forced.pop(CHOSEN)
                     best = min(forced, key=forced.get)
-                    winners[best] += 1
+                    winner, margin = lead(forced)
+                    leads[winner] = max(margin, leads.get(winner, 0))
                     ratios.append(chosen / forced[best])
                     times = ", ".join(f"{name} {wait:.2f}" for name, wait in forced.items() if wait < math.inf)
                     setting = f"{links.rtt_ms} ms, {links.mbit} Mbit/s | {pair.title} | {choices(api, pair)}"
                     print(f"| {setting} | {chosen:.2f} | {times} | {ratios[-1]:.2f} |", flush=True)
     within = sum(ratio <= TARGET for ratio in ratios)
-    print(f"\nForced plans that are not listed were refused, or took over {HOPELESS} times as long as the chosen one.")
-    print("fastest:", ", ".join(f"{name} {wins}" for name, wins in winners.items()))
+    print(f"\nForced plans that are not listed cannot apply, or took over {HOPELESS} times as long as the chosen one.")
+    print("each winner's widest lead over the next:", ", ".join(f"{name} {by:.2f}" for name, by in leads.items()))
     print(f"within {TARGET} of the best: {within} of {len(ratios)}\nworst ratio: {max(ratios):.2f}")
     return 0 if within == len(ratios) else 1
 

@@ -13,11 +13,17 @@ _LINEAR = "for (i in 1:$iterations) { w = w - $step * t(X) %*% (X %*% w - y) / n
 _LOGISTIC = "for (i in 1:$iterations) { w = w - $step * t(X) %*% (1 / (1 + exp(-(X %*% w))) - y) / n }"
 _CARRIED = """memory = y
 for (i in 1:$iterations) { memory = 0.9 * memory + tanh(X %*% w - memory); w = w - $step * t(X) %*% memory / n }"""
+_SCORED = """score = X %*% w
+for (i in 1:$iterations) { move = $step * t(X) %*% (sigmoid(score) - y) / n; w = w - move; score = score - X %*% move }"""
+# Eight earlier models' scores, which keeping would save little arithmetic and cost eight columns of memory.
+_STACKED = """prior = X %*% matrix(sin(seq(1, 8 * ncol(X))) / 99, rows = ncol(X), cols = 8)
+for (i in 1:$iterations) { w = w - $step * t(X) %*% rowMeans(sigmoid(prior + X %*% w) - y) / n }"""
 
 GRAM = [{"gram": "scan"}, {"gram": "sites"}, {"gram": "centre"}, {"planner": "naive"}]
 ROWS = [{"rows": "recompute"}, {"rows": "keep"}, {"rows": "fuse"}, {"planner": "naive"}]
 
-WIDE, NARROW, RARE = (1, 360), (1, 12), (381, 400)
+# The last columns are rare categories, for which the gate withholds cells of X'X.
+WIDE, NARROW, RARE = (1, 360), (1, 12), (1, 400)
 
 
 @dataclass(frozen=True)
@@ -35,27 +41,29 @@ class Pair:
 
 
 def _pair(title, loop, columns, iterations, alternatives, target="margins") -> Pair:
-    args = {"first": columns[0], "last": columns[1], "iterations": iterations, "step": 0.01, "Y": target}
+    args = {"first": columns[0], "last": columns[1], "iterations": iterations, "step": 1e-4 if columns == RARE else 0.01, "Y": target}
     return Pair(f"{title}, {iterations} iterations", f'{_READ}{loop}\nwrite(w, "w")\n', args, alternatives)
 
 
 PAIRS = {
     Links(80, 1000): [
-        _pair("linear, wide", _LINEAR, WIDE, 1, GRAM),
+        _pair("linear, wide", _LINEAR, WIDE, 2, GRAM),
         _pair("linear, wide", _LINEAR, WIDE, 100, GRAM),
         _pair("linear, narrow", _LINEAR, NARROW, 10, GRAM),
-        _pair("linear, rare categories", _LINEAR, RARE, 20, GRAM),
-        _pair("logistic, wide", _LOGISTIC, WIDE, 20, ROWS, "defaults"),
+        _pair("linear, rare categories", _LINEAR, RARE, 40, GRAM),
     ],
     Links(1, 1000): [
         _pair("linear, wide", _LINEAR, WIDE, 3, GRAM),
         _pair("linear, wide", _LINEAR, WIDE, 300, GRAM),
-        _pair("linear, rare categories", _LINEAR, RARE, 300, GRAM),
-        _pair("carried, wide", _CARRIED, WIDE, 2, ROWS),
-        _pair("carried, wide", _CARRIED, WIDE, 100, ROWS),
+        _pair("linear, rare categories", _LINEAR, RARE, 200, GRAM),
+        _pair("carried", _CARRIED, WIDE, 60, ROWS),
+        _pair("updated score", _SCORED, WIDE, 60, ROWS, "defaults"),
+        _pair("earlier scores", _STACKED, NARROW, 60, ROWS, "defaults"),
     ],
-    Links(1, 10): [
-        _pair("linear, wide", _LINEAR, WIDE, 5, GRAM),
-        _pair("linear, wide", _LINEAR, WIDE, 60, GRAM),
+    Links(1, 20): [
+        _pair("linear, wide", _LINEAR, WIDE, 4, GRAM),
+        _pair("linear, wide", _LINEAR, WIDE, 45, GRAM),
+        _pair("linear, rare categories", _LINEAR, RARE, 45, GRAM),
+        _pair("carried", _CARRIED, WIDE, 25, ROWS),
     ],
 }
