@@ -17,7 +17,8 @@ public enum Refusal implements Answer {
     NARROW_FILTER(
             ErrorCode.TOO_FEW_ROWS,
             "a row filter takes, or leaves out, only a few rows",
-            "Choose a filter with at least 50 rows on each side, or none, at every site."),
+            "Choose a filter with at least 50 rows on each side, or none, at every site. An ifelse or a 0/1 factor is a filter: "
+                    + "to clip a value use min or max, and for the logistic function sigmoid."),
     NEARLY_CONSTANT(
             ErrorCode.TOO_FEW_ROWS,
             "a summed column is the same in all but a few rows",

@@ -221,6 +221,16 @@ class DriverTest {
     }
 
     @Test
+    void coordinateDescentRunsAtTheCentre() throws InterruptedException {
+        String script = """
+                B = matrix(0, 8, 1); r = y
+                for (i in 1:5) for (j in 1:8) { c = sum(X[,j] * r) / sum(X[,j] ^ 2); B[j,1] = B[j,1] + c; r = r - c * X[,j] }
+                """;
+        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-12);
+        assertThat(consortium.roundTrips).isLessThanOrEqualTo(5);
+    }
+
+    @Test
     void aCloseFitsResidualIsTakenFromTheRows() throws InterruptedException {
         String script =
                 "t = X %*% matrix(1, 8, 1) + y * 1e-5; b = solve(t(X) %*% X, t(X) %*% t); B = matrix(sum((t - X %*% b) ^ 2), 1, 1)";

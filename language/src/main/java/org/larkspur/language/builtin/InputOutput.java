@@ -15,6 +15,8 @@ final class InputOutput {
     private InputOutput() {}
 
     static void defineIn(Library library) {
+        // A script must give the same result each time that it is run, so its clock stands still.
+        library.define("time", "...", _ -> Central.ZERO);
         library.define("read", "name, data_type?, ...", InputOutput::read);
         library.defineEffect("write", "value, name, ...", InputOutput::write);
         library.defineEffect("print", "value?, ...", InputOutput::print);

@@ -3,6 +3,7 @@ package org.larkspur.language.builtin;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.kernels.dense.Cellwise;
@@ -17,6 +18,7 @@ import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Lazy;
+import org.larkspur.language.value.Pairing;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Value;
 
@@ -35,7 +37,11 @@ final class LinearAlgebra {
         library.define(
                 "trace",
                 "X",
-                call -> Folds.fold(call.graph(), RowFold.SUM, Axis.ALL, diagonalOf(call, call.square("X"))));
+                call -> Folds.fold(
+                        call.graph(),
+                        RowFold.SUM,
+                        Axis.ALL,
+                        call.value("X") instanceof Pairing ? diagonal(call) : diagonalOf(call, call.square("X"))));
         library.define("lower.tri", "target, diag?, values?", call -> triangle(call, 1));
         library.define("upper.tri", "target, diag?, values?", call -> triangle(call, -1));
     }
@@ -46,10 +52,15 @@ final class LinearAlgebra {
         return Disturbance.input(graph.rounding(), matrix.matrix());
     }
 
+    /** With more equations than unknowns it finds the least squares. */
     private static Value solve(Call call) {
         Graph graph = call.graph();
-        Central system = call.square("A");
-        Central sides = call.central("b");
+        Value left = call.value("A");
+        boolean tall = left instanceof Rows rows
+                ? !rows.transposed()
+                : left instanceof Central given && given.rows() > given.cols() && given.cols() > 0;
+        Central system = tall ? TallMatrices.cross(graph, left, left) : call.square("A");
+        Central sides = tall ? TallMatrices.cross(graph, left, call.value("b")) : call.central("b");
         if (sides.rows() != system.rows() || sides.cols() == 0) {
             throw Errors.shapes("solve", system, sides);
         }
@@ -84,8 +95,12 @@ final class LinearAlgebra {
     }
 
     private static Value singular(Call call) {
-        Graph graph = call.graph();
-        Central matrix = call.central("A");
+        return call.value("A") instanceof Rows rows
+                ? TallMatrices.singular(call.graph(), rows)
+                : singular(call.graph(), call.central("A"));
+    }
+
+    static Items singular(Graph graph, Central matrix) {
         int rank = Math.min(matrix.rows(), matrix.cols());
         if (rank == 0) {
             throw Errors.script("svd needs a matrix that has cells", "Check its shape.");
@@ -104,15 +119,19 @@ final class LinearAlgebra {
         if (call.value("X") instanceof Diagonal(Rows weights)) {
             return weights;
         }
+        if (call.value("X") instanceof Pairing pairing) {
+            return Folds.fold(
+                    call.graph(),
+                    RowFold.SUM,
+                    Axis.ROW,
+                    call.apply(BinaryOp.MULTIPLY, pairing.left(), pairing.right()));
+        }
         Central input = call.central("X");
         if (input.cols() != 1) {
             return diagonalOf(call, call.square("X"));
         }
-        return call.tabulate(
-                input.rows(),
-                input.rows(),
-                (row, col) -> row == col ? input.matrix().get(row, 0) : 0,
-                input);
+        Cellwise.Cell cell = (row, col) -> row == col ? input.matrix().get(row, 0) : 0;
+        return call.graph().rememberDiagonal(call.tabulate(input.rows(), input.rows(), cell, input), input);
     }
 
     private static Central diagonalOf(Call call, Central square) {

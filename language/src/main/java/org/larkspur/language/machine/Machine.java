@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.builtin.Builtin;
 import org.larkspur.language.builtin.Call;
@@ -86,7 +87,7 @@ final class Machine {
             case Instruction.Store(int slot) -> frame.slots[slot] = stack.removeLast();
             case Instruction.Argument argument -> argument(argument);
             case Instruction.Jump(int target) -> following = target;
-            case Instruction.Repeat(int target) -> following = target;
+            case Instruction.Repeat loop -> following = loop.target();
             case Instruction.SkipIfGiven(int slot, int target) ->
                 following = frame.slots[slot] == null ? following : target;
             case Instruction.Invoke invoke -> {
@@ -196,7 +197,18 @@ final class Machine {
     }
 
     boolean isCalledFromLoop() {
-        return frames.subList(0, frames.size() - 1).stream()
-                .anyMatch(caller -> ((Instruction.Invoke) caller.instruction()).inLoop());
+        return calls().anyMatch(Instruction.Invoke::inLoop);
+    }
+
+    /**
+     * A loop inside a {@code parfor} need not wait for its aggregates. The machine then reaches the other iterations of
+     * that, and all of them share their round trips.
+     */
+    boolean isInParfor(Instruction.Repeat loop) {
+        return loop.inParfor() || calls().anyMatch(Instruction.Invoke::inParfor);
+    }
+
+    private Stream<Instruction.Invoke> calls() {
+        return frames.subList(0, frames.size() - 1).stream().map(caller -> (Instruction.Invoke) caller.instruction());
     }
 }

@@ -135,7 +135,8 @@ sealed class Run implements Execution permits DryRun {
                 if (atBackEdge) {
                     graph.backlog().startIteration();
                 }
-                atBackEdge = machine.next() instanceof Instruction.Repeat;
+                atBackEdge = machine.next() instanceof Instruction.Repeat loop
+                        && (!machine.isInParfor(loop) || graph.backlog().isFull());
                 graph.at(machine.line());
                 graph.meter().instruction();
                 if (machine.next() instanceof Instruction.Branch branch) {

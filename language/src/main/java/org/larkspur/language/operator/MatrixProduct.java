@@ -17,6 +17,7 @@ import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Lazy;
+import org.larkspur.language.value.Pairing;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Selection;
 import org.larkspur.language.value.Tall;
@@ -38,6 +39,20 @@ public final class MatrixProduct {
         }
         if (right instanceof Diagonal(Rows weights) && left instanceof Tall tall && tall.transposed()) {
             return Elementwise.binary(graph, BinaryOp.MULTIPLY, tall, weights.turned());
+        }
+        if (left instanceof Pairing pairing && right instanceof Tall tall && !tall.transposed()) {
+            return times(graph, pairing.left(), times(graph, pairing.right().turned(), tall));
+        }
+        if (right instanceof Pairing pairing && left instanceof Tall tall && tall.transposed()) {
+            return times(
+                    graph, times(graph, tall, pairing.left()), pairing.right().turned());
+        }
+        if (left instanceof Rows x
+                && right instanceof Rows y
+                && !x.transposed()
+                && y.transposed()
+                && x.width() == y.width()) {
+            return new Pairing(x, y.turned(), graph.line());
         }
         if (left instanceof Rows rows) {
             return rows.transposed() ? cross(graph, rows.turned(), right) : project(graph, rows, right);
@@ -62,12 +77,16 @@ public final class MatrixProduct {
     }
 
     private static Rows project(Graph graph, Rows left, Value right) {
-        if (right instanceof Rows rows && !(rows.transposed() && rows.width() == left.width())) {
+        if (right instanceof Rows) {
             throw Errors.shapes(NAME, left, right);
         }
         Central factor = Shapes.central(graph, right, NAME);
         if (factor.rows() != left.width()) {
             throw Errors.shapes(NAME, left, right);
+        }
+        Optional<Central> scales = graph.diagonalOf(factor);
+        if (scales.isPresent()) {
+            return (Rows) Elementwise.binary(graph, BinaryOp.MULTIPLY, left, Shapes.transpose(graph, scales.get()));
         }
         Lazy<RowExpr> input = left.columns().expr(graph);
         return left.with(Columns.of(
@@ -91,6 +110,13 @@ public final class MatrixProduct {
     private static Central central(Graph graph, Central left, Central right) {
         if (left.cols() != right.rows()) {
             throw Errors.shapes(NAME, left, right);
+        }
+        Optional<Central> scaled = graph.diagonalOf(right)
+                .map(scales -> Elementwise.central(graph, BinaryOp.MULTIPLY, left, Shapes.transpose(graph, scales)))
+                .or(() -> graph.diagonalOf(left)
+                        .map(scales -> Elementwise.central(graph, BinaryOp.MULTIPLY, right, scales)));
+        if (scaled.isPresent()) {
+            return scaled.get().as(Central.Type.MATRIX);
         }
         Supplier<Matrix> recipe = () -> {
             graph.meter().work(WORK_OF_A_TERM * left.size() * right.cols());

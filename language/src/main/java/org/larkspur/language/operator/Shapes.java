@@ -9,6 +9,7 @@ import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
+import org.larkspur.language.value.Pairing;
 import org.larkspur.language.value.Positions;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Selection;
@@ -38,6 +39,9 @@ public final class Shapes {
                 yield graph.matrix("seq", rows, 1, () -> Cellwise.tabulate((int) rows, 1, (row, _) -> row + 1));
             }
             case Rows _, Diagonal _, Selection _ -> throw Errors.releasesRows(operation);
+            case Pairing pairing ->
+                throw Errors.releasesRows("a product of the rows with each other")
+                        .at(pairing.line());
             case Text _, Items _ ->
                 throw Errors.script(
                         operation + " needs numbers, not " + value.description(), "Check what the variable holds.");
@@ -60,6 +64,7 @@ public final class Shapes {
             case Filled filled -> filled.height();
             case Positions positions -> positions.height();
             case Diagonal diagonal -> height(graph, diagonal.weights());
+            case Pairing pairing -> height(graph, pairing.left());
             case Selection(Rows weights) ->
                 weights.set().and(weights.columns().expr(graph)).count(graph);
             case Items items -> Central.integer(items.values().size());
@@ -73,6 +78,7 @@ public final class Shapes {
             case Tall tall -> height(graph, tall.turned());
             case Diagonal _ -> height(graph, value);
             case Selection selection -> height(graph, selection.weights());
+            case Pairing pairing -> height(graph, pairing.right());
             case Positions _, Items _ -> Central.ONE;
             case Central _, Text _ ->
                 Central.integer(central(graph, value, "ncol").cols());
@@ -87,12 +93,13 @@ public final class Shapes {
         return switch (value) {
             case Tall tall -> tall.turned();
             case Diagonal _ -> value;
+            case Pairing(Rows left, Rows right, int line) -> new Pairing(right, left, line);
             case Central _, Positions _, Selection _, Text _, Items _ -> transpose(graph, central(graph, value, "t"));
         };
     }
 
     public static Central transpose(Graph graph, Central value) {
-        if (value.size() == 1) {
+        if (value.size() == 1 || graph.diagonalOf(value).isPresent()) {
             return value;
         }
         Supplier<Central> turned = () -> graph.matrix(

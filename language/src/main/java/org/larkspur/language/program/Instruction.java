@@ -29,15 +29,20 @@ public sealed interface Instruction {
      * @param forScalars the routine to call instead when the first operand is a scalar
      * @param positions which parameter each operand is
      */
-    record Invoke(int routine, int forScalars, int[] positions, int results, boolean inLoop) implements Instruction {}
+    record Invoke(int routine, int forScalars, int[] positions, int results, boolean inLoop, boolean inParfor)
+            implements Instruction {}
 
     /** Ends the routine. Its results are in their variables. */
     record Return() implements Instruction {}
 
     record Jump(int target) implements Instruction {}
 
-    /** Jumps back to a loop's test. */
-    record Repeat(int target) implements Instruction {}
+    /**
+     * Jumps back to a loop's test.
+     *
+     * @param inParfor whether the loop lies inside a {@code parfor}
+     */
+    record Repeat(int target, boolean inParfor) implements Instruction {}
 
     /** Skips the default of a parameter that the caller has given. */
     record SkipIfGiven(int slot, int target) implements Instruction {}

@@ -23,7 +23,7 @@ final class Liveness {
                     case Instruction.Load(int slot) -> with(live[at + 1], slot, true);
                     case Instruction.Store(int slot) -> with(live[at + 1], slot, false);
                     case Instruction.Jump(int target) -> live[target];
-                    case Instruction.Repeat(int target) -> live[target];
+                    case Instruction.Repeat loop -> live[loop.target()];
                     case Instruction.SkipIfGiven(int slot, int target) ->
                         with(union(live[at + 1], live[target]), slot, true);
                     case Instruction.Branch branch -> union(live[at + 1], live[branch.otherwise()]);

@@ -22,6 +22,7 @@ final class RoutineCompiler {
     private Optional<Instruction.Loop> innermostWhile = Optional.empty();
     private Set<String> testedByWhile = Set.of();
     private int loopDepth;
+    private boolean inParfor;
 
     private RoutineCompiler(Scope scope) {
         this.scope = scope;
@@ -122,7 +123,10 @@ final class RoutineCompiler {
         loop(self, Expr.Application.of("<", line, done, length), () -> {
             assign(loop.variable(), Expr.Application.of("+", line, from, Expr.Application.of("*", line, done, step)));
             assign(done.name(), Expr.Application.of("+", line, done, new Expr.Literal(1L, line)));
+            boolean outer = inParfor;
+            inParfor |= loop.parallel();
             block(loop.body());
+            inParfor = outer;
         });
     }
 
@@ -133,7 +137,7 @@ final class RoutineCompiler {
         int branch = assembly.reserve(condition.line());
         body.run();
         loopDepth--;
-        assembly.emit(new Instruction.Repeat(top), condition.line());
+        assembly.emit(new Instruction.Repeat(top, inParfor), condition.line());
         int end = assembly.here();
         assembly.fill(
                 branch, new Instruction.Branch(self.id(), end, end, Instruction.Role.TESTS_LOOP, Optional.of(self)));
@@ -183,7 +187,8 @@ final class RoutineCompiler {
                     .name();
             scope.readNames().assign(forScalars, call.operand(i));
         }
-        return new Instruction.Invoke(callee.routine(), callee.forScalars(), positions, wanted, loopDepth > 0);
+        return new Instruction.Invoke(
+                callee.routine(), callee.forScalars(), positions, wanted, loopDepth > 0, inParfor);
     }
 
     private Instruction apply(Expr.Application call, int wanted) {

@@ -12,5 +12,7 @@ public sealed interface Statement {
 
     record While(Expr condition, List<Statement> body) implements Statement {}
 
-    record For(String variable, Expr from, Expr to, Optional<Expr> step, List<Statement> body) implements Statement {}
+    /** @param parallel whether it is a {@code parfor}, whose iterations the script declares independent */
+    record For(String variable, Expr from, Expr to, Optional<Expr> step, boolean parallel, List<Statement> body)
+            implements Statement {}
 }

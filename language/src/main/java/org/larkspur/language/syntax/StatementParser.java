@@ -103,12 +103,20 @@ final class StatementParser {
             return new Statement.While(condition(), block());
         }
         if (tokens.skip("for") || tokens.skip("parfor")) {
-            return forLoop();
+            return forLoop(first.is("parfor"));
         }
         if (tokens.skip("[")) {
             List<String> targets = tokens.listUntil("]", () -> tokens.name("a variable"));
             assignmentSign();
             return new Statement.Assignment(targets, expressions.call());
+        }
+        if ((first.is("break") || first.is("continue") || first.is("next"))
+                && (tokens.peek(1).is(";") || tokens.peek(1).is("}"))) {
+            throw new LarkspurException(
+                    ErrorCode.SCRIPT_ERROR,
+                    "DML has no '" + first.text() + "'",
+                    "Set a flag, and test it in the loop's condition.",
+                    first.line());
         }
         if (first.kind() != Token.Kind.NAME || first.is("else")) {
             throw tokens.unexpected("a statement");
@@ -136,7 +144,7 @@ final class StatementParser {
         return condition;
     }
 
-    private Statement forLoop() {
+    private Statement forLoop(boolean parallel) {
         tokens.expect("(");
         String variable = tokens.name("the loop's variable");
         tokens.expect("in");
@@ -147,7 +155,7 @@ final class StatementParser {
         }
         tokens.expect(")");
         return new Statement.For(
-                variable, range.get(0), range.get(1), range.stream().skip(2).findAny(), block());
+                variable, range.get(0), range.get(1), range.stream().skip(2).findAny(), parallel, block());
     }
 
     private List<Expr> range() {

@@ -41,9 +41,13 @@ public final class Backlog {
         cells = 0;
     }
 
+    public boolean isFull() {
+        return questions >= MAX_QUESTIONS || nodes >= MAX_NODES || cells >= MAX_CELLS;
+    }
+
     /** Asked at a loop's back edge. */
     public boolean allowsIteration() {
-        if (questions >= MAX_QUESTIONS || nodes >= MAX_NODES || cells >= MAX_CELLS) {
+        if (isFull()) {
             return false;
         }
         return broughtQuestion

@@ -30,6 +30,7 @@ public final class Graph {
     private final Memo memo = new Memo();
     private final Map<Lazy<Matrix>, RowSet> counted = new WeakHashMap<>();
     private final Map<Lazy<Matrix>, Central> transposes = new WeakHashMap<>();
+    private final Map<Lazy<Matrix>, Central> diagonals = new WeakHashMap<>();
     private int sweeps;
     private int line;
 
@@ -237,6 +238,16 @@ public final class Graph {
     /** The transpose of a known matrix, made once and kept as long as the matrix is. */
     public Central transposeOf(Central matrix, Supplier<Central> transpose) {
         return transposes.computeIfAbsent(matrix.cells(), _ -> transpose.get());
+    }
+
+    public Central rememberDiagonal(Central square, Central diagonal) {
+        diagonals.put(square.cells(), diagonal);
+        return square;
+    }
+
+    /** The column that {@code diag} made this matrix of. As a factor it only scales, which costs a row m operations and not m^2. */
+    public Optional<Central> diagonalOf(Central square) {
+        return Optional.ofNullable(diagonals.get(square.cells()));
     }
 
     void rememberCount(Central count, RowSet set) {

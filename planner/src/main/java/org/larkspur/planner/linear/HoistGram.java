@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
@@ -54,17 +55,34 @@ public final class HoistGram {
         return Factors.of(expr).stream().filter(factor -> factor.cols() > 1).toList();
     }
 
+    /** A product with the model, or a residual that a loop has built up column by column. */
+    private boolean changes(RowExpr factor) {
+        return traits.of(factor).fitted()
+                || forms.of(factor).filter(LinearForm::combinesColumns).isPresent();
+    }
+
+    /** A factor that is one of the columns from which the side is made. As a weight it would need a table of its own. */
+    private Optional<RowExpr> columnMetBy(RowExpr side, List<RowExpr> factors) {
+        LinearForm form = forms.of(side).orElseThrow();
+        return factors.stream()
+                .filter(factor -> !factor.equals(side))
+                .filter(factor -> forms.of(factor).filter(form::hasAtomsOf).isPresent())
+                .findFirst();
+    }
+
     /** The column sums of {@code a * b} are the diagonal of {@code t(a) %*% b}. */
     private Optional<Bilinear> sums(Cohort cohort, RowExpr summed, Bilinear.Part part) {
         List<RowExpr> factors = new ArrayList<>(Factors.of(summed));
         List<RowExpr> sides = factors.stream()
-                .filter(factor ->
-                        factor.cols() > 1 || traits.of(factor).fitted() || Collections.frequency(factors, factor) > 1)
+                .filter(factor -> factor.cols() > 1 || changes(factor) || Collections.frequency(factors, factor) > 1)
                 .filter(factor -> forms.of(factor).isPresent())
                 .sorted(Comparator.comparingInt(RowExpr::cols)
-                        .thenComparing(factor -> traits.of(factor).fitted())
+                        .thenComparing(this::changes)
                         .reversed())
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (sides.size() == 1 && summed.cols() == 1) {
+            columnMetBy(sides.getFirst(), factors).ifPresent(sides::add);
+        }
         int cols = summed.cols();
         if (sides.size() < 2) {
             return forms.of(summed).map(form -> new Bilinear(cohort, form, ONES.widenedTo(cols), part, false));

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
@@ -42,6 +43,19 @@ record LinearForm(Map<Term, Line[]> terms, int cols) {
         return terms.size() == 1
                 && terms.keySet().stream().allMatch(term -> term.weights().isEmpty())
                 && terms.values().stream().flatMap(Arrays::stream).allMatch(Line::isUnscaled);
+    }
+
+    /** Whether some column of it is made of several columns of its atoms. */
+    boolean combinesColumns() {
+        return IntStream.range(0, cols)
+                .anyMatch(col -> terms.values().stream()
+                                .mapToInt(lines -> lines[col].index().length)
+                                .sum()
+                        > 1);
+    }
+
+    boolean hasAtomsOf(LinearForm other) {
+        return !other.isConstant() && terms.keySet().containsAll(other.terms.keySet());
     }
 
     long coefficients() {
