@@ -1,11 +1,9 @@
 package org.larkspur.planner.linear;
 
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -34,11 +32,12 @@ public final class Patch {
         // Plain columns are asked for as columns. A product with a factor would hide from the gate which cells they
         // are.
         this.afterwards = Stream.of(firstIsWide ? second : first).allMatch(line -> line.index().length <= 1)
-                ? Optional.of(narrow.factor)
+                ? Optional.of(narrow.factor())
                 : Optional.empty();
-        RowExpr lines = afterwards.isPresent() ? narrow.columns : narrow.columns.times(narrow.factor);
+        RowExpr lines = afterwards.isPresent() ? narrow.columns : narrow.columns.times(narrow.factor());
         this.fragment = afterwards.isEmpty() && wide.columns.cols() > 1
-                ? new Fragment.KeptGramProduct(key.cohort(), wide.columns, narrow.columns, key.weight(), narrow.factor)
+                ? new Fragment.KeptGramProduct(
+                        key.cohort(), wide.columns, narrow.columns, key.weight(), narrow.factor())
                 : new Fragment.Cross(
                         key.cohort(),
                         wide.columns,
@@ -56,43 +55,55 @@ public final class Patch {
     /** Each first line times each second line, given the fragment's value. */
     Matrix cells(Matrix value) {
         Matrix cells = Products.times(
-                wide.factor.transpose(),
+                wide.factor().transpose(),
                 afterwards.map(factor -> Products.times(value, factor)).orElse(value));
         return firstIsWide ? cells : cells.transpose();
     }
 
-    /** Lines as {@code columns %*% factor}. The columns are shifted as the script shifts them, and end in ones. */
-    private record Side(RowExpr columns, Matrix factor) {
+    /**
+     * Lines as {@code columns %*% factor}. The columns are shifted as the script shifts them, and end in ones.
+     *
+     * @param shifts for each of the atom's columns
+     */
+    private record Side(RowExpr columns, Line[] lines, int[] used, double[] shifts) {
         static Side of(RowExpr atom, Line[] lines) {
-            SortedMap<Integer, Double> shifts = new TreeMap<>();
+            BitSet seen = new BitSet();
+            double[] shifts = new double[atom.cols()];
             for (Line line : lines) {
                 for (int e = 0; e < line.index().length; e++) {
-                    shifts.putIfAbsent(line.index()[e], line.shift()[e]);
+                    if (!seen.get(line.index()[e])) {
+                        seen.set(line.index()[e]);
+                        shifts[line.index()[e]] = line.shift()[e];
+                    }
                 }
             }
-            int[] used = shifts.keySet().stream().mapToInt(Integer::intValue).toArray();
+            int[] used = seen.stream().toArray();
+            return new Side(columnsOf(atom, used, shifts), lines, used, shifts);
+        }
+
+        /** Made only on demand: the wide side's is as large as a table, and a rehearsal never needs it. */
+        Matrix factor() {
             double[] factor = new double[(used.length + 1) * lines.length];
             for (int j = 0; j < lines.length; j++) {
                 Line line = lines[j];
                 double offset = line.offset();
                 for (int e = 0; e < line.index().length; e++) {
                     factor[Arrays.binarySearch(used, line.index()[e]) * lines.length + j] += line.coef()[e];
-                    offset += line.coef()[e] * (shifts.get(line.index()[e]) - line.shift()[e]);
+                    offset += line.coef()[e] * (shifts[line.index()[e]] - line.shift()[e]);
                 }
                 factor[used.length * lines.length + j] = offset;
             }
-            return new Side(columnsOf(atom, used, shifts.values()), new Matrix(used.length + 1, lines.length, factor));
+            return new Matrix(used.length + 1, lines.length, factor);
         }
 
-        private static RowExpr columnsOf(RowExpr atom, int[] used, Collection<Double> shifts) {
+        private static RowExpr columnsOf(RowExpr atom, int[] used, double[] shifts) {
             if (used.length == 0) {
                 return RowExpr.ONE;
             }
             RowExpr columns = used.length == atom.cols() ? atom : atom.select(used);
-            if (shifts.stream().anyMatch(shift -> shift != 0)) {
-                Matrix row = Matrix.row(
-                        shifts.stream().mapToDouble(Double::doubleValue).toArray());
-                columns = columns.zip(BinaryOp.SUBTRACT, RowExpr.constant(row));
+            double[] row = Arrays.stream(used).mapToDouble(col -> shifts[col]).toArray();
+            if (Arrays.stream(row).anyMatch(shift -> shift != 0)) {
+                columns = columns.zip(BinaryOp.SUBTRACT, RowExpr.constant(Matrix.row(row)));
             }
             return RowExpr.concat(List.of(columns, RowExpr.ONE));
         }
