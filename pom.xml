@@ -16,6 +16,7 @@
     <module>planner</module>
     <module>protocol</module>
     <module>site</module>
+    <module>site-spark</module>
     <module>coordinator</module>
     <module>cli</module>
   </modules>

@@ -32,22 +32,27 @@ remove_unused_builds() {
   done
 }
 
+# Builds a module, and leaves what it needs at run time in its target/lib.
 run_maven() {
-  local staging=$builds/staging
   if ! command -v mvn >/dev/null; then
     echo "larkspur: the sources need a build, but Maven (mvn) is not on the PATH." >&2
     exit 1
   fi
   echo "larkspur: building (the first time takes a few minutes) ..." >&2
-  remove_unused_builds
-  rm -rf "$staging"
   if ! (cd "$root" && mvn -B -q -T 1C -Dmaven.test.skip -Dmaven.jar.forceCreation package dependency:copy-dependencies \
-    -pl cli -am -DincludeScope=runtime '-DoutputDirectory=${project.build.directory}/lib' \
+    -pl "$1" -am -DincludeScope=runtime '-DoutputDirectory=${project.build.directory}/lib' \
     ) >"$builds/maven.log" 2>&1 </dev/null; then
     tail -n 40 "$builds/maven.log" >&2
     echo "larkspur: the build failed. Maven's whole output is in $builds/maven.log." >&2
     exit 1
   fi
+}
+
+build_commands() {
+  local staging=$builds/staging
+  remove_unused_builds
+  rm -rf "$staging"
+  run_maven cli
   # One folder serves every role: each jar's manifest names the jars that it may see.
   mkdir "$staging"
   for jars in "$root"/{site,coordinator,cli}/target/lib; do
@@ -64,6 +69,26 @@ build_if_stale() {
   [[ -d $lib ]] || (
     mkdir -p "$builds"
     take_build_lock
-    [[ -d $lib ]] || run_maven "$lib"
+    [[ -d $lib ]] || build_commands "$lib"
+  )
+}
+
+# Spark has libraries of its own, and finds them in a folder named jars.
+build_spark() {
+  local staging=$builds/staging
+  rm -rf "$staging" "$root/site-spark/target/lib"
+  run_maven site-spark
+  mkdir -p "$staging/jars"
+  mv -f "$root"/site-spark/target/lib/*.jar "$staging/jars"
+  cp "$root"/site-spark/target/larkspur-site-spark-*.jar "$staging/jars"
+  touch "$staging/RELEASE"
+  mv "$staging" "$1"
+}
+
+# Adds Spark to lib. Only a site with workers waits for that.
+build_spark_if_missing() {
+  [[ -d $lib/spark ]] || (
+    take_build_lock
+    [[ -d $lib/spark ]] || build_spark "$lib/spark"
   )
 }

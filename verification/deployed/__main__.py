@@ -41,6 +41,7 @@ def parse_options() -> argparse.Namespace:
     step.add_argument("--rows", type=int, required=True)
     step.add_argument("--data", type=Path, required=True, metavar="FOLDER", help="for this machine's rows")
     step.add_argument("--machine", type=int, nargs=2, default=(1, 1), metavar=("I", "N"), help="the I-th of N")
+    step.add_argument("--runs", type=int, metavar="M", help="cut the rows into M runs, of which the sites hold the first N")
     step.add_argument("--meet", default="127.0.0.1:0", metavar="HOST:PORT", help="where the first machine listens")
     step.set_defaults(step=reference)
 
@@ -56,9 +57,8 @@ def parse_options() -> argparse.Namespace:
 
 def reference(options: argparse.Namespace, arrivals: list[Arrival]) -> int:
     data, jobs = LoanData(options.data), [arrival.job for arrival in arrivals]
-    larkspur(
-        "generate", "--rows", options.rows, "--seed", options.seed, "--npy", data.pooled, "--slice", *options.machine
-    )
+    run = options.machine[0], options.runs or options.machine[1]
+    larkspur("generate", "--rows", options.rows, "--seed", options.seed, "--npy", data.pooled, "--slice", *run)
     host, port = options.meet.rsplit(":", 1)
     machines = Machines(Cores(data, len(jobs)), *options.machine, (host, int(port)))
     draft = options.answers.with_suffix(".draft")

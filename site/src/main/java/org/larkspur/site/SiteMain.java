@@ -30,8 +30,13 @@ public final class SiteMain {
             System.err.println("usage: SiteMain CONFIG.json");
             System.exit(2);
         }
+        serve(Path.of(arguments[0]), Workers.NONE);
+    }
+
+    /** Ends the process if the site cannot go on. */
+    public static void serve(Path configFile, Workers workers) throws InterruptedException {
         try {
-            run(SiteConfig.read(Path.of(arguments[0])));
+            run(SiteConfig.read(configFile), workers);
         } catch (IOException | ImportException e) {
             boolean worded = e instanceof ImportException || e.getClass() == IOException.class;
             System.err.println(
@@ -43,7 +48,8 @@ public final class SiteMain {
         }
     }
 
-    private static void run(SiteConfig config) throws IOException, ImportException, InterruptedException {
+    private static void run(SiteConfig config, Workers workers)
+            throws IOException, ImportException, InterruptedException {
         Path lockFile = Durable.createFolder(config.markDir()).resolve("site.lock");
         try (FileChannel lock = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
@@ -61,16 +67,16 @@ public final class SiteMain {
                 Runtime.getRuntime()
                         .addShutdownHook(new Thread(() -> http.node().ifPresent(SiteNode::silence)));
                 while (true) {
-                    serveUntilDamaged(config, http);
+                    serveUntilDamaged(config, workers, http);
                 }
             }
         }
     }
 
     /** Starting anew rebuilds the store, and forgets all that was computed from it. To jobs it is only a restart. */
-    private static void serveUntilDamaged(SiteConfig config, SiteHttp http)
+    private static void serveUntilDamaged(SiteConfig config, Workers workers, SiteHttp http)
             throws IOException, ImportException, InterruptedException {
-        try (SiteNode node = SiteNode.start(config)) {
+        try (SiteNode node = SiteNode.start(config, workers)) {
             http.show(Optional.of(node));
             LOG.info("{} is ready", config.name());
             node.keepUntilDamaged();

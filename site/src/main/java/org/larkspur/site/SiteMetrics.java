@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.larkspur.site.scan.ScanGauges;
+import org.larkspur.site.scan.Workforce;
 
 /** Counts of work, memory and lines, read when asked for. None has a label, and none is computed from a cell. */
 final class SiteMetrics {
@@ -27,6 +28,13 @@ final class SiteMetrics {
         gauge("intermediates", "Intermediates held, in memory or spilled", scan(ScanGauges::intermediates));
         gauge("riders", "Fragments in the shared scan, or waiting to board", scan(ScanGauges::riders));
         gauge("versions", "Data versions held", site -> site.store().versionsHeld());
+        gauge("workers", "Workers that answer and hold their blocks", workforce(Workforce::ready));
+        counter("workers.laps", "Laps that the workers took", workforce(Workforce::lapsAtWorkers));
+        counter(
+                "workers.laps.missed",
+                "Laps that the gateway took in their place",
+                workforce(Workforce::lapsInGateway));
+        counter("workers.fetched.bytes", "Blocks sent to workers", workforce(Workforce::fetchedBytes));
         counter("scanned.bytes", "Read from the store by the scan", scan(ScanGauges::scannedBytes));
         counter("passes", "Blocks read, in laps of their tables", scan(ScanGauges::passes));
         counter(
@@ -62,6 +70,10 @@ final class SiteMetrics {
 
     private static ToDoubleFunction<SiteNode> scan(ToDoubleFunction<ScanGauges> value) {
         return site -> value.applyAsDouble(site.evaluator().gauges());
+    }
+
+    private static ToDoubleFunction<SiteNode> workforce(ToDoubleFunction<Workforce> value) {
+        return site -> value.applyAsDouble(site.evaluator().workforce());
     }
 
     private static double cpuSeconds() {

@@ -38,7 +38,7 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Ga
     private static final long SCRUB_BYTES_PER_PERIOD = 16L << 20;
 
     /** Returns once the site can serve, which may take an import. It does not wait for a coordinator. */
-    public static SiteNode start(SiteConfig config) throws IOException, ImportException {
+    public static SiteNode start(SiteConfig config, Workers workers) throws IOException, ImportException {
         SiteConfig.Tls tls = config.tls();
         Credentials credentials = Credentials.load(tls.authority(), tls.certificate(), tls.privateKey());
         if (!credentials.identity().equals(new Identity(config.name(), Role.SITE))) {
@@ -48,7 +48,10 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Ga
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
         SiteStore store = SiteStore.open(storeSettings(config, policy), config.sourceDir());
         Evaluator evaluator = new Evaluator(
-                config.scanThreads(), config.memoryBytes(), config.stateDir().resolve("spill"));
+                config.scanThreads(),
+                config.memoryBytes(),
+                config.stateDir().resolve("spill"),
+                own -> workers.join(store, own));
         MaskedJoins joins = new MaskedJoins(
                 credentials,
                 config.partners().stream()

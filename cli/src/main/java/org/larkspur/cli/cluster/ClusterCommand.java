@@ -78,6 +78,15 @@ public final class ClusterCommand {
                     state,
                     layout.cut().contains(node)));
         }
+        for (Crew crew : layout.crews()) {
+            for (String member : crew.members()) {
+                nodes.add(new Status(
+                        member,
+                        new Daemon(dir.folder().node(member)).scannerPid(),
+                        cluster.isRunning(member) ? "running" : "dead",
+                        layout.cut().contains(member)));
+            }
+        }
         TextTable table = new TextTable("NODE", "PID", "STATE", "LINKS");
         nodes.forEach(node -> table.add(node.node(), node.pid(), node.state(), node.cut() ? "cut" : "open"));
         printing.print(nodes, table);

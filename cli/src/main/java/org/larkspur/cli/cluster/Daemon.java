@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -41,6 +43,35 @@ record Daemon(RunFolder.Node folder) {
     Optional<ProcessHandle> process() throws IOException {
         long pid = pid();
         return pid == 0 ? Optional.empty() : ProcessHandle.of(pid).filter(this::isOurs);
+    }
+
+    /** The process that a Spark worker has started to scan, if there is one at the moment. */
+    Optional<ProcessHandle> scanner() throws IOException {
+        return process().stream()
+                .flatMap(ProcessHandle::children)
+                .filter(child -> child.info().command().orElse("").endsWith("java"))
+                .max(Comparator.comparing(child -> child.info().startInstant().orElse(Instant.MIN)));
+    }
+
+    /** The worker's own id while it has no such process. */
+    long scannerPid() throws IOException {
+        return scanner().map(ProcessHandle::pid).orElse(pid());
+    }
+
+    /** The process and all that it has started. */
+    List<ProcessHandle> family() throws IOException {
+        return process().stream()
+                .flatMap(head -> Stream.concat(Stream.of(head), head.descendants()))
+                .toList();
+    }
+
+    /** To its peers, a process that is stopped is one whose links are silent. */
+    void setStopped(boolean stopped) throws IOException, InterruptedException {
+        for (ProcessHandle member : family()) {
+            new ProcessBuilder("sh", "-c", "kill " + (stopped ? "-STOP " : "-CONT ") + member.pid())
+                    .start()
+                    .waitFor();
+        }
     }
 
     boolean isRunning() throws IOException {

@@ -6,11 +6,14 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.larkspur.cli.client.Https;
 
 /** Asks nodes how they are. */
 final class Health {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final Pattern READY_WORKERS = Pattern.compile("(?m)^larkspur_site_workers (\\d+)");
 
     /** A site is ready once it serves its data, and a coordinator when it leads and has heard from every site. */
     enum State {
@@ -25,6 +28,20 @@ final class Health {
     Health(Wiring wiring) throws IOException {
         this.wiring = wiring;
         this.http = Https.trusting(wiring.folder().authority());
+    }
+
+    /** How many of a site's workers answer it, and hold their blocks. */
+    int readyWorkers(String site) throws InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(wiring.siteHttp(site).resolve("/metrics"))
+                .timeout(TIMEOUT)
+                .build();
+        try {
+            Matcher gauge = READY_WORKERS.matcher(
+                    http.send(request, HttpResponse.BodyHandlers.ofString()).body());
+            return gauge.find() ? Integer.parseInt(gauge.group(1)) : 0;
+        } catch (IOException e) {
+            return 0;
+        }
     }
 
     State of(String node) throws InterruptedException {

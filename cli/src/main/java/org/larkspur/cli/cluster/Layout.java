@@ -1,9 +1,13 @@
 package org.larkspur.cli.cluster;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Exit;
 
 /**
  * All that the nodes' configurations and {@code cluster.json} are made from.
@@ -25,6 +29,14 @@ record Layout(
         int firstPort,
         Set<String> cut) {
 
+    Layout {
+        for (String site : conditions.workers().keySet()) {
+            if (!shares.containsKey(site)) {
+                throw new CommandFailure(Exit.USAGE, "there is no site " + site + "; the sites are " + shares.keySet());
+            }
+        }
+    }
+
     List<String> sites() {
         return List.copyOf(shares.keySet());
     }
@@ -33,13 +45,41 @@ record Layout(
         return Stream.concat(coordinators.stream(), shares.keySet().stream()).toList();
     }
 
+    List<Crew> crews() {
+        return sites().stream()
+                .filter(conditions.workers()::containsKey)
+                .map(site -> new Crew(site, conditions.workers().get(site)))
+                .toList();
+    }
+
+    /** The crew to which a master or a worker belongs. */
+    Optional<Crew> crewWith(String member) {
+        return crews().stream().filter(crew -> crew.members().contains(member)).findAny();
+    }
+
+    /** The nodes, and the masters and workers inside sites. */
+    List<String> processes() {
+        return Stream.concat(crews().stream().flatMap(crew -> crew.members().stream()), nodes().stream())
+                .toList();
+    }
+
+    /** Those that the shaper must silence. The links inside a site do not lead through it. */
+    Set<String> cutOnShaper() {
+        return cut.stream().filter(nodes()::contains).collect(Collectors.toSet());
+    }
+
     /** The sites that listen for masked exchange. */
     List<String> hosts() {
         return conditions.maskedJoins() ? partners : List.of();
     }
 
     Ports ports() {
-        return new Ports(firstPort, coordinators, sites(), hosts());
+        return new Ports(
+                firstPort,
+                coordinators,
+                sites(),
+                hosts(),
+                crews().stream().map(Crew::site).toList());
     }
 
     Layout with(Conditions changed, int newFirstPort) {

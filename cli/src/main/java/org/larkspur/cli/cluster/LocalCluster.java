@@ -16,6 +16,7 @@ import org.larkspur.cli.Exit;
 import org.larkspur.cli.Folders;
 import org.larkspur.cli.Json;
 import org.larkspur.cli.node.JavaCommand;
+import org.larkspur.cli.node.SparkProcess;
 import org.larkspur.cli.shaper.ControlPort;
 import org.larkspur.cli.shaper.Traffic;
 import org.larkspur.site.SiteConfig;
@@ -24,6 +25,7 @@ import org.larkspur.site.SiteConfig;
 public final class LocalCluster {
     private static final Duration SHAPER_START = Duration.ofMinutes(1);
     private static final Duration ORDERLY_STOP = Duration.ofSeconds(3);
+    private static final Duration SCANNER_START = Duration.ofSeconds(5);
     private static final Duration FORCED_STOP = Duration.ofSeconds(30);
 
     private final RunFolder folder;
@@ -54,15 +56,23 @@ public final class LocalCluster {
         try (FileChannel _ = lockAndReload()) {
             // A node that was killed a moment ago may still be there, and gives up its ports last of all.
             if (!Patience.await(ORDERLY_STOP, () -> !isRunning(node))) {
+                Manifest.write(folder, layout);
                 return false;
             }
             // A coordinator waits for its ports by itself, and may be the only one that knows the latest results.
-            if (!layout.coordinators().contains(node) && !Patience.await(FORCED_STOP, () -> hasFreePorts(node))) {
+            if (layout.sites().contains(node) && !Patience.await(FORCED_STOP, () -> hasFreePorts(node))) {
                 throw new CommandFailure("another program holds one of " + node + "'s ports, "
                         + layout.ports().ownedBy(node));
             }
             ensureShaper();
             spawn(node);
+            if (layout.crewWith(node)
+                    .filter(crew -> crew.workers().contains(node))
+                    .isPresent()) {
+                Patience.await(
+                        SCANNER_START,
+                        () -> new Daemon(folder.node(node)).scanner().isPresent());
+            }
             Manifest.write(folder, layout);
             return true;
         }
@@ -78,8 +88,11 @@ public final class LocalCluster {
                 cut.remove(node);
             }
             checkShaper();
-            shaper().cutOnly(cut);
             layout = layout.withCut(cut);
+            shaper().cutOnly(layout.cutOnShaper());
+            if (layout.crewWith(node).isPresent()) {
+                new Daemon(folder.node(node)).setStopped(isCut);
+            }
             Json.write(folder.layout(), layout);
         }
     }
@@ -110,10 +123,11 @@ public final class LocalCluster {
     void stopAll() throws IOException, InterruptedException {
         List<ProcessHandle> processes = new ArrayList<>();
         for (Daemon daemon : daemons()) {
-            daemon.process().ifPresent(processes::add);
+            processes.addAll(daemon.family());
         }
         processes.forEach(ProcessHandle::destroy);
-        if (!Patience.await(ORDERLY_STOP, () -> !isAnythingRunning())) {
+        if (!Patience.await(
+                ORDERLY_STOP, () -> !isAnythingRunning() && processes.stream().noneMatch(LocalCluster::runs))) {
             processes.forEach(ProcessHandle::destroyForcibly);
         }
         if (!Patience.await(FORCED_STOP, () -> !isAnythingRunning())) {
@@ -122,11 +136,27 @@ public final class LocalCluster {
         Patience.await(ORDERLY_STOP, () -> processes.stream().noneMatch(ProcessHandle::isAlive));
     }
 
+    /** A zombie is alive, but has no command. */
+    private static boolean runs(ProcessHandle process) {
+        return process.isAlive() && process.info().command().isPresent();
+    }
+
+    /** Returns the registrar's process if it had to be started. */
+    Optional<Process> ensureRegistrar() throws IOException {
+        Daemon daemon = new Daemon(folder.registrar());
+        if (layout.crews().isEmpty() || daemon.isRunning()) {
+            return Optional.empty();
+        }
+        Files.createDirectories(folder.registrar().root());
+        return Optional.of(daemon.start(
+                JavaCommand.watcher(Registrar.class, folder.registrar().config())));
+    }
+
     /** Returns the shaper's process if it had to be started. */
     Optional<Process> ensureShaper() throws IOException, InterruptedException {
         Daemon daemon = new Daemon(folder.shaper());
         if (daemon.isRunning()) {
-            shaper().cutOnly(layout.cut());
+            shaper().cutOnly(layout.cutOnShaper());
             return Optional.empty();
         }
         // A late shaper would look like a slow network. Where raising its priority is not allowed, nice carries on.
@@ -142,7 +172,7 @@ public final class LocalCluster {
 
     private boolean shaperTakesCuts() {
         try {
-            shaper().cutOnly(layout.cut());
+            shaper().cutOnly(layout.cutOnShaper());
             return true;
         } catch (IOException notYet) {
             return false;
@@ -152,12 +182,25 @@ public final class LocalCluster {
     Process spawn(String name) throws IOException {
         RunFolder.Node node = folder.node(name);
         Files.createDirectories(node.state());
-        List<String> command = layout.coordinators().contains(name)
-                ? JavaCommand.coordinator(node.config())
-                : new Wiring(folder, layout)
-                        .cpuShare(name)
-                        .applyTo(JavaCommand.site(node.config(), SiteConfig.read(node.config())));
-        return new Daemon(node).start(command);
+        return new Daemon(node).start(commandOf(name));
+    }
+
+    private List<String> commandOf(String name) throws IOException {
+        RunFolder.Node node = folder.node(name);
+        Optional<Crew> crew = layout.crewWith(name);
+        if (layout.coordinators().contains(name)) {
+            return JavaCommand.coordinator(node.config());
+        }
+        CpuShare share =
+                new Wiring(folder, layout).cpuShare(crew.map(Crew::site).orElse(name));
+        if (crew.isPresent()) {
+            return share.applyTo(crew.get().command(folder, name));
+        }
+        SiteConfig site = SiteConfig.read(node.config());
+        return share.applyTo(
+                layout.conditions().workers().containsKey(name)
+                        ? SparkProcess.gateway(node.config(), site, node.workersConfig())
+                        : JavaCommand.site(node.config(), site));
     }
 
     Layout layout() {
@@ -178,7 +221,8 @@ public final class LocalCluster {
     }
 
     private List<Daemon> daemons() {
-        return Stream.concat(layout.nodes().stream().map(folder::node), Stream.of(folder.shaper()))
+        return Stream.concat(
+                        layout.processes().stream().map(folder::node), Stream.of(folder.shaper(), folder.registrar()))
                 .map(Daemon::new)
                 .toList();
     }
@@ -198,8 +242,8 @@ public final class LocalCluster {
     }
 
     private void checkNode(String node) {
-        if (!layout.nodes().contains(node)) {
-            throw new CommandFailure(Exit.USAGE, "there is no node " + node + "; the nodes are " + layout.nodes());
+        if (!layout.processes().contains(node)) {
+            throw new CommandFailure(Exit.USAGE, "there is no node " + node + "; the nodes are " + layout.processes());
         }
     }
 

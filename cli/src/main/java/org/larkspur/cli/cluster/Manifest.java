@@ -13,9 +13,19 @@ import org.larkspur.cli.Json;
 import org.larkspur.cli.client.ApiClient;
 import org.larkspur.cli.client.Https;
 
-/** {@code cluster.json}: what other programs need to use a local cluster, and to break it. */
-public record Manifest(List<URI> api, Path ca, Map<String, String> tokens, Map<String, Node> nodes, long shaperPid) {
-    /** A coordinator has neither {@code boundaryLog} nor {@code metrics}. */
+/**
+ * {@code cluster.json}: what other programs need to use a local cluster, and to break it.
+ *
+ * @param masters of the sites that have workers
+ */
+public record Manifest(
+        List<URI> api,
+        Path ca,
+        Map<String, String> tokens,
+        Map<String, Node> nodes,
+        Map<String, Node> masters,
+        long shaperPid) {
+    /** Only a site has {@code boundaryLog} and {@code metrics}. A worker's {@code pid} is the process that scans. */
     public record Node(long pid, Path dir, Path output, Path boundaryLog, URI metrics) {}
 
     public static Manifest read(RunFolder folder) throws IOException {
@@ -45,8 +55,18 @@ public record Manifest(List<URI> api, Path ca, Map<String, String> tokens, Map<S
                             isSite ? node.boundaryLog() : null,
                             isSite ? wiring.siteHttp(name).resolve("/metrics") : null));
         }
+        Map<String, Node> masters = new LinkedHashMap<>();
+        for (Crew crew : layout.crews()) {
+            RunFolder.Node master = folder.node(crew.master());
+            masters.put(crew.master(), new Node(new Daemon(master).pid(), master.state(), master.output(), null, null));
+            for (String name : crew.workers()) {
+                RunFolder.Node node = folder.node(name);
+                nodes.put(name, new Node(new Daemon(node).scannerPid(), node.state(), node.output(), null, null));
+            }
+        }
         List<URI> api = layout.coordinators().stream().map(wiring::api).toList();
         long shaperPid = new Daemon(folder.shaper()).pid();
-        Json.write(folder.manifest(), new Manifest(api, folder.authority(), layout.tokens(), nodes, shaperPid));
+        Json.write(
+                folder.manifest(), new Manifest(api, folder.authority(), layout.tokens(), nodes, masters, shaperPid));
     }
 }

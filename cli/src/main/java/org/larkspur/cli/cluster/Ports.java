@@ -7,12 +7,13 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.larkspur.cli.CommandFailure;
+import org.larkspur.site.WorkersConfig;
 
 /**
  * A cluster's ports: one unbroken range, below those that the kernel hands to outgoing connections, so that a dead
  * node's ports are still free when it returns. The shaper holds the range's two ends, which keeps other clusters out.
  */
-record Ports(int first, List<String> coordinators, List<String> sites, List<String> hosts) {
+record Ports(int first, List<String> coordinators, List<String> sites, List<String> hosts, List<String> crewed) {
     static final String HOST = "127.0.0.1";
 
     private static final PortRange SAFE = PortRange.ofThisMachine();
@@ -49,10 +50,15 @@ record Ports(int first, List<String> coordinators, List<String> sites, List<Stri
         return masked(host) + 1 + sites.indexOf(site);
     }
 
+    /** The first of those that a site's gateway, master and workers use among themselves. */
+    int spark(String site) {
+        return firstOfCrews() + crewed.indexOf(site) * WorkersConfig.PORTS;
+    }
+
     /** The shaper's port that leads from a node to a coordinator. */
     int route(String node, String coordinator) {
         int caller = sites.contains(node) ? coordinators.size() + sites.indexOf(node) : coordinators.indexOf(node);
-        int firstOfRoutes = firstOfSites() + sites.size() + hosts.size() * (sites.size() + 1);
+        int firstOfRoutes = firstOfCrews() + crewed.size() * WorkersConfig.PORTS;
         return firstOfRoutes + caller * coordinators.size() + coordinators.indexOf(coordinator);
     }
 
@@ -67,6 +73,10 @@ record Ports(int first, List<String> coordinators, List<String> sites, List<Stri
         return first + 1 + PER_COORDINATOR * coordinators.size();
     }
 
+    private int firstOfCrews() {
+        return firstOfSites() + sites.size() + hosts.size() * (sites.size() + 1);
+    }
+
     private int last() {
         return route(sites.getLast(), coordinators.getLast());
     }
@@ -79,7 +89,7 @@ record Ports(int first, List<String> coordinators, List<String> sites, List<Stri
                 return candidate;
             }
             int start = ThreadLocalRandom.current().nextInt(SAFE.start(), SAFE.end() - (last() - first));
-            candidate = new Ports(start, coordinators, sites, hosts);
+            candidate = new Ports(start, coordinators, sites, hosts, crewed);
         }
         throw new CommandFailure("found no " + (last() - first + 1) + " free ports in a row");
     }

@@ -47,6 +47,19 @@ public record RunFolder(Path root) {
             return keys().resolve("key-digest.secret");
         }
 
+        Path workersSecret() {
+            return keys().resolve("workers.secret");
+        }
+
+        Path workersConfig() {
+            return root.resolve("workers.json");
+        }
+
+        /** Spark's own files, and the logs of the processes that it starts. */
+        Path scratch() {
+            return root.resolve("scratch");
+        }
+
         Path tokens() {
             return keys().resolve("tokens.sha256");
         }
@@ -84,6 +97,10 @@ public record RunFolder(Path root) {
 
     Node shaper() {
         return new Node(root.resolve("shaper"));
+    }
+
+    Node registrar() {
+        return new Node(root.resolve("registrar"));
     }
 
     Path nodes() {

@@ -24,6 +24,7 @@ public final class Startup {
     private static final Duration SILENCE_LIMIT = Duration.ofMinutes(5);
 
     private static final Duration IMPORT_LIMIT = Duration.ofDays(7);
+    private static final Duration WORKERS_LIMIT = Duration.ofMinutes(10);
     private static final int PORT_TRIES = 3;
 
     private final RunFolder folder;
@@ -126,14 +127,16 @@ public final class Startup {
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopStarted));
         try {
             cluster.ensureShaper().ifPresent(shaper -> started.put("the shaper", shaper));
-            for (String node : layout.nodes()) {
+            for (String node : layout.processes()) {
                 if (!cluster.isRunning(node)) {
                     started.put(node, cluster.spawn(node));
                 }
             }
             Manifest.write(folder, layout);
+            cluster.ensureRegistrar().ifPresent(registrar -> started.put("the registrar", registrar));
             progress.println("Waiting for " + layout.sites().size() + " sites to load their data and connect ...");
             awaitReady(layout, new Health(wiring));
+            Manifest.write(folder, layout);
             started.clear();
         } finally {
             stopStarted();
@@ -146,6 +149,13 @@ public final class Startup {
         }
         for (String site : layout.sites()) {
             await(layout, IMPORT_LIMIT, site + " is still importing", () -> health.of(site) == Health.State.READY);
+        }
+        for (Crew crew : layout.crews()) {
+            await(
+                    layout,
+                    WORKERS_LIMIT,
+                    crew.site() + " lacks some of its workers",
+                    () -> health.readyWorkers(crew.site()) == crew.size());
         }
         await(layout, SILENCE_LIMIT, "no coordinator has heard from every site", () -> {
             for (String coordinator : layout.coordinators()) {
@@ -165,7 +175,7 @@ public final class Startup {
     }
 
     private boolean allAlive(Layout layout) throws IOException {
-        for (String name : layout.nodes()) {
+        for (String name : layout.processes()) {
             if (started.containsKey(name) && !started.get(name).isAlive()) {
                 throw new CommandFailure(name + " could not start: " + new Daemon(folder.node(name)).lastWords());
             }
@@ -174,7 +184,10 @@ public final class Startup {
     }
 
     private void stopStarted() {
+        List<ProcessHandle> offspring =
+                started.values().stream().flatMap(Process::descendants).toList();
         started.values().forEach(Process::destroyForcibly);
+        offspring.forEach(ProcessHandle::destroyForcibly);
         started.values().forEach(process -> process.onExit().join());
     }
 }

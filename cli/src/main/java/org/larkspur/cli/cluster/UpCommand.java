@@ -55,7 +55,11 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--analysts", paramLabel = "N", description = "How many tokens to issue. Default: 200.")
     private Optional<Integer> analysts = Optional.empty();
 
-    @Option(names = "--workers", paramLabel = "SITE=N", description = "Not built yet.")
+    @Option(
+            names = "--workers",
+            paramLabel = "SITE=N",
+            description =
+                    "That site scans on a Spark cluster of N workers; 0 ends that. May be repeated. See docs/workers.md.")
     private Map<String, Integer> workers = new HashMap<>();
 
     @Option(
@@ -85,7 +89,7 @@ final class UpCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        refuseWhatIsNotBuilt();
+
         Startup startup = new Startup(dir.folder(), spec.commandLine().getErr());
         if (startup.isFounded()) {
             Layout layout = dir.cluster().layout();
@@ -107,12 +111,6 @@ final class UpCommand implements Callable<Integer> {
         return Exit.OK.code();
     }
 
-    private void refuseWhatIsNotBuilt() {
-        if (!workers.isEmpty()) {
-            throw new CommandFailure("--workers is not built yet: each site scans its data in its own process");
-        }
-    }
-
     private void checkSameCluster(Layout layout) {
         int founders = layout.coordinators().size();
         int tokens = layout.tokens().size();
@@ -127,10 +125,14 @@ final class UpCommand implements Callable<Integer> {
     }
 
     private Conditions conditionsOver(Conditions usual) {
+        Map<String, Integer> crews = new HashMap<>(usual.workers());
+        crews.putAll(workers);
+        crews.values().removeIf(count -> count == 0);
         return new Conditions(
                 rttMs.orElse(usual.rttMs()),
                 mbit.orElse(usual.mbit()),
                 siteMemory.map(ByteSize::bytes).orElse(usual.siteMemoryBytes()),
-                allowMaskedJoins || usual.maskedJoins());
+                allowMaskedJoins || usual.maskedJoins(),
+                crews);
     }
 }

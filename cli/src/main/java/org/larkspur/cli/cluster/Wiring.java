@@ -20,6 +20,9 @@ record Wiring(RunFolder folder, Layout layout) {
         for (String name : layout.sites()) {
             site(name).write(folder.node(name).config());
         }
+        for (Crew crew : layout.crews()) {
+            crew.writeConfigs(this);
+        }
     }
 
     Network network() {

@@ -23,6 +23,7 @@ import org.larkspur.cli.node.CoordinatorCommand;
 import org.larkspur.cli.node.EnrolCommand;
 import org.larkspur.cli.node.PublishCommand;
 import org.larkspur.cli.node.SiteCommand;
+import org.larkspur.cli.node.SparkCommand;
 import org.larkspur.cli.node.TokenCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -51,6 +52,7 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             SiteCommand.class,
             CoordinatorCommand.class,
+            SparkCommand.class,
             PublishCommand.class,
             ApproveCommand.class,
             AuthorityCommand.class,

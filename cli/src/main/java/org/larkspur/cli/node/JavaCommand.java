@@ -54,16 +54,21 @@ public final class JavaCommand {
     private JavaCommand() {}
 
     public static List<String> site(Path file, SiteConfig config) throws IOException {
-        long heap = config.memoryBytes() + SITE_HEAP_BEYOND_BUDGET;
+        return command(siteFlags(config, 0), "site", "org.larkspur.site.SiteMain", file);
+    }
+
+    /** @param moreBytes of heap, and as many outside it */
+    static List<String> siteFlags(SiteConfig config, long moreBytes) throws IOException {
+        long heap = moreBytes + config.memoryBytes() + SITE_HEAP_BEYOND_BUDGET;
         List<String> flags = nodeFlags();
         flags.add("-Xmx" + heap / MIB + "m");
-        flags.add("-XX:MaxDirectMemorySize=" + SITE_DIRECT_MEMORY);
+        flags.add("-XX:MaxDirectMemorySize=" + (SITE_DIRECT_MEMORY + moreBytes));
         flags.add("-XX:ActiveProcessorCount=" + Math.max(2, config.scanThreads()));
         flags.add("-XX:CICompilerCount=2");
         flags.addAll(heap <= SMALL_HEAP ? List.of("-XX:+UseSerialGC", "-Xms192m", "-Xmn96m") : List.of("-XX:+UseG1GC"));
         flags.addAll(INLINE_SLICES);
         flags.addAll(operatorFlags("LARKSPUR_SITE_JAVA_OPTIONS"));
-        return command(flags, "site", "org.larkspur.site.SiteMain", file);
+        return flags;
     }
 
     /** A long pause would cost a coordinator its leadership, so it keeps the concurrent collector. */
@@ -80,6 +85,15 @@ public final class JavaCommand {
         List<String> flags = List.of(
                 "-XX:+UseSerialGC", "-Xms256m", "-Xmn192m", "-Xmx3g", "-XX:CICompilerCount=2", "-XX:-UsePerfData");
         return command(flags, "cli", ShaperMain.class.getName(), file);
+    }
+
+    /** For a small process of the command's own, which only looks and waits. */
+    public static List<String> watcher(Class<?> main, Path file) throws IOException {
+        return command(
+                List.of("-XX:+UseSerialGC", "-Xmx64m", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"),
+                "cli",
+                main.getName(),
+                file);
     }
 
     private static List<String> nodeFlags() throws IOException {

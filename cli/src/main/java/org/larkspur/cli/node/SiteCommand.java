@@ -2,10 +2,12 @@ package org.larkspur.cli.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.larkspur.cli.Exit;
 import org.larkspur.site.SiteConfig;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -17,9 +19,19 @@ public final class SiteCommand implements Callable<Integer> {
     @Parameters(paramLabel = "CONFIG", description = "A JSON file: see docs/operations.md.")
     private Path config;
 
+    @Option(
+            names = "--workers",
+            paramLabel = "CONFIG",
+            description = "Scan on the Spark cluster that this file describes: see docs/workers.md.")
+    private Optional<Path> workers = Optional.empty();
+
     @Override
     public Integer call() throws IOException {
-        Handover.to(JavaCommand.site(config, SiteConfig.read(config)));
+        SiteConfig site = SiteConfig.read(config);
+        Handover.to(
+                workers.isPresent()
+                        ? SparkProcess.gateway(config, site, workers.get())
+                        : JavaCommand.site(config, site));
         return Exit.OK.code();
     }
 }

@@ -17,9 +17,10 @@ class UpCommandTest {
     private Path scratch;
 
     @Test
-    void saysPlainlyWhatIsNotBuilt() {
-        up("--rows", 1000, "--workers", "lender-01=2").failed(Exit.FAILED, "--workers is not built");
-        assertThat(scratch.resolve("run")).doesNotExist();
+    void givesWorkersOnlyToASiteThatExists() throws IOException {
+        Files.writeString(Files.createDirectories(scratch.resolve("data/bank")).resolve("loans.csv"), "key,x\n1,2\n");
+        up("--data", scratch.resolve("data"), "--workers", "lender-01=2")
+                .failed(Exit.USAGE, "no site lender-01", "bank");
     }
 
     @Test

@@ -87,6 +87,7 @@ public final class KeptValues {
     public final class Drafts {
         private final Map<KeptName, KeptValue> written = new HashMap<>();
         private boolean settled;
+        private volatile boolean abandoned;
 
         private Drafts() {}
 
@@ -107,6 +108,15 @@ public final class KeptValues {
         public synchronized void settle(Set<KeptName> cleared, Set<Lineage> retained) {
             settled = true;
             KeptValues.this.settle(written, cleared, retained);
+        }
+
+        /** Nobody waits for the step any more, though its attempt goes on. */
+        public void abandon() {
+            abandoned = true;
+        }
+
+        public boolean abandoned() {
+            return abandoned;
         }
 
         /** Ends a lap on a worker: the drafts are held if it was whole, until {@link #follow} says otherwise. */

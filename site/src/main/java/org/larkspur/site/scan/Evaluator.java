@@ -146,6 +146,10 @@ public final class Evaluator implements AutoCloseable {
         return new RowCursor(request, base, roots, firstRow, rows, scan.meter());
     }
 
+    public Workforce workforce() {
+        return laps.workforce();
+    }
+
     public ScanGauges gauges() {
         return laps.including(scan.gauges(memory));
     }

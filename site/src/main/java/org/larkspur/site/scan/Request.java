@@ -62,7 +62,7 @@ public record Request(
     }
 
     public boolean cancelled() {
-        return cancellable && kept.closed();
+        return (cancellable && kept.closed()) || drafts.abandoned();
     }
 
     CohortName nameOf(Cohort cohort) {

@@ -21,6 +21,10 @@ public interface Scan extends AutoCloseable {
         return own;
     }
 
+    default Workforce workforce() {
+        return Workforce.NONE;
+    }
+
     /** Cancels every ride, and returns once no thread reads a table. */
     @Override
     void close();

@@ -40,7 +40,8 @@ final class TableFile implements AutoCloseable {
         Arena arena = Arena.ofShared();
         Optional<TableFile> file;
         try (FileChannel channel = FileChannel.open(path)) {
-            MemorySegment bytes = plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
+            MemorySegment bytes =
+                    Mapped.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
             file = Footer.of(bytes).map(footer -> new TableFile(path, edition, arena, bytes, footer));
         } catch (IOException e) {
             file = Optional.empty();
@@ -49,17 +50,6 @@ final class TableFile implements AutoCloseable {
             arena.close();
         }
         return file;
-    }
-
-    /**
-     * The same bytes with the same lifetime, in the class of segment that the kernels use. All slicing shares one call
-     * in the JDK, and a second class there would put a test of the class into every inner loop.
-     */
-    @SuppressWarnings("restricted")
-    private static MemorySegment plain(MemorySegment mapped, Arena arena) {
-        return MemorySegment.ofAddress(mapped.address())
-                .reinterpret(mapped.byteSize(), arena, null)
-                .asReadOnly();
     }
 
     Footer footer() {

@@ -1,0 +1,27 @@
+package org.larkspur.spark;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.larkspur.site.SiteMain;
+import org.larkspur.site.WorkersConfig;
+import org.larkspur.spark.cluster.Driver;
+import org.larkspur.spark.cluster.SparkSettings;
+import org.larkspur.spark.gateway.DividedScan;
+
+/** Runs a site whose laps are taken by its workers. */
+public final class GatewayMain {
+    private GatewayMain() {}
+
+    /** Takes the site's configuration, and then its workers'. */
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        WorkersConfig config = WorkersConfig.read(Path.of(arguments[1]));
+        SparkSettings settings = SparkSettings.of(config);
+        List<String> names =
+                config.workers().stream().map(WorkersConfig.Worker::name).toList();
+        SiteMain.serve(
+                Path.of(arguments[0]),
+                (store, own) -> new DividedScan(
+                        store, own, names, desk -> new Driver(settings.driver(), desk), System::nanoTime));
+    }
+}

@@ -1,0 +1,79 @@
+package org.larkspur.spark.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.spark.api.plugin.DriverPlugin;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.api.plugin.SparkPlugin;
+import org.larkspur.site.WorkersConfig;
+import org.larkspur.site.warmup.WarmUp;
+import org.larkspur.spark.wire.Desk;
+import org.larkspur.spark.wire.Post;
+import org.larkspur.spark.worker.Station;
+
+/**
+ * Gives each executor a long-lived {@link Station}, and a line to the gateway over Spark's own encrypted link. Spark makes
+ * plugins and tasks by itself, so both ends are found through a field of this class.
+ */
+public final class ScanPlugin implements SparkPlugin {
+    private static final CompletableFuture<Station> STATION = new CompletableFuture<>();
+    private static volatile Desk desk;
+
+    static void answerWith(Desk current) {
+        desk = current;
+    }
+
+    static Station station() {
+        return STATION.join();
+    }
+
+    @Override
+    public DriverPlugin driverPlugin() {
+        Desk answering = desk;
+        return new DriverPlugin() {
+            @Override
+            public Object receive(Object call) throws IOException {
+                return answering.answer((byte[]) call);
+            }
+        };
+    }
+
+    @Override
+    public ExecutorPlugin executorPlugin() {
+        return new ExecutorPlugin() {
+            @Override
+            public void init(PluginContext context, Map<String, String> extra) {
+                try {
+                    STATION.complete(open(context));
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        };
+    }
+
+    private static Station open(PluginContext context) throws IOException {
+        WorkersConfig config = WorkersConfig.read(Path.of(System.getenv(WorkersConfig.FILE_VARIABLE)));
+        WorkersConfig.Worker worker = config.worker(System.getenv(WorkersConfig.NAME_VARIABLE));
+        Station station = new Station(
+                new Post(worker.name(), context.executorID(), worker.host()),
+                worker.stateDir(),
+                config.workerThreads(),
+                config.workerMemoryBytes(),
+                call -> ask(context, call));
+        station.keepInTouch(() -> WarmUp.run(config.scratchDir().resolve("warm-up-" + worker.name())));
+        return station;
+    }
+
+    private static byte[] ask(PluginContext context, byte[] call) throws IOException {
+        try {
+            return (byte[]) context.ask(call);
+        } catch (Exception e) {
+            throw new IOException("the gateway did not answer", e);
+        }
+    }
+}

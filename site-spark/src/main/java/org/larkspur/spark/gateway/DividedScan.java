@@ -1,0 +1,200 @@
+package org.larkspur.spark.gateway;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.memory.Shard;
+import org.larkspur.site.scan.Divisible;
+import org.larkspur.site.scan.Lap;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.Rider;
+import org.larkspur.site.scan.Scan;
+import org.larkspur.site.scan.ScanGauges;
+import org.larkspur.site.scan.Workforce;
+import org.larkspur.site.store.SiteStore;
+import org.larkspur.spark.wire.Desk;
+import org.larkspur.spark.wire.Outcome;
+import org.larkspur.spark.wire.Parcels;
+import org.larkspur.spark.wire.Ticket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A site's scan on its workers. A lap is one task for each shard, and its rider absorbs exactly one report from each, so
+ * no block counts twice however often a task was run. Whatever the workers cannot do, the gateway's own scan does: that
+ * costs time, and never an answer.
+ */
+public final class DividedScan implements Scan {
+    private static final Logger LOG = LoggerFactory.getLogger(DividedScan.class);
+    private static final int MOST_JOBS_PER_BATCH = 3;
+    private static final long LOOK_MILLIS = 200;
+
+    private static final long LIGHT_FLOPS_PER_ROW = 1 << 14;
+    private static final int MOST_RIDERS_IN_BATCH = 512;
+    private static final Duration FIRST_GAP = Duration.ofMillis(3);
+    private static final long BYTES_PER_SHARD = 32L << 20;
+
+    private final Scan own;
+    private final Roster roster;
+    private final Guests guests = new Guests();
+    private final Depot depot;
+    private final Cluster cluster;
+
+    /** A job ends with its last rider. So one that may wait to board, or may leave early, has a job to itself. */
+    private final Departures together = new Departures(MOST_RIDERS_IN_BATCH, FIRST_GAP, BYTES_PER_SHARD, this::travel);
+
+    private final Departures alone = new Departures(1, Duration.ZERO, BYTES_PER_SHARD, this::travel);
+    private final AtomicLong lapsAtWorkers = new AtomicLong();
+    private final AtomicLong lapsInGateway = new AtomicLong();
+    private volatile boolean closed;
+
+    /**
+     * @param workers their names, one for each shard
+     * @param cluster given what answers the workers' calls
+     */
+    public DividedScan(
+            SiteStore store, Scan own, List<String> workers, Function<Desk, Cluster> cluster, LongSupplier nanos) {
+        this.own = own;
+        this.roster = new Roster(workers, nanos);
+        this.depot = new Depot(store, roster, guests);
+        this.cluster = cluster.apply(depot);
+    }
+
+    @Override
+    public CompletableFuture<Lap> ride(Request request, Cohort cohort, Rider rider) {
+        if (!(rider instanceof Divisible<?> divisible)) {
+            return rideInGateway(request, cohort, rider);
+        }
+        CompletableFuture<Lap> done = new CompletableFuture<>();
+        try {
+            boolean light = !divisible.brief() && rider.flopsPerRow() <= LIGHT_FLOPS_PER_ROW;
+            (light ? together : alone).add(new Passenger<>(request, cohort, divisible, done));
+        } catch (RuntimeException e) {
+            done.completeExceptionally(e);
+        }
+        return done;
+    }
+
+    @Override
+    public boolean divides() {
+        return true;
+    }
+
+    @Override
+    public ScanGauges including(ScanGauges gauges) {
+        return roster.including(gauges, together.riders() + alone.riders());
+    }
+
+    @Override
+    public Workforce workforce() {
+        return new Workforce(
+                cluster.isUp() ? roster.ready() : 0, lapsAtWorkers.get(), lapsInGateway.get(), depot.fetchedBytes());
+    }
+
+    private void travel(List<Passenger<?>> batch) {
+        List<Outcome.Report> reports = List.of();
+        try {
+            reports = reportsOn(batch);
+        } catch (InterruptedException | RuntimeException | OutOfMemoryError e) {
+            LOG.error(
+                    "A batch could not be sent or read: {} at {}", e.getClass().getName(), List.of(e.getStackTrace()));
+        }
+        for (int i = 0; i < batch.size(); i++) {
+            int index = i;
+            List<Outcome> outcomes =
+                    reports.stream().map(report -> report.outcomes().get(index)).toList();
+            Passenger<?> passenger = batch.get(i);
+            if (closed || passenger.request().cancelled()) {
+                passenger.done().completeExceptionally(new CancellationException());
+            } else if (!outcomes.isEmpty() && passenger.arrive(outcomes)) {
+                lapsAtWorkers.incrementAndGet();
+            } else {
+                rideInGateway(passenger.request(), passenger.cohort(), passenger.rider())
+                        .whenComplete((lap, failure) -> {
+                            if (failure == null) {
+                                passenger.done().complete(lap);
+                            } else {
+                                passenger.done().completeExceptionally(failure);
+                            }
+                        });
+            }
+        }
+    }
+
+    /** One report for each shard, or none. */
+    private List<Outcome.Report> reportsOn(List<Passenger<?>> batch) throws InterruptedException {
+        byte[] parcel = Parcels.packTight(new Ticket.Batch(
+                Panel.LANES, batch.stream().map(one -> one.ticket(guests)).toList()));
+        for (int jobs = 0; jobs < MOST_JOBS_PER_BATCH && isWanted(batch) && cluster.isUp(); jobs++) {
+            List<Cluster.Seat> seats = roster.seats();
+            Optional<List<byte[]>> results =
+                    seats.isEmpty() ? Optional.empty() : await(cluster.run(parcel, seats), batch, seats);
+            if (results.isPresent()) {
+                return read(results.get());
+            }
+        }
+        return List.of();
+    }
+
+    private Optional<List<byte[]>> await(
+            CompletableFuture<List<byte[]>> job, List<Passenger<?>> batch, List<Cluster.Seat> seats)
+            throws InterruptedException {
+        while (isWanted(batch) && cluster.isUp() && !roster.lostAny(seats)) {
+            try {
+                return Optional.of(job.get(LOOK_MILLIS, TimeUnit.MILLISECONDS));
+            } catch (TimeoutException notYet) {
+                continue;
+            } catch (ExecutionException e) {
+                LOG.warn(
+                        "Spark gave a job up: {}",
+                        e.getCause().toString().lines().findFirst().orElse(""));
+                return Optional.empty();
+            }
+        }
+        job.cancel(false);
+        return Optional.empty();
+    }
+
+    private List<Outcome.Report> read(List<byte[]> results) {
+        List<Outcome.Report> reports = results.parallelStream()
+                .map(bytes -> Parcels.unpackTight(bytes, Outcome.Report.class))
+                .toList();
+        List<Shard> expected = IntStream.range(0, roster.shards())
+                .mapToObj(index -> new Shard(index, roster.shards()))
+                .toList();
+        if (!reports.stream().map(Outcome.Report::shard).toList().equals(expected)) {
+            throw new IllegalStateException("the reports are not one for each shard");
+        }
+        return reports;
+    }
+
+    private boolean isWanted(List<Passenger<?>> batch) {
+        return !closed
+                && batch.stream().anyMatch(passenger -> !passenger.request().cancelled());
+    }
+
+    private CompletableFuture<Lap> rideInGateway(Request request, Cohort cohort, Rider rider) {
+        lapsInGateway.incrementAndGet();
+        return own.ride(request, cohort, rider);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        together.close();
+        alone.close();
+        cluster.close();
+        own.close();
+    }
+}

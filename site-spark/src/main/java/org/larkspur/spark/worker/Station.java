@@ -1,0 +1,185 @@
+package org.larkspur.spark.worker;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.memory.KeptValues;
+import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.memory.Shard;
+import org.larkspur.site.scan.SharedScan;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.spark.wire.Call;
+import org.larkspur.spark.wire.Desk;
+import org.larkspur.spark.wire.Orders;
+import org.larkspur.spark.wire.Outcome;
+import org.larkspur.spark.wire.Parcels;
+import org.larkspur.spark.wire.Post;
+import org.larkspur.spark.wire.Ticket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the laps of whatever shards it is given. All tasks put their riders on the one shared scan, so a batch that comes
+ * late boards the circle that is already turning. It judges nothing: sums and evidence go back as they are.
+ */
+public final class Station implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Station.class);
+    private static final Duration PULSE = Duration.ofMillis(250);
+    private static final long LOOK_MILLIS = 100;
+
+    private final Post post;
+    private final Desk gateway;
+    private final Path spill;
+    private final RowMemory memory;
+    private final SharedScan scan;
+    private final Copies copies;
+    private final Map<Long, KeptValues> guests = new ConcurrentHashMap<>();
+    private volatile Optional<Orders> orders = Optional.empty();
+    private volatile boolean ready;
+    private volatile boolean closed;
+
+    private interface Chore {
+        void run() throws IOException;
+    }
+
+    public Station(Post post, Path stateDir, int threads, long memoryBytes, Desk gateway) {
+        this.post = post;
+        this.gateway = gateway;
+        this.spill = stateDir.resolve("spill");
+        this.memory = new RowMemory(memoryBytes, RowMemory.spillFor(memoryBytes, spill), spill);
+        this.scan = new SharedScan(threads, memory.budget());
+        this.copies = new Copies(stateDir.resolve("tables"), gateway);
+    }
+
+    /** Calls {@link #pulse} and {@link #restock} from now on, each on its own thread, since a restock may take hours. */
+    public void keepInTouch(Runnable warmUp) {
+        Thread.ofPlatform().daemon().name("pulse").start(() -> repeat(this::pulse));
+        Thread.ofPlatform().daemon().name("restock").start(() -> {
+            warmUp.run();
+            repeat(this::restock);
+        });
+    }
+
+    /** Tells the gateway how things stand, and frees the values of attempts that are over. */
+    public void pulse() throws IOException {
+        Call call = new Call.Pulse(post, ready, Panel.LANES, scan.gauges(memory), Set.copyOf(guests.keySet()));
+        Orders latest = Parcels.unpack(gateway.answer(Parcels.pack(call)), Orders.class);
+        latest.departed().stream().map(guests::remove).filter(Objects::nonNull).forEach(KeptValues::close);
+        orders = Optional.of(latest);
+    }
+
+    /** Brings the disk in line with the last orders. */
+    public void restock() throws IOException {
+        Optional<Orders> latest = orders;
+        if (latest.isEmpty()) {
+            return;
+        }
+        try {
+            Files.createDirectories(spill);
+            copies.keepOnly(latest.get().digests());
+            for (Shard shard : latest.get().shards()) {
+                copies.stock(latest.get().current(), shard, () -> closed);
+            }
+            ready = true;
+        } catch (IOException e) {
+            ready = false;
+            throw e;
+        }
+    }
+
+    /**
+     * Takes a packed batch round one shard, and returns the packed report.
+     *
+     * @param abandoned whether the report is no longer wanted
+     * @throws IOException if this worker cannot do it, but another might
+     */
+    public byte[] scan(Shard shard, byte[] parcel, BooleanSupplier abandoned) throws IOException {
+        Ticket.Batch batch = Parcels.unpackTight(parcel, Ticket.Batch.class);
+        if (batch.lanes() != Panel.LANES) {
+            throw new IOException("this worker's vectors are narrower than the gateway's");
+        }
+        Map<DataVersion, Snapshot> snapshots = new HashMap<>();
+        List<Twin> twins = new ArrayList<>();
+        for (Ticket ticket : batch.tickets()) {
+            if (!snapshots.containsKey(ticket.version())) {
+                snapshots.put(ticket.version(), copies.stock(ticket.version(), shard, abandoned));
+            }
+            KeptValues kept = guests.computeIfAbsent(ticket.guest(), _ -> new KeptValues(memory));
+            twins.add(new Twin(ticket, shard, snapshots.get(ticket.version()), kept));
+        }
+        if (abandoned.getAsBoolean()) {
+            twins.forEach(Twin::abandon);
+        }
+        // All are made before any boards, so that they go round together.
+        List<CompletableFuture<Outcome>> laps =
+                twins.stream().map(twin -> twin.ride(scan)).toList();
+        await(CompletableFuture.allOf(laps.toArray(CompletableFuture[]::new)), twins, abandoned);
+        return Parcels.packTight(new Outcome.Report(
+                shard, laps.stream().map(CompletableFuture::join).toList()));
+    }
+
+    private static void await(CompletableFuture<?> laps, List<Twin> twins, BooleanSupplier abandoned)
+            throws IOException {
+        try {
+            while (!abandoned.getAsBoolean()) {
+                try {
+                    laps.get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
+                    return;
+                } catch (TimeoutException notYet) {
+                    continue;
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException e) {
+            throw new IOException("a block could not be read", e.getCause());
+        }
+        twins.forEach(Twin::abandon);
+        throw new CancellationException();
+    }
+
+    /** A failure is logged when it begins, and not four times a second. */
+    private void repeat(Chore chore) {
+        boolean failing = false;
+        while (!closed) {
+            try {
+                chore.run();
+                failing = false;
+            } catch (IOException | RuntimeException e) {
+                if (!failing) {
+                    LOG.warn(
+                            "The {} has failed, and will be tried again",
+                            Thread.currentThread().getName(),
+                            e);
+                }
+                failing = true;
+            }
+            LockSupport.parkNanos(PULSE.toNanos());
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        scan.close();
+        guests.values().forEach(KeptValues::close);
+    }
+}

@@ -1,0 +1,165 @@
+package org.larkspur.spark.worker;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.zip.CRC32C;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.site.memory.Shard;
+import org.larkspur.site.store.ColumnStatistics;
+import org.larkspur.site.store.Mapped;
+import org.larkspur.site.store.Table;
+import org.larkspur.spark.wire.Call;
+import org.larkspur.spark.wire.Desk;
+import org.larkspur.spark.wire.Parcels;
+import org.larkspur.spark.wire.TableCard;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Some blocks of a table, each at its own place in a sparse file that is named by the table's digest. Nothing records which
+ * are there, and nothing is synced. A block is checked whenever it is read, so a hole, a torn write and rot are all the
+ * same miss, and are fetched again.
+ */
+final class TableCopy implements Table {
+    private static final Logger LOG = LoggerFactory.getLogger(TableCopy.class);
+
+    private final TableCard card;
+    private final Path file;
+    private final Desk gateway;
+    private final boolean foundOnDisk;
+    private final MemorySegment cells;
+    private final Object fileKey;
+    private final BitSet stocked = new BitSet();
+
+    TableCopy(TableCard card, Path file, Desk gateway) throws IOException {
+        this.card = card;
+        this.file = file;
+        this.gateway = gateway;
+        this.foundOnDisk = Files.exists(file);
+        Files.createDirectories(file.getParent());
+        try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+            Arena arena = Arena.ofAuto();
+            cells = Mapped.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, rows() * rowBytes(), arena), arena);
+        }
+        fileKey = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    }
+
+    @Override
+    public Holding holding() {
+        return card.holding();
+    }
+
+    @Override
+    public ColumnStatistics statistics(int column) {
+        return card.statistics().get(column);
+    }
+
+    @Override
+    public MemorySegment block(int index) {
+        if (!sound(index)) {
+            LOG.warn(
+                    "Block {} of {} is damaged, and is fetched again",
+                    index,
+                    holding().dataset());
+            try {
+                fetch(index);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return slice(index);
+    }
+
+    String digest() {
+        return card.digest();
+    }
+
+    /** False once the file has been removed, replaced or cut short. */
+    boolean inPlace() {
+        try {
+            BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
+            return Objects.equals(now.fileKey(), fileKey) && now.size() == cells.byteSize();
+        } catch (IOException gone) {
+            return false;
+        }
+    }
+
+    /** Fetches what is missing of a shard ahead of a lap, so that the scan's threads do not wait for the network. */
+    void stock(Shard shard, BooleanSupplier abandoned) throws IOException {
+        int end = shard.endBlock(rows());
+        for (int block = firstMissing(shard.firstBlock(rows())); block < end; block = firstMissing(block)) {
+            if (abandoned.getAsBoolean()) {
+                return;
+            }
+            stock(block);
+        }
+    }
+
+    private int firstMissing(int from) {
+        synchronized (stocked) {
+            return stocked.nextClearBit(from);
+        }
+    }
+
+    /** One at a time, so that two tasks do not both fetch it. A task whose blocks are all here does not wait for that. */
+    private synchronized void stock(int block) throws IOException {
+        if (firstMissing(block) == block && !(foundOnDisk && sound(block))) {
+            fetch(block);
+        }
+        synchronized (stocked) {
+            stocked.set(block);
+        }
+    }
+
+    private void fetch(int block) throws IOException {
+        ByteBuffer bytes = ByteBuffer.wrap(gateway.answer(Parcels.pack(new Call.Fetch(card.digest(), block))));
+        if (bytes.remaining() != slice(block).byteSize() || !matches(bytes.duplicate(), block)) {
+            throw new IOException(
+                    "the gateway's block " + block + " of " + holding().dataset() + " is damaged");
+        }
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+            while (bytes.hasRemaining()) {
+                channel.write(bytes, offsetOf(block) + bytes.position());
+            }
+        }
+        if (!sound(block)) {
+            throw new IOException(file + " did not read back as it was written");
+        }
+    }
+
+    private boolean sound(int block) {
+        return matches(slice(block).asByteBuffer(), block);
+    }
+
+    private boolean matches(ByteBuffer bytes, int block) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue() == card.checksums()[block];
+    }
+
+    private MemorySegment slice(int block) {
+        return cells.asSlice(offsetOf(block), rowsIn(block) * rowBytes());
+    }
+
+    private long offsetOf(int block) {
+        return (long) block * BLOCK_ROWS * rowBytes();
+    }
+
+    private long rowBytes() {
+        return (long) cols() * Double.BYTES;
+    }
+}

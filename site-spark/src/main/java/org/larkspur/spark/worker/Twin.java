@@ -1,0 +1,68 @@
+package org.larkspur.spark.worker;
+
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.memory.KeptValues;
+import org.larkspur.site.memory.Shard;
+import org.larkspur.site.scan.Declined;
+import org.larkspur.site.scan.Divisible;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.Scan;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.spark.wire.Outcome;
+import org.larkspur.spark.wire.Parcels;
+import org.larkspur.spark.wire.Ticket;
+
+/** The stand-in on one shard for a rider that waits in the gateway. */
+final class Twin {
+    private final Request request;
+    private final Cohort cohort;
+    private final CompletableFuture<Divisible<?>> rider = new CompletableFuture<>();
+
+    Twin(Ticket ticket, Shard shard, Snapshot snapshot, KeptValues kept) {
+        kept.follow(ticket.kept());
+        request = new Request(
+                ticket.attempt(),
+                ticket.analyst(),
+                snapshot,
+                ticket.rules(),
+                kept,
+                kept.newDrafts(),
+                ticket.cancellable(),
+                shard);
+        Ticket.Trip trip = Parcels.unpack(ticket.trip(), Ticket.Trip.class, snapshot.tables());
+        cohort = trip.cohort();
+        try {
+            rider.complete(trip.errand().rider(request));
+        } catch (RuntimeException e) {
+            rider.completeExceptionally(e);
+        }
+    }
+
+    /** Fails only if a block could not be had. */
+    CompletableFuture<Outcome> ride(Scan scan) {
+        return rider.thenCompose(made -> scan.ride(request, cohort, made).<Outcome>thenApply(lap -> {
+                    request.drafts().handOver(!made.satisfied());
+                    return new Outcome.Found(lap.census(), made.findings());
+                }))
+                .exceptionally(this::outcomeOf);
+    }
+
+    void abandon() {
+        request.drafts().abandon();
+    }
+
+    private Outcome outcomeOf(Throwable failure) {
+        request.drafts().handOver(false);
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (cause instanceof UncheckedIOException unreadable) {
+            throw unreadable;
+        }
+        // This also logs what was unforeseen, without its message.
+        Verdict verdict = Declined.verdictOf(cause);
+        return cause instanceof Declined ? new Outcome.Stopped(verdict) : new Outcome.Unfinished();
+    }
+}

@@ -1,0 +1,191 @@
+package org.larkspur.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.spark.Loans.ALL;
+import static org.larkspur.spark.Loans.column;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.scan.Workforce;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.Pin;
+import org.larkspur.site.store.Table;
+
+/** Workers, their disks and their kept values may all be lost. That costs time only. */
+@Timeout(120)
+class LostWorkersTest {
+    private static final long TABLE_BYTES = (long) Loans.ROWS * Loans.COLS * Double.BYTES;
+    private static final long BLOCK_BYTES = (long) Table.BLOCK_ROWS * Loans.COLS * Double.BYTES;
+    private static final Fragment SUMS = new Fragment.Sums(ALL, Loans.ordinary());
+    private static final RowExpr SCORE =
+            column(1).zip(BinaryOp.MULTIPLY, column(2)).map(UnaryOp.SIGMOID);
+
+    private Yard yard;
+
+    @BeforeEach
+    void open(@TempDir Path root) throws IOException, ImportException {
+        yard = new Yard(root, 3);
+    }
+
+    @AfterEach
+    void close() {
+        yard.demolish();
+    }
+
+    @Test
+    void eachBlockIsHeldTwiceSoALostWorkerMovesNone() throws IOException {
+        assertThat(workforce().fetchedBytes()).isEqualTo(2 * TABLE_BYTES);
+        yard.kill(1);
+        yard.agreed(SUMS);
+        yard.pass(Duration.ofSeconds(5));
+        yard.agreed(SUMS);
+        assertThat(workforce()).isEqualTo(new Workforce(2, 2, 0, 2 * TABLE_BYTES));
+    }
+
+    @Test
+    void theLastWorkerFetchesWhatItLacksAndThenTheGatewayTakesOver() throws IOException {
+        yard.kill(0);
+        yard.kill(1);
+        yard.pass(Duration.ofSeconds(5));
+        yard.agreed(SUMS);
+        assertThat(workforce()).isEqualTo(new Workforce(1, 1, 0, 2 * TABLE_BYTES + 2 * BLOCK_BYTES));
+        yard.kill(2);
+        yard.agreed(SUMS);
+        yard.agreed(new Fragment.Moments(ALL, Loans.ordinary(), Loans.ordinary(), RowExpr.ONE));
+        assertThat(workforce().lapsAtWorkers()).isEqualTo(1);
+    }
+
+    @Test
+    void aTaskThatRanTwiceCountsOnce() {
+        yard.speculating = true;
+        assertThat(yard.agreed(new Fragment.Sums(ALL, RowExpr.ONE))).isEqualTo(new Cells(Matrix.scalar(Loans.ROWS)));
+        assertThat(yard.agreed(new Fragment.Sums(ALL, column(Loans.THIRTY_ONES))))
+                .isInstanceOf(Refusal.class);
+    }
+
+    @Test
+    void aJobThatWaitsOnASilentWorkerIsRunAnewWithoutIt() throws IOException {
+        yard.pause(2);
+        CompletableFuture<Answer> answer = yard.start(yard.divided, "job", SUMS);
+        yard.stalled.join();
+        for (int second = 0; second < 11; second++) {
+            yard.pass(Duration.ofSeconds(1));
+        }
+        Yard.assertSame(answer.join(), yard.start(yard.embedded, "job", SUMS).join());
+        assertThat(workforce().lapsInGateway()).isZero();
+    }
+
+    @Test
+    void aWorkerThatComesBackFetchesOnlyWhatIsDamaged() throws IOException {
+        yard.kill(0);
+        spoilFirstBlockAt(0);
+        yard.start(0);
+        assertThat(workforce().fetchedBytes()).isEqualTo(2 * TABLE_BYTES + BLOCK_BYTES);
+        yard.agreed(SUMS);
+    }
+
+    @Test
+    void aBlockThatRotsUnderARunningWorkerIsNeverSummed() throws IOException {
+        yard.agreed(SUMS);
+        spoilFirstBlockAt(0);
+        yard.agreed(SUMS);
+        assertThat(workforce().fetchedBytes()).isEqualTo(2 * TABLE_BYTES + BLOCK_BYTES);
+    }
+
+    @Test
+    void aDiskThatIsEmptiedUnderARunningWorkerIsFilledAgain() throws IOException {
+        Files.delete(yard.copiesAt(1).getFirst());
+        yard.agreed(SUMS);
+        assertThat(yard.copiesAt(1)).hasSize(1);
+    }
+
+    @Test
+    void aNewVersionReplacesTheOldOneOnceNothingPinsThat() throws IOException, ImportException {
+        Answer before = yard.agreed(SUMS);
+        try (Pin _ = yard.store.pinCurrent()) {
+            yard.store.publish(Map.of(Loans.NAME, new Loans(2)));
+            assertThat(yard.agreed(SUMS)).isNotEqualTo(before);
+            yard.store.upkeep(0);
+            yard.pass(Duration.ZERO);
+            assertThat(yard.copiesAt(0)).hasSize(2);
+        }
+        yard.store.upkeep(0);
+        yard.pass(Duration.ZERO);
+        assertThat(yard.copiesAt(0)).hasSize(1);
+    }
+
+    @Test
+    void aKeptValueStaysAtTheWorkersAndIsKeptAgainAfterALoss() throws IOException {
+        Answer whole = keep(SCORE);
+        Yard.assertSame(recall(SCORE), whole);
+        assertThat(yard.divided.gauges().rowMemoryBytes()).isLessThan(Loans.ROWS * Double.BYTES / 2);
+        yard.kill(1);
+        yard.pass(Duration.ofSeconds(5));
+        assertThat(recall(SCORE)).isEqualTo(new Answer.Forgotten());
+        Yard.assertSame(keep(SCORE), whole);
+        Yard.assertSame(recall(SCORE), whole);
+        assertThat(workforce().lapsInGateway()).isZero();
+    }
+
+    @Test
+    void aValueThatTheGateRefusedCannotBeRecalledThoughTheWorkersWroteIt() {
+        RowExpr spikes = column(Loans.TWO_SPIKES).map(UnaryOp.ABS);
+        assertThat(keep(spikes)).isEqualTo(Refusal.DOMINATED_CELL);
+        assertThat(recall(spikes)).isEqualTo(new Answer.Forgotten());
+    }
+
+    @Test
+    void workersFreeWhatAnAttemptNoLongerNeeds() throws IOException {
+        RowExpr carried = SCORE;
+        keep(carried);
+        for (int step = 0; step < 5; step++) {
+            carried = carried.recalled().zip(BinaryOp.ADD, column(3));
+            assertThat(keep(carried)).isInstanceOf(Cells.class);
+        }
+        yard.pass(Duration.ZERO);
+        assertThat(yard.divided.gauges().intermediates()).isBetween(1L, 2L);
+        yard.divided.discard(Yard.attempt("job"));
+        yard.pass(Duration.ZERO);
+        assertThat(yard.divided.gauges().intermediates()).isZero();
+    }
+
+    private Answer keep(RowExpr value) {
+        return yard.start(yard.divided, "job", new Fragment.Sums(ALL, value.kept()), value)
+                .join();
+    }
+
+    private Answer recall(RowExpr value) {
+        return yard.start(yard.divided, "job", new Fragment.Sums(ALL, value.recalled()), value)
+                .join();
+    }
+
+    private void spoilFirstBlockAt(int worker) throws IOException {
+        try (FileChannel file = FileChannel.open(yard.copiesAt(worker).getFirst(), StandardOpenOption.WRITE)) {
+            file.write(ByteBuffer.wrap(new byte[] {0x7f, 0x40}), 2 * Double.BYTES - 2);
+        }
+    }
+
+    private Workforce workforce() {
+        return yard.divided.workforce();
+    }
+}

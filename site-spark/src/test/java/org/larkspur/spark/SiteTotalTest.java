@@ -1,0 +1,178 @@
+package org.larkspur.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.spark.Loans.ALL;
+import static org.larkspur.spark.Loans.before;
+import static org.larkspur.spark.Loans.column;
+import static org.larkspur.spark.Loans.ordinary;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.scan.Workforce;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.Table;
+
+/** The gate judges the site's total: whatever the shards, it says what it says without workers. Eight leave two empty. */
+@ParameterizedClass
+@ValueSource(ints = {1, 3, 8})
+class SiteTotalTest {
+    @Parameter
+    private int workers;
+
+    private Yard yard;
+
+    @BeforeEach
+    void open(@TempDir Path root) throws IOException, ImportException {
+        yard = new Yard(root, workers);
+    }
+
+    @AfterEach
+    void nothingWasLeftToTheGateway() {
+        Workforce workforce = yard.divided.workforce();
+        yard.demolish();
+        assertThat(workforce.lapsAtWorkers()).isPositive();
+        assertThat(workforce.lapsInGateway()).isZero();
+    }
+
+    @Test
+    void everyRowCountsOnce() {
+        assertThat(yard.agreed(new Fragment.Sums(ALL, column(Loans.POSITION))))
+                .isEqualTo(new Cells(Matrix.scalar(Loans.ROWS * (Loans.ROWS - 1.0) / 2)));
+    }
+
+    @Test
+    void stackedGradientsAgreeFromOneIterationToTheNext() {
+        RowExpr design = RowExpr.concat(List.of(ordinary().zip(BinaryOp.SUBTRACT, RowExpr.constant(0.1)), RowExpr.ONE));
+        Cohort cohort = ALL.and(List.of(column(1).zip(BinaryOp.GREATER, RowExpr.constant(-0.5))));
+        for (int iteration = 1; iteration <= 3; iteration++) {
+            RowExpr chance = design.times(Matrix.filled(design.cols(), 1, 0.1 * iteration))
+                    .map(UnaryOp.SIGMOID);
+            assertThat(yard.agreed(
+                            new Fragment.Cross(cohort, design, chance.zip(BinaryOp.SUBTRACT, column(Loans.EVEN)))))
+                    .isInstanceOf(Cells.class);
+        }
+    }
+
+    @Test
+    void doubtfulCellsAreCountedExactlyInASecondLap() {
+        RowExpr wide = RowExpr.concat(
+                List.of(ordinary(), ordinary(), column(Loans.SIXTY_ONES), column(Loans.ONE_SPIKE_A_BLOCK)));
+        yard.agreed(new Fragment.Cross(ALL, wide, column(Loans.HEAVY_TAIL)));
+        assertThat(yard.divided.workforce().lapsAtWorkers()).isEqualTo(2);
+    }
+
+    @Test
+    void rowsThatAreTooFewInEachShardAreEnoughTogether() {
+        RowExpr sixty = column(Loans.SIXTY_ONES);
+        Stream.of(
+                        new Fragment.Sums(ALL, sixty),
+                        new Fragment.Sums(ALL, column(Loans.ONE_SPIKE_A_BLOCK)),
+                        new Fragment.Sums(ALL, column(Loans.SOME_MISSING)),
+                        new Fragment.Sums(ALL.and(List.of(sixty)), column(1)),
+                        new Fragment.Sums(ALL.and(List.of(sixty)), column(2)),
+                        new Fragment.Sums(ALL.and(List.of(before(2 * Table.BLOCK_ROWS + 10))), column(1)),
+                        new Fragment.Sums(
+                                ALL,
+                                sixty.zip(BinaryOp.GREATER, RowExpr.constant(0)).choose(column(1), column(2))),
+                        new Fragment.Extremes(ALL, sixty, true))
+                .forEach(fragment -> assertThat(yard.agreed(fragment)).isInstanceOf(Cells.class));
+    }
+
+    @Test
+    void whatTheSiteMayNotReleaseIsRefused() {
+        RowExpr thirty = column(Loans.THIRTY_ONES).zip(BinaryOp.GREATER, RowExpr.constant(0));
+        RowExpr hidden = thirty.choose(column(1), column(2));
+        assertThat(yard.agreed(new Fragment.Sums(ALL, column(Loans.THIRTY_ONES))))
+                .isInstanceOf(Refusal.class);
+        assertThat(yard.agreed(new Fragment.Sums(ALL, column(Loans.TWO_SPIKES))))
+                .isEqualTo(Refusal.DOMINATED_CELL);
+        assertThat(yard.agreed(new Fragment.Sums(ALL, column(Loans.THIRTY_TWOS_AMONG_ONES))))
+                .isEqualTo(Refusal.NEARLY_CONSTANT);
+        assertThat(yard.agreed(new Fragment.Extremes(ALL, column(Loans.THIRTY_ONES), true)))
+                .isEqualTo(Refusal.RARE_EXTREME);
+        Stream.of(
+                        new Fragment.Sums(ALL.and(List.of(thirty)), column(1)),
+                        new Fragment.Sums(ALL.and(List.of(thirty)), column(2)),
+                        new Fragment.Sums(ALL.and(List.of(before(Loans.ROWS - 10))), column(1)),
+                        new Fragment.Sums(
+                                ALL.and(List.of(hidden.zip(BinaryOp.GREATER, RowExpr.constant(0)))), column(3)),
+                        new Fragment.Sums(ALL, hidden),
+                        new Fragment.Moments(ALL, ordinary(), hidden, RowExpr.ONE))
+                .forEach(fragment -> assertThat(yard.agreed(fragment)).isEqualTo(Refusal.NARROW_FILTER));
+    }
+
+    @Test
+    void aTableOfMomentsWithholdsTheSameCells() {
+        RowExpr x = RowExpr.concat(List.of(
+                ordinary(),
+                Loans.X.select(
+                        Loans.FAR_FROM_ZERO,
+                        Loans.THIRTY_ONES,
+                        Loans.TWO_SPIKES,
+                        2,
+                        Loans.EVEN,
+                        3,
+                        Loans.MOSTLY_ODD,
+                        4,
+                        Loans.SIXTY_ONES)));
+        MomentTable table = (MomentTable) yard.agreed(new Fragment.Moments(ALL, x, x, RowExpr.ONE));
+        assertThat(Arrays.stream(table.cells().values()).filter(Double::isNaN).count())
+                .isBetween(1L, table.cells().values().length / 2L);
+        RowExpr rarePair = Loans.X.select(1, Loans.EVEN);
+        table = (MomentTable)
+                yard.agreed(new Fragment.Moments(ALL, rarePair, Loans.X.select(2, Loans.MOSTLY_ODD), RowExpr.ONE));
+        assertThat(table.cells().get(1, 1)).isNaN();
+        assertThat(table.cells().get(0, 0)).isFinite();
+    }
+
+    @Test
+    void aWeightedTableOfACohortInTheLastShardIsSummedAboutOnePivot() {
+        RowExpr x = Loans.X.select(1, 2, Loans.FAR_FROM_ZERO);
+        Cohort late = ALL.and(List.of(before(Loans.ROWS - 1500).map(UnaryOp.NOT)));
+        assertThat(yard.agreed(new Fragment.Moments(late, x, x, column(3).map(UnaryOp.SIGMOID))))
+                .isInstanceOf(MomentTable.class);
+    }
+
+    @Test
+    void productsWithAKeptTableTakeNoFurtherLap() {
+        Function<Double, Fragment> product = cell -> new Fragment.KeptGramProduct(
+                ALL,
+                ordinary(),
+                ordinary(),
+                RowExpr.ONE,
+                Matrix.filled(ordinary().cols(), 1, cell));
+        assertThat(yard.agreed(product.apply(1.0))).isInstanceOf(Cells.class);
+        long laps = yard.divided.workforce().lapsAtWorkers();
+        assertThat(yard.agreed(product.apply(2.0))).isInstanceOf(Cells.class);
+        assertThat(yard.divided.workforce().lapsAtWorkers()).isEqualTo(laps);
+    }
+
+    @Test
+    void aRecipeOfThousandsOfStepsTravels() {
+        RowExpr deep = column(1);
+        for (int step = 0; step < 3000; step++) {
+            deep = deep.map(UnaryOp.SIGMOID).zip(BinaryOp.ADD, column(2));
+        }
+        assertThat(yard.agreed(new Fragment.Sums(ALL, deep))).isInstanceOf(Cells.class);
+    }
+}

@@ -1,0 +1,227 @@
+package org.larkspur.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.memory.Shard;
+import org.larkspur.site.scan.Evaluator;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.Secret;
+import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.store.StoreSettings;
+import org.larkspur.spark.gateway.Cluster;
+import org.larkspur.spark.gateway.DividedScan;
+import org.larkspur.spark.wire.Desk;
+import org.larkspur.spark.wire.Post;
+import org.larkspur.spark.worker.Station;
+
+/**
+ * A site with its workers in one process, and beside it the same site without workers. In place of Spark it runs each
+ * task at its first seat, and after a failure at its second. Everything still travels as bytes.
+ */
+final class Yard implements Cluster {
+    private static final AnalystId ANALYST = new AnalystId("ada");
+    private static final long MEMORY = 8 << 20;
+
+    final SiteStore store;
+    final Evaluator divided;
+    final Evaluator embedded;
+
+    /** Whether each task also runs at its second seat, as a speculative copy that finishes too. */
+    volatile boolean speculating;
+
+    /** Completed once a job has been given to a paused worker. */
+    final CompletableFuture<Void> stalled = new CompletableFuture<>();
+
+    private final Path root;
+    private final AtomicLong nanos = new AtomicLong();
+    private final Map<String, Station> stations = new ConcurrentHashMap<>();
+    private final Set<String> paused = ConcurrentHashMap.newKeySet();
+    private Desk desk;
+    private int executors;
+
+    Yard(Path root, int workers) throws IOException, ImportException {
+        this.root = root;
+        Secret secret = new Secret(Files.writeString(root.resolve("secret"), "known to this test alone"));
+        store = SiteStore.open(
+                new StoreSettings(
+                        new SiteId("bank"),
+                        root.resolve("store"),
+                        root.resolve("marks"),
+                        secret,
+                        secret,
+                        () -> 50,
+                        Duration.ZERO),
+                Map.of(Loans.NAME, new Loans(1)));
+        List<String> names = IntStream.range(0, workers).mapToObj(Yard::name).toList();
+        embedded = new Evaluator(2, MEMORY, root.resolve("embedded"));
+        divided = new Evaluator(
+                2,
+                MEMORY,
+                root.resolve("gateway"),
+                own -> new DividedScan(store, own, names, this::answeredBy, nanos::get));
+        for (int worker = 0; worker < workers; worker++) {
+            start(worker);
+        }
+    }
+
+    private Cluster answeredBy(Desk gateway) {
+        desk = gateway;
+        return this;
+    }
+
+    private static String name(int worker) {
+        return "worker-" + worker;
+    }
+
+    void start(int worker) throws IOException {
+        Post post = new Post(name(worker), String.valueOf(executors++), name(worker));
+        stations.put(name(worker), new Station(post, root.resolve(name(worker)), 2, MEMORY, desk));
+        pass(Duration.ZERO);
+    }
+
+    void kill(int worker) {
+        stations.remove(name(worker)).close();
+    }
+
+    /** Its tasks never end, and it sends no pulse. */
+    void pause(int worker) {
+        paused.add(name(worker));
+    }
+
+    /** The clock moves on, and then every live worker is heard and brings its disk up to date. */
+    void pass(Duration time) throws IOException {
+        nanos.addAndGet(time.toNanos());
+        for (Map.Entry<String, Station> worker : stations.entrySet()) {
+            if (!paused.contains(worker.getKey())) {
+                worker.getValue().pulse();
+                worker.getValue().restock();
+                worker.getValue().pulse();
+            }
+        }
+    }
+
+    List<Path> copiesAt(int worker) throws IOException {
+        try (Stream<Path> files = Files.list(root.resolve(name(worker)).resolve("tables"))) {
+            return files.toList();
+        }
+    }
+
+    static AttemptId attempt(String job) {
+        return new AttemptId(new JobId(job), 1);
+    }
+
+    CompletableFuture<Answer> start(Evaluator evaluator, String job, Fragment fragment, RowExpr... retained) {
+        Work work = new Work(
+                List.of(fragment), Stream.of(retained).map(RowExpr::lineage).collect(Collectors.toSet()));
+        return evaluator
+                .evaluate(attempt(job), ANALYST, store.current(), 50, work)
+                .thenApply(verdicts -> verdicts.getFirst().answer());
+    }
+
+    /** The workers' answer, after checking that it is the embedded scan's. */
+    Answer agreed(Fragment fragment) {
+        Answer answer = start(divided, "job", fragment).join();
+        assertSame(answer, start(embedded, "job", fragment).join());
+        return answer;
+    }
+
+    static void assertSame(Answer actual, Answer expected) {
+        if (expected instanceof Cells(Matrix values) && actual instanceof Cells(Matrix found)) {
+            assertClose(found, values);
+        } else if (expected instanceof MomentTable table && actual instanceof MomentTable found) {
+            assertClose(found.leftPivot(), table.leftPivot());
+            assertClose(found.cells(), table.cells());
+        } else {
+            assertThat(actual).isEqualTo(expected);
+        }
+    }
+
+    /** A withheld cell is NaN, and must be withheld in both. */
+    private static void assertClose(Matrix actual, Matrix expected) {
+        assertThat(actual.values()).hasSameSizeAs(expected.values());
+        for (int i = 0; i < expected.values().length; i++) {
+            double cell = expected.values()[i];
+            if (Double.isFinite(cell)) {
+                assertThat(actual.values()[i]).as("cell %d", i).isCloseTo(cell, within(1e-10 * (1 + Math.abs(cell))));
+            } else {
+                assertThat(Double.valueOf(actual.values()[i])).as("cell %d", i).isEqualTo(Double.valueOf(cell));
+            }
+        }
+    }
+
+    @Override
+    public boolean isUp() {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> run(byte[] batch, List<Seat> seats) {
+        if (seats.stream().anyMatch(seat -> paused.contains(seat.first().worker()))) {
+            stalled.complete(null);
+            return new CompletableFuture<>();
+        }
+        return CompletableFuture.supplyAsync(
+                () -> IntStream.range(0, seats.size())
+                        .mapToObj(i -> run(batch, new Shard(i, seats.size()), seats.get(i)))
+                        .toList(),
+                Thread::startVirtualThread);
+    }
+
+    private byte[] run(byte[] batch, Shard shard, Seat seat) {
+        Optional<byte[]> first = run(batch, shard, seat.first());
+        if (first.isPresent() && !speculating) {
+            return first.get();
+        }
+        return seat.second()
+                .flatMap(standby -> run(batch, shard, standby))
+                .or(() -> first)
+                .orElseThrow();
+    }
+
+    private Optional<byte[]> run(byte[] batch, Shard shard, Post post) {
+        try {
+            Station station = stations.get(post.worker());
+            return station == null ? Optional.empty() : Optional.of(station.scan(shard, batch, () -> false));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** The divided scan closes its cluster. */
+    @Override
+    public void close() {
+        stations.values().forEach(Station::close);
+    }
+
+    void demolish() {
+        divided.close();
+        embedded.close();
+        store.close();
+    }
+}
