@@ -41,7 +41,7 @@ def parse_options() -> argparse.Namespace:
     step.add_argument("--rows", type=int, required=True)
     step.add_argument("--data", type=Path, required=True, metavar="FOLDER", help="for this machine's rows")
     step.add_argument("--machine", type=int, nargs=2, default=(1, 1), metavar=("I", "N"), help="the I-th of N")
-    step.add_argument("--runs", type=int, metavar="M", help="cut the rows into M runs, of which the sites hold the first N")
+    step.add_argument("--runs", type=int, metavar="M", help="the sites hold only the first N of M runs of rows")
     step.add_argument("--meet", default="127.0.0.1:0", metavar="HOST:PORT", help="where the first machine listens")
     step.set_defaults(step=reference)
 

@@ -71,15 +71,17 @@ def test_a_paused_worker_and_a_killed_one_cost_time_only(spark, book):
 def test_only_the_secret_lets_a_machine_join(spark, tmp_path):
     (tmp_path / "guess").write_text("not the secret of this site")
     masters_log = Path(spark.cluster.description["masters"][MASTER]["output"])
+    answered = re.compile("Failed to connect|Successfully registered")
 
     def joins(host: str, secret: str) -> bool:
         stranger = {"name": "stranger", "host": host, "state_dir": str(tmp_path / "state")}
         config, said = tmp_path / "workers.json", tmp_path / f"{host}.log"
-        config.write_text(json.dumps(spark.config | {"secret": secret, "workers": [stranger], "scratch_dir": str(tmp_path)}))
+        own = {"secret": secret, "workers": [stranger], "scratch_dir": str(tmp_path)}
+        config.write_text(json.dumps(spark.config | own))
         command = [ROOT / "bin" / "larkspur", "spark", "worker", config, "stranger"]
         with open(said, "w") as output, subprocess.Popen(command, stdout=output, stderr=output) as process:
             try:
-                eventually(lambda: re.search("Failed to connect|Successfully registered", said.read_text()), PATIENCE, "an answer")
+                eventually(lambda: answered.search(said.read_text()), PATIENCE, "the master's answer")
             finally:
                 process.kill()
         return f"Registering worker {host}" in masters_log.read_text()

@@ -26,6 +26,7 @@ import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.Shard;
 import org.larkspur.site.scan.SharedScan;
 import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.warmup.WarmUp;
 import org.larkspur.spark.wire.Call;
 import org.larkspur.spark.wire.Desk;
 import org.larkspur.spark.wire.Orders;
@@ -53,7 +54,8 @@ public final class Station implements AutoCloseable {
     private final Copies copies;
     private final Map<Long, KeptValues> guests = new ConcurrentHashMap<>();
     private volatile Optional<Orders> orders = Optional.empty();
-    private volatile boolean ready;
+    private volatile boolean stocked;
+    private volatile boolean warming;
     private volatile boolean closed;
 
     private interface Chore {
@@ -69,18 +71,21 @@ public final class Station implements AutoCloseable {
         this.copies = new Copies(stateDir.resolve("tables"), gateway);
     }
 
-    /** Calls {@link #pulse} and {@link #restock} from now on, each on its own thread, since a restock may take hours. */
-    public void keepInTouch(Runnable warmUp) {
-        Thread.ofPlatform().daemon().name("pulse").start(() -> repeat(this::pulse));
-        Thread.ofPlatform().daemon().name("restock").start(() -> {
-            warmUp.run();
-            repeat(this::restock);
+    /** Warms up, and calls {@link #pulse} and {@link #restock} from now on, on two threads: a restock may take hours. */
+    public void keepInTouch(Path warmUpFolder) {
+        warming = true;
+        Thread.ofPlatform().daemon().name("warm-up").start(() -> {
+            WarmUp.run(warmUpFolder, () -> scan.gauges(memory).riders() > 0);
+            warming = false;
         });
+        Thread.ofPlatform().daemon().name("pulse").start(() -> repeat(this::pulse));
+        Thread.ofPlatform().daemon().name("restock").start(() -> repeat(this::restock));
     }
 
     /** Tells the gateway how things stand, and frees the values of attempts that are over. */
     public void pulse() throws IOException {
-        Call call = new Call.Pulse(post, ready, Panel.LANES, scan.gauges(memory), Set.copyOf(guests.keySet()));
+        Call call = new Call.Pulse(
+                post, stocked && !warming, Panel.LANES, scan.gauges(memory), Set.copyOf(guests.keySet()));
         Orders latest = Parcels.unpack(gateway.answer(Parcels.pack(call)), Orders.class);
         latest.departed().stream().map(guests::remove).filter(Objects::nonNull).forEach(KeptValues::close);
         orders = Optional.of(latest);
@@ -98,9 +103,9 @@ public final class Station implements AutoCloseable {
             for (Shard shard : latest.get().shards()) {
                 copies.stock(latest.get().current(), shard, () -> closed);
             }
-            ready = true;
+            stocked = true;
         } catch (IOException e) {
-            ready = false;
+            stocked = false;
             throw e;
         }
     }
