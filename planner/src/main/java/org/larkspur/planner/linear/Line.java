@@ -25,6 +25,24 @@ record Line(int[] index, double[] coef, double[] shift, double offset) {
         return index.length == 1 && Math.abs(coef[0]) == 1;
     }
 
+    /** The sum of the coefficients' magnitudes. */
+    double slopes() {
+        double sum = 0;
+        for (double slope : coef) {
+            sum += Math.abs(slope);
+        }
+        return sum;
+    }
+
+    /** Its value in a row of zeros. */
+    double level() {
+        double sum = offset;
+        for (int i = 0; i < coef.length; i++) {
+            sum -= coef[i] * shift[i];
+        }
+        return sum;
+    }
+
     Line plus(double value) {
         boolean bare = isUnscaled() && shift[0] == 0 && offset == 0;
         return bare

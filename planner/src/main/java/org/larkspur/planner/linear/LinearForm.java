@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -12,6 +13,8 @@ import org.larkspur.algebra.rows.RowExpr;
 
 /** A row expression as a sum of terms, with a {@link Line} for each of its columns in each. */
 record LinearForm(Map<Term, Line[]> terms, int cols) {
+    private static final double REMNANT = 0x1p-16;
+
     static LinearForm atom(RowExpr atom) {
         return single(new Term(atom, List.of()), atom.cols(), Line::column);
     }
@@ -56,6 +59,27 @@ record LinearForm(Map<Term, Line[]> terms, int cols) {
 
     boolean hasAtomsOf(LinearForm other) {
         return !other.isConstant() && terms.keySet().containsAll(other.terms.keySet());
+    }
+
+    /** Whether in some column next to nothing is left of the two forms that were added to give this one. */
+    boolean isRemnantOf(LinearForm one, LinearForm other) {
+        for (int col = 0; col < cols; col++) {
+            double slopes = one.total(col, Line::slopes) + other.total(col, Line::slopes);
+            double levels = Math.abs(one.total(col, Line::level)) + Math.abs(other.total(col, Line::level));
+            if (total(col, Line::slopes) < REMNANT * slopes
+                    || (slopes > 0 && Math.abs(total(col, Line::level)) < REMNANT * levels)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private double total(int col, ToDoubleFunction<Line> measure) {
+        double total = 0;
+        for (Line[] lines : terms.values()) {
+            total += measure.applyAsDouble(lines[col]);
+        }
+        return total;
     }
 
     long coefficients() {

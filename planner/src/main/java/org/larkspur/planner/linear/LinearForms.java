@@ -99,7 +99,12 @@ final class LinearForms {
                 && left.filter(LinearForm::isPlain).isPresent()
                 && right.filter(LinearForm::isPlain).isPresent()
                 && groups.together(node.datasets());
-        return inTheRows ? Optional.empty() : left.flatMap(form -> right.map(form::plus));
+        if (inTheRows || left.isEmpty() || right.isEmpty()) {
+            return Optional.empty();
+        }
+        // What the script adds to each row and takes off again has rounded the row, and algebra would not show that.
+        return Optional.of(left.get().plus(right.get()))
+                .filter(sum -> !sum.isRemnantOf(left.get(), right.get()) || !groups.together(node.datasets()));
     }
 
     private static Optional<LinearForm> scaled(BinaryOp function, Optional<LinearForm> form, Optional<LinearForm> by) {
