@@ -5,7 +5,9 @@ public enum Caution {
     /** Masks stay weights, and no row is skipped for them. */
     KEEP_MASKS,
     /** The accuracy check's twins are evaluated at every site. */
-    FULL_TWIN;
+    FULL_TWIN,
+    /** The accuracy check tells true zeros from cancelled ones, by twins with far larger rounding errors. */
+    LOUD_TWINS;
 
     public Needed needed() {
         return new Needed(this);

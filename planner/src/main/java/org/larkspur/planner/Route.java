@@ -84,11 +84,12 @@ sealed interface Route permits Route.Scan, Route.KeptGram, Route.Central, SplitA
         private Matrix rounded(Matrix exact) {
             double[] cells = exact.values();
             double[] rounded = new double[cells.length];
+            Rounding own = rounding.of(demand.fragment());
             Arrays.setAll(
                     rounded,
                     i -> cells[i] == Math.rint(cells[i]) && Math.abs(cells[i]) < 0x1p40
                             ? cells[i]
-                            : rounding.disturb(cells[i], Math.abs(cells[i])));
+                            : own.disturb(cells[i], Math.abs(cells[i])));
             return new Matrix(exact.rows(), exact.cols(), rounded);
         }
     }

@@ -18,6 +18,9 @@ final class AccuracyVerdict {
 
     private AccuracyVerdict() {}
 
+    /** @param loudness how many times real rounding errors the twin was given */
+    record Witness(Progress.Finished result, double loudness) {}
+
     static void requireFinite(Progress.Finished result) {
         for (Progress.Output output : result.outputs()) {
             if (!Arrays.stream(output.value().values()).allMatch(Double::isFinite)) {
@@ -30,11 +33,11 @@ final class AccuracyVerdict {
         }
     }
 
-    static JobResult vouchFor(Progress.Finished result, List<Progress.Finished> twins, double tolerance) {
+    static JobResult vouchFor(Progress.Finished result, List<Witness> twins, double tolerance) {
         List<JobResult.Output> outputs = new ArrayList<>();
         for (Progress.Output output : result.outputs()) {
             double drift = twins.stream()
-                    .mapToDouble(twin -> drift(output, twin))
+                    .mapToDouble(twin -> drift(output, twin.result) / twin.loudness)
                     .max()
                     .orElseThrow();
             if (drift * MARGIN > tolerance) {
@@ -43,7 +46,7 @@ final class AccuracyVerdict {
             }
             outputs.add(new JobResult.Output(output.name(), output.value(), Math.max(drift * MARGIN, Math.ulp(1.0))));
         }
-        if (twins.stream().anyMatch(twin -> twin.outputs().size() != outputs.size())) {
+        if (twins.stream().anyMatch(twin -> twin.result.outputs().size() != outputs.size())) {
             throw new LarkspurException(
                     ErrorCode.NUMERICALLY_UNSTABLE, "rounding alone decides which outputs the script writes", HINT);
         }

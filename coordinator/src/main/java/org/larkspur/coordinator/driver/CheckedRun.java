@@ -8,6 +8,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.language.Rounding;
+import org.larkspur.planner.Caution;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Plan;
 import org.larkspur.planner.PlannedRun;
@@ -25,25 +26,36 @@ final class CheckedRun {
     private static final int TWINS_OF_A_SHORT_PLAN = 2;
 
     private static final int PASSES_OF_A_SHORT_PLAN = 20;
+    private static final int LOUD_TWINS = 2;
+    private static final int TRIPS_OF_GRACE = 20;
     private static final int MOST_ROUND_TRIPS = 20_000;
 
     private final PlannedRun primary;
     private final List<Twin> twins = new ArrayList<>();
+    private final List<ZeroDoubt> doubts = new ArrayList<>();
     private final Federation federation;
     private final Combine combine;
     private final KeepCarried keeping;
     private final SampleSites sample;
+    private int tripsForTwinsAlone;
 
     CheckedRun(Planner planner, Forcing forcing, Federation federation, Combine combine) {
         Plan plan = planner.plan(forcing);
         this.federation = federation;
         this.combine = combine;
         this.keeping = new KeepCarried(plan.residence());
-        this.sample = new SampleSites(federation.catalog());
+        this.sample = new SampleSites(federation.catalog(), !forcing.cautions().contains(Caution.FULL_TWIN));
         this.primary = planner.start(plan, Rounding.NONE);
+        boolean loud = forcing.cautions().contains(Caution.LOUD_TWINS);
         int count = plan.estimate().passes() <= PASSES_OF_A_SHORT_PLAN ? TWINS_OF_A_SHORT_PLAN : 1;
         for (int number = 0; number < count; number++) {
-            Noise noise = new Noise(number);
+            Noise noise = Noise.soft(number);
+            ZeroDoubt doubt = new ZeroDoubt(noise);
+            doubts.add(doubt);
+            twins.add(new Twin(planner.start(plan, loud ? noise : doubt), noise));
+        }
+        for (int number = 0; loud && number < LOUD_TWINS; number++) {
+            Noise noise = Noise.loud(TWINS_OF_A_SHORT_PLAN + number);
             twins.add(new Twin(planner.start(plan, noise), noise));
         }
     }
@@ -57,8 +69,22 @@ final class CheckedRun {
                         "Check that its loops end.");
             }
         }
-        return AccuracyVerdict.vouchFor(
-                primary.result(), twins.stream().map(Twin::result).toList(), tolerance);
+        try {
+            return AccuracyVerdict.vouchFor(
+                    primary.result(), twins.stream().map(Twin::result).toList(), tolerance);
+        } catch (LarkspurException failure) {
+            if (failure.code() == ErrorCode.NUMERICALLY_UNSTABLE) {
+                settleDoubts();
+            }
+            throw failure;
+        }
+    }
+
+    /** A twin that doubted a zero may have strayed for that alone, or be waiting for a change of exactly zero. */
+    private void settleDoubts() {
+        if (doubts.stream().anyMatch(ZeroDoubt::raised)) {
+            throw Caution.LOUD_TWINS.needed();
+        }
     }
 
     boolean reordered() {
@@ -70,9 +96,13 @@ final class CheckedRun {
         List<Question> questions = primary.questions();
         if (questions.isEmpty()) {
             AccuracyVerdict.requireFinite(primary.result());
+            if (tripsForTwinsAlone++ > TRIPS_OF_GRACE) {
+                settleDoubts();
+            }
         }
         RoundTrip trip = new RoundTrip();
         questions.forEach(trip::ask);
+        sample.expect(questions);
         twins.forEach(twin -> twin.ask(trip, questions, sample));
         if (trip.isEmpty()) {
             return false;
@@ -82,7 +112,7 @@ final class CheckedRun {
                 .map(question -> combine.of(trip.answersTo(question)).reply())
                 .toList());
         twins.forEach(twin -> twin.answer(trip, combine));
-        sample.observe(questions, trip);
+        sample.observe(trip);
         return true;
     }
 

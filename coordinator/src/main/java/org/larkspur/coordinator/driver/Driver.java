@@ -16,9 +16,13 @@ import org.larkspur.planner.Caution;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Planner;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs scripts over the consortium, and returns a result only if its accuracy can be vouched for. */
 public final class Driver implements Engine {
+    private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
+
     private final Consortium consortium;
     private final Convoys convoys;
     private final Combine combine = new Combine();
@@ -74,6 +78,7 @@ public final class Driver implements Engine {
         try {
             return run.result(tolerance);
         } catch (Caution.Needed needed) {
+            LOG.info("starting again with {}", needed.caution());
             return checked(planner, forcing.with(needed.caution()), federation, tolerance);
         } catch (LarkspurException failure) {
             // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.

@@ -15,7 +15,7 @@ final class Nearness {
     /** A longer recipe carries a vector, which is kept at the sites and so has to be computed at all of them. */
     private static final int MOST_PRODUCTS = 2;
 
-    private static final int MOST_STEPS = 256;
+    static final int MOST_STEPS = 256;
 
     private Nearness() {}
 
@@ -66,13 +66,21 @@ final class Nearness {
         return largest * Math.sqrt(squares);
     }
 
+    static double norm(double[] values) {
+        double squares = 0;
+        for (double value : values) {
+            squares += value * value;
+        }
+        return squares > 1e-200 && squares < 1e200 ? Math.sqrt(squares) : distance(values, new double[values.length]);
+    }
+
     /** The distance over the norm of the reference; infinite if the shapes differ or a cell is not finite. */
     static double drift(Matrix reference, Matrix other) {
         if (reference.rows() != other.rows() || reference.cols() != other.cols()) {
             return Double.POSITIVE_INFINITY;
         }
         double apart = distance(reference.values(), other.values());
-        double drift = apart == 0 ? 0 : apart / distance(reference.values(), new double[reference.values().length]);
+        double drift = apart == 0 ? 0 : apart / norm(reference.values());
         return Double.isNaN(drift) ? Double.POSITIVE_INFINITY : drift;
     }
 

@@ -3,9 +3,12 @@ package org.larkspur.coordinator.driver;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.FederationMap;
@@ -13,6 +16,10 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.Caution;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.cost.CallSite;
 
@@ -21,64 +28,108 @@ import org.larkspur.planner.cost.CallSite;
  * gate judges a twin's fragment like any other, which it could not if the sample were of rows.
  *
  * <p>Lenders differ, so the sample has to earn its trust anew in each iteration: from the last one to this, the
- * script's own aggregate must have moved about as far at these sites as it did at all of them.
+ * script's own aggregate must have moved about as far at these sites as it did at all of them. See {@link Trail}.
  */
 final class SampleSites {
     private static final double SHARE_OF_ROWS = 1.0 / 16;
     private static final double LARGEST_USEFUL_SHARE = 1.0 / 3;
-    /** A sample that answers too weakly could hide a drift. One that answers too strongly only raises suspicion. */
-    private static final double WEAKEST_RESPONSE = 0.6;
-
-    private static final int CALL_SITES_WATCHED = 256;
+    private static final int MOST_TRAILS = 256;
+    private static final long MOST_CELLS_HELD = 2 << 20;
 
     /** @param scale all rows over the sample's rows */
     record Sample(List<SiteId> sites, double scale) {}
 
-    private record Seen(double[] overall, double[] sampled, boolean trusted) {}
+    /**
+     * One aggregate of a loop. A function's call site may serve several.
+     *
+     * @param columns the datasets and the selections of their columns that it reads
+     * @param turn its number among those of the same round trip that are alike in all the rest
+     */
+    private record Series(CallSite origin, int cells, Cohort cohort, Set<RowExpr> columns, int turn) {}
 
     private final Catalog catalog;
+    private final boolean allowed;
     private final Map<DatasetName, Optional<Sample>> samples = new HashMap<>();
-    private final Map<CallSite, Seen> seen = new HashMap<>();
+    private final Map<Series, Trail> trails = new HashMap<>();
+    private final List<Series> series = new ArrayList<>();
+    private List<Question> questions = List.of();
+    private boolean used;
 
-    SampleSites(Catalog catalog) {
+    SampleSites(Catalog catalog, boolean allowed) {
         this.catalog = catalog;
+        this.allowed = allowed;
     }
 
-    Optional<Sample> trustedFor(Question question) {
-        Seen last = seen.get(question.origin());
-        return last != null && last.trusted ? sampleFor(question) : Optional.empty();
-    }
-
-    void observe(List<Question> questions, RoundTrip trip) {
-        if (seen.size() > CALL_SITES_WATCHED) {
-            seen.clear();
+    /** Starts a round trip with the script's own questions. */
+    void expect(List<Question> own) {
+        questions = own;
+        series.clear();
+        Map<Series, Integer> turns = new HashMap<>();
+        for (Question question : own) {
+            Fragment fragment = question.fragment();
+            int cells = fragment.resultRows() * fragment.resultCols();
+            Series any = new Series(question.origin(), cells, fragment.cohort(), columnsOf(fragment), 0);
+            series.add(new Series(any.origin, cells, any.cohort, any.columns, turns.merge(any, 1, Integer::sum)));
         }
-        for (Question question : questions) {
+    }
+
+    /** The sample for a twin of one of those questions, if it has earned that and the twin is near enough. */
+    Optional<Sample> standingIn(int index, BooleanSupplier near) {
+        Trail trail = trails.get(series.get(index));
+        if (trail == null || !trail.isTrusted() || !near.getAsBoolean()) {
+            return Optional.empty();
+        }
+        used = true;
+        return sampleFor(questions.get(index));
+    }
+
+    /** @throws Caution.Needed if twins have been leaning on a sample that hid something from them */
+    void observe(RoundTrip trip) {
+        if (trails.size() > MOST_TRAILS
+                || trails.values().stream().mapToLong(Trail::cellsHeld).sum() > MOST_CELLS_HELD) {
+            trails.clear();
+        }
+        for (int i = 0; i < questions.size(); i++) {
+            Question question = questions.get(i);
             Partials all = trip.answersTo(question);
-            sampleFor(question).filter(_ -> all.refusal().isEmpty()).ifPresent(sample -> {
-                double[] overall = plainSum(all.cells());
-                double[] sampled =
-                        plainSum(trip.answersTo(question, sample.sites).cells());
-                seen.compute(
-                        question.origin(),
-                        (_, last) -> new Seen(
-                                overall, sampled, last != null && responds(last, overall, sampled, sample.scale)));
-            });
+            Optional<Sample> sample = allowed && all.refusal().isEmpty() ? sampleFor(question) : Optional.empty();
+            if (sample.isPresent()) {
+                List<Matrix> parts = all.cells();
+                Trail trail = trails.computeIfAbsent(series.get(i), next -> new Trail(next.cells));
+                trail.add(
+                        plainSum(parts, 1),
+                        plainSum(trip.answersTo(question, sample.get().sites).cells(), sample.get().scale),
+                        parts.stream()
+                                .mapToDouble(part -> Nearness.norm(part.values()))
+                                .sum());
+                if (used && trail.misled()) {
+                    throw Caution.FULL_TWIN.needed();
+                }
+            }
         }
     }
 
-    private static boolean responds(Seen last, double[] overall, double[] sampled, double scale) {
-        return last.overall.length == overall.length
-                && scale * Nearness.distance(last.sampled, sampled)
-                        >= WEAKEST_RESPONSE * Nearness.distance(last.overall, overall);
+    /** A recipe that is longer than the steps that are looked at is never sampled. */
+    private static Set<RowExpr> columnsOf(Fragment fragment) {
+        Set<RowExpr> columns = new HashSet<>();
+        int[] steps = {0};
+        RowExpr.inputsFirst(fragment.operands(), node -> {
+            boolean read = node.op() instanceof RowOp.Source
+                    || (node.op() instanceof RowOp.Select && node.input(0).op() instanceof RowOp.Source);
+            if (read) {
+                columns.add(node);
+            }
+            return read || steps[0]++ > Nearness.MOST_STEPS;
+        });
+        return columns;
     }
 
-    private static double[] plainSum(List<Matrix> parts) {
+    private static double[] plainSum(List<Matrix> parts, double scale) {
         double[] sum = new double[parts.getFirst().values().length];
         for (Matrix part : parts) {
             double[] cells = part.values();
             for (int i = 0; i < sum.length; i++) {
-                sum[i] += cells[i];
+                sum[i] += scale * cells[i];
             }
         }
         return sum;

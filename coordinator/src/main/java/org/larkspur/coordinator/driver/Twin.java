@@ -7,8 +7,6 @@ import java.util.Optional;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.language.Progress;
-import org.larkspur.language.Rounding;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
 
@@ -21,14 +19,14 @@ final class Twin {
     private static final double CLOSE = 1e-12;
 
     private final PlannedRun run;
-    private final Rounding noise;
+    private final Noise noise;
     private final List<Asked> asked = new ArrayList<>();
     private LarkspurException failure;
 
     /** A question, and how it leans on one of the script's own if it does. */
     private record Asked(Question question, Question neighbour, SampleSites.Sample sample) {}
 
-    Twin(PlannedRun run, Rounding noise) {
+    Twin(PlannedRun run, Noise noise) {
         this.run = run;
         this.noise = noise;
     }
@@ -40,8 +38,7 @@ final class Twin {
             Question neighbour = i < primary.size() ? primary.get(i) : null;
             Optional<SampleSites.Sample> sample = neighbour == null || trip.asksEverywhere(question)
                     ? Optional.empty()
-                    : samples.trustedFor(neighbour)
-                            .filter(_ -> Nearness.within(CLOSE, question.fragment(), neighbour.fragment()));
+                    : samples.standingIn(i, () -> Nearness.within(CLOSE, question.fragment(), neighbour.fragment()));
             sample.ifPresentOrElse(some -> trip.askAt(question, some.sites()), () -> trip.ask(question));
             asked.add(new Asked(question, neighbour, sample.orElse(null)));
         }
@@ -50,17 +47,17 @@ final class Twin {
     void answer(RoundTrip trip, Combine combine) {
         if (failure == null) {
             run.answer(asked.stream()
-                    .map(one -> combined(one, trip, combine).replyToTwin(noise))
+                    .map(one -> combined(one, trip, combine).replyToTwin(noise.of(one.question.fragment())))
                     .toList());
         }
         asked.clear();
     }
 
-    Progress.Finished result() {
+    AccuracyVerdict.Witness result() {
         if (failure != null) {
             throw AccuracyVerdict.failedByRounding(failure);
         }
-        return run.result();
+        return new AccuracyVerdict.Witness(run.result(), noise.loudness());
     }
 
     Collection<RowExpr> liveRows() {

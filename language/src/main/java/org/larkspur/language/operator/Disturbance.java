@@ -59,8 +59,12 @@ public final class Disturbance {
         double[] cells = difference.values().clone();
         for (int i = 0; i < cells.length; i++) {
             double size = Math.abs(operands[i]);
-            boolean cancelled = cells[i] != 0 && Math.abs(cells[i]) < CANCELLED * size;
-            if (cancelled && !(size < LARGEST_SURE_INTEGER && isWhole(size) && isWhole(cells[i]))) {
+            boolean exact = size < LARGEST_SURE_INTEGER && isWhole(size) && isWhole(cells[i]);
+            if (exact || !(Math.abs(cells[i]) < CANCELLED * size)) {
+                continue;
+            } else if (cells[i] == 0) {
+                cells[i] = rounding.cancelled(size);
+            } else {
                 double place = Math.ulp(size - Math.abs(cells[i]));
                 double fraction = Math.IEEEremainder(rounding.disturb(cells[i], size) - cells[i], place);
                 cells[i] += Math.copySign(place / 4, fraction) + fraction / 2;
