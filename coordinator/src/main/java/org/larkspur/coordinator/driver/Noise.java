@@ -16,6 +16,7 @@ record Noise(int twin, double loudness, long salt) implements Rounding {
     private static final double LOUD = 256;
 
     private static final double PLACE = Math.ulp(1.0);
+    private static final int LAST_BITS = 10;
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
     static Noise soft(int twin) {
@@ -31,9 +32,11 @@ record Noise(int twin, double loudness, long salt) implements Rounding {
         if (!Double.isFinite(magnitude)) {
             return value;
         }
-        long bits = mix(Double.doubleToRawLongBits(value) + salt + (twin / 2 + 1) * GOLDEN_RATIO);
-        double size = 1 + Math.abs(mix(bits + twin) * 0x1p-63);
-        return value + magnitude * PLACE * loudness * ((bits < 0) == (twin % 2 == 0) ? size : -size);
+        long bits = Double.doubleToRawLongBits(value);
+        double size = 1 + Math.abs(mix(bits + salt + (twin + 1) * GOLDEN_RATIO) * 0x1p-63);
+        // The last bits have no say in the direction, so that a value that is disturbed again does not go back.
+        boolean up = mix((bits >>> LAST_BITS) + salt + (twin / 2 + 1) * GOLDEN_RATIO) < 0;
+        return value + magnitude * PLACE * loudness * (up == (twin % 2 == 0) ? size : -size);
     }
 
     /** Twins' copies of a table are kept for each noise, so a table is salted only in what is read from it. */
