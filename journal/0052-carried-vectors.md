@@ -26,5 +26,4 @@ and gets the whole recipe once: one round trip, however many iterations it repla
 **A wrong guess.** At first any short recipe's twin was sampled. A carried vector's twin then went uncut for 20
 iterations, and reached 107 steps. A recipe of more than two products is now never sampled.
 
-**Left.** There is no checkpoint at the site, so a replay grows with the iterations. Past the site's limit on one
-fragment's arithmetic it is refused with `LIMIT_EXCEEDED`.
+**Left.** A replay grows with the iterations. `0109` cuts it into stages, so that no limit of the site refuses it.

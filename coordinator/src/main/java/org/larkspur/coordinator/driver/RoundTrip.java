@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
@@ -69,7 +70,13 @@ final class RoundTrip {
         whole.forEach(entry -> entry.sent = cut.next());
         Set<SiteId> forgetful = new HashSet<>();
         for (int replays = 0; replays <= MOST_REPLAYS; replays++) {
-            if (!forgetful.addAll(exchange(federation, work(keeping, forgetful))) && isComplete()) {
+            // The last replay needs nothing that a site has kept, not even a checkpoint.
+            boolean staged = replays < MOST_REPLAYS;
+            if (staged) {
+                replayStages(federation, keeping, forgetful);
+            }
+            UnaryOperator<Fragment> replay = staged ? keeping::afterStages : fragment -> keeping.again(fragment, true);
+            if (!forgetful.addAll(exchange(federation, work(keeping, forgetful, replay))) && isComplete()) {
                 return;
             }
             // All sites answer again, so that every partial of the step has the same stamp.
@@ -96,8 +103,29 @@ final class RoundTrip {
                 question.fragment(), fragment -> entries.computeIfAbsent(fragment.lineage(), _ -> new Entry(fragment)));
     }
 
+    /** The answers are of no use. If a stage fails, the step after it says that a value is missing. */
+    private void replayStages(Federation federation, KeepCarried keeping, Set<SiteId> forgetful)
+            throws InterruptedException {
+        List<Map<SiteId, Work>> steps = new ArrayList<>();
+        for (SiteId site : forgetful) {
+            List<Work> stages = keeping.stagesFor(entries.values().stream()
+                    .filter(entry -> entry.sites.contains(site))
+                    .map(entry -> entry.fragment)
+                    .toList());
+            for (int i = 0; i < stages.size(); i++) {
+                if (i == steps.size()) {
+                    steps.add(new HashMap<>());
+                }
+                steps.get(i).put(site, stages.get(i));
+            }
+        }
+        for (Map<SiteId, Work> step : steps) {
+            federation.exchange(step);
+        }
+    }
+
     /** Sites with the same questions get the same object, which is then encoded once. */
-    private Map<SiteId, Work> work(KeepCarried keeping, Set<SiteId> forgetful) {
+    private Map<SiteId, Work> work(KeepCarried keeping, Set<SiteId> forgetful, UnaryOperator<Fragment> replay) {
         Map<SiteId, List<Entry>> lists = new HashMap<>();
         entries.values()
                 .forEach(entry -> entry.sites.forEach(site ->
@@ -110,7 +138,7 @@ final class RoundTrip {
                 forgetful.contains(site)
                         ? new Work(
                                 list.stream()
-                                        .map(entry -> keeping.again(entry.fragment, true))
+                                        .map(entry -> replay.apply(entry.fragment))
                                         .toList(),
                                 retained)
                         : shared.computeIfAbsent(

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -29,6 +30,7 @@ public final class KeepCarried {
     private final PushFilter filters = new PushFilter(RowTraits.memo());
     private final FuseProducts fusing = new FuseProducts();
     private final Map<Cohort, Set<RowExpr>> held = new HashMap<>();
+    private final Map<Cohort, Checkpoints> checkpoints = new HashMap<>();
     private final Map<Lineage, Integer> sightings = new HashMap<>();
     private final List<RowExpr> keptLast = new ArrayList<>();
 
@@ -59,6 +61,8 @@ public final class KeepCarried {
         if (!held.isEmpty()) {
             dropUnreachable(live.get());
         }
+        checkpoints.keySet().retainAll(held.keySet());
+        checkpoints.forEach((cohort, marks) -> marks.settle(held.get(cohort)));
         return result;
     }
 
@@ -76,6 +80,30 @@ public final class KeepCarried {
         });
         return fragment.with(
                 fragment.cohort(), fragment.operands().stream().map(marked::of).toList());
+    }
+
+    /** The steps that a site which has lost its values goes through before it is sent {@link #afterStages}. */
+    public List<Work> stagesFor(List<Fragment> fragments) {
+        List<Work> stages = new ArrayList<>();
+        Set<Lineage> retained = retained();
+        for (Map.Entry<Cohort, Checkpoints> cohort : checkpoints.entrySet()) {
+            List<Fragment> own = fragments.stream()
+                    .filter(fragment -> fragment.cohort().equals(cohort.getKey()) && !isShared(fragment))
+                    .toList();
+            List<Work> some = cohort.getValue().stagesFor(own, retained);
+            stages.addAll(some);
+            // Its last checkpoints must outlive the stages of other cohorts.
+            retained = some.isEmpty() ? retained : some.getLast().retained();
+        }
+        return stages;
+    }
+
+    /** With its recipes as far back as the last checkpoints. */
+    public Fragment afterStages(Fragment fragment) {
+        Checkpoints marks = checkpoints.get(fragment.cohort());
+        return marks == null || isShared(fragment)
+                ? fragment
+                : marks.afterStages(fragment, held.get(fragment.cohort()));
     }
 
     /** A site shares tables of moments between jobs, which it could not if they named one job's values. */
@@ -139,6 +167,7 @@ public final class KeepCarried {
         private final List<Fragment> fragments;
         private final Supplier<Collection<RowExpr>> live;
         private final Set<RowExpr> before;
+        private final Checkpoints marks;
         private final Set<RowExpr> added = new HashSet<>();
         private final Map<RowExpr, Sent> sent = new HashMap<>();
         private Map<RowExpr, RowExpr> asWritten;
@@ -147,6 +176,7 @@ public final class KeepCarried {
             this.fragments = fragments;
             this.cohort = cohort;
             this.live = live;
+            this.marks = checkpoints.computeIfAbsent(cohort, _ -> new Checkpoints());
             this.before = held.getOrDefault(cohort, Set.of());
         }
 
@@ -155,7 +185,13 @@ public final class KeepCarried {
                 return fragment;
             }
             for (RowExpr node : RowExpr.inputsFirst(fragment.operands(), this::settled)) {
-                sent.computeIfAbsent(node, this::send);
+                if (!sent.containsKey(node)) {
+                    sent.put(node, send(node));
+                    marks.sent(node);
+                    if (added.contains(node)) {
+                        marks.kept(node, fragment);
+                    }
+                }
             }
             return fragment.with(
                     cohort,
