@@ -68,7 +68,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         this.clock = new AwakeClock(scheduler);
         sites.stream().sorted().forEach(site -> members.put(site, new Member(site, clock)));
         this.copies =
-                new MomentCopies(Math.min(MAX_COPY_BYTES, Runtime.getRuntime().maxMemory() / 4));
+                new MomentCopies(Math.min(MAX_COPY_BYTES, Runtime.getRuntime().maxMemory() / 8));
         this.handover = new Handover(register, members.values(), scheduler);
         this.masked = new MaskedBuilds(this, register);
         this.ticking = scheduler.every(AwakeClock.TICK, this::tick);

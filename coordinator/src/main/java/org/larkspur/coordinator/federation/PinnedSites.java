@@ -23,6 +23,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.language.value.Space;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.EncodedWork;
@@ -30,11 +31,14 @@ import org.larkspur.protocol.codec.WorkEncoder;
 
 /** An open attempt. It believes a site's answers only at the pinned version, and only in the shapes that were asked. */
 final class PinnedSites implements Federation {
+    private static final int CELLS_WORTH_COUNTING = 1 << 16;
+
     private final RoundTrips trips;
     private final RecentMoments recentMoments;
     private final AnalystId analyst;
     private final Map<SiteId, DataVersion> versions;
     private final Catalog catalog;
+    private final Space space = Space.current();
     private final WorkEncoder encoder = new WorkEncoder();
     private final List<String> datasets;
     private final Set<SiteId> unverified = new HashSet<>();
@@ -112,6 +116,7 @@ final class PinnedSites implements Federation {
             return Map.of();
         }
         Map<SiteId, EncodedWork> encoded = encoder.encode(work);
+        space.hold(this, cellsOfAnswersTo(work));
         work.forEach(this::noteMoments);
         Tally.Complete complete = trips.make(work.keySet(), (site, stamp, inFull, mirror) -> {
             Wire.Step.Builder head = Wire.Step.newBuilder()
@@ -141,6 +146,23 @@ final class PinnedSites implements Federation {
     @Override
     public void close() {
         trips.close();
+    }
+
+    /**
+     * They are held until the next round trip. A table that another job has asked for is one object for both, and a
+     * gradient's few cells are not worth a word with all the other jobs.
+     */
+    private long cellsOfAnswersTo(Map<SiteId, Work> work) {
+        long cells = 0;
+        for (Map.Entry<SiteId, Work> site : work.entrySet()) {
+            for (Fragment fragment : site.getValue().fragments()) {
+                if (!(fragment instanceof Fragment.Moments moments
+                        && recentMoments.versionsOf(moments).containsKey(site.getKey()))) {
+                    cells += (long) fragment.resultRows() * fragment.resultCols();
+                }
+            }
+        }
+        return cells < CELLS_WORTH_COUNTING ? 0 : cells;
     }
 
     private void noteMoments(SiteId site, Work work) {

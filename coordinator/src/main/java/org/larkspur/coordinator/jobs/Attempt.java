@@ -12,6 +12,7 @@ import org.larkspur.coordinator.federation.Spoiled;
 import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.NotLeading;
 import org.larkspur.coordinator.ledger.Tenure;
+import org.larkspur.language.value.Space;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,17 +27,21 @@ final class Attempt {
     private final Archive archive;
     private final Engine engine;
     private final JobLimits limits;
+    private final JobMemory memory;
+    private final JobMemory.Account account;
     private volatile Federation federation;
     private volatile boolean abandoned;
     private volatile boolean spoiled;
     private Thread thread;
 
-    Attempt(AttemptId id, Tenure tenure, Archive archive, Engine engine, JobLimits limits) {
+    Attempt(AttemptId id, Tenure tenure, Archive archive, Engine engine, JobLimits limits, JobMemory memory) {
         this.id = id;
         this.tenure = tenure;
         this.archive = archive;
         this.engine = engine;
         this.limits = limits;
+        this.memory = memory;
+        this.account = memory.open();
     }
 
     /** On a platform thread, since central arithmetic would hold a virtual thread's carrier for seconds. */
@@ -46,8 +51,8 @@ final class Attempt {
                 .stackSize(STACK_BYTES)
                 .daemon()
                 .start(() -> {
-                    try {
-                        run();
+                    try (account) {
+                        ScopedValue.where(Space.OF_JOB, account).run(this::run);
                     } catch (NotLeading _) {
                         LOG.info("job {}: left to the next leader", id);
                     } finally {
@@ -65,8 +70,13 @@ final class Attempt {
     /** The job's next attempt, if this one has ended without ending the job. */
     Optional<Attempt> successor() {
         return spoiled && !abandoned
-                ? Optional.of(new Attempt(new AttemptId(id.job(), id.number() + 1), tenure, archive, engine, limits))
+                ? Optional.of(
+                        new Attempt(new AttemptId(id.job(), id.number() + 1), tenure, archive, engine, limits, memory))
                 : Optional.empty();
+    }
+
+    boolean waitsForMemory() {
+        return account.isWaiting();
     }
 
     Report progress() {

@@ -41,6 +41,10 @@ final class Dispatcher {
     private final Engine engine;
     private final JobLimits limits;
     private final FairQueue queue;
+
+    /** The rest of the heap is for one job's overdraft, for planning, for copies of tables, and for the collector. */
+    private final JobMemory memory = new JobMemory(Runtime.getRuntime().maxMemory() / 8 * 3);
+
     private final Map<JobId, Tracked> tracked = new HashMap<>();
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("job-deadlines").daemon().factory());
@@ -106,7 +110,10 @@ final class Dispatcher {
     }
 
     synchronized Optional<String> reasonToWait(Job job) {
-        return queue.reasonToWait(job.analyst(), job.id());
+        return attempt(job.id())
+                .filter(Attempt::waitsForMemory)
+                .map(_ -> "memory at the coordinator, which other jobs hold")
+                .or(() -> queue.reasonToWait(job.analyst(), job.id()));
     }
 
     synchronized int running() {
@@ -143,8 +150,8 @@ final class Dispatcher {
                 return;
             }
             Tracked job = tracked.get(next.get());
-            job.attempt =
-                    new Attempt(new AttemptId(job.job.id(), job.job.attempt() + 1), tenure, archive, engine, limits);
+            job.attempt = new Attempt(
+                    new AttemptId(job.job.id(), job.job.attempt() + 1), tenure, archive, engine, limits, memory);
             job.deadline = deadlines.schedule(
                     () -> fail(job.job.id(), outOfTime()), limits.runTime().toMillis(), TimeUnit.MILLISECONDS);
             job.attempt.start(() -> carryOn(job));

@@ -14,6 +14,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.coordinator.driver.Engine;
+import org.larkspur.language.value.Space;
 import org.larkspur.planner.Explanation;
 
 /** Runs {@link Engine#explain}, which is all arithmetic, on a few threads with room for deep scripts. */
@@ -28,6 +29,9 @@ final class Explainer implements AutoCloseable {
             .stackSize(Attempt.STACK_BYTES)
             .daemon()
             .factory());
+    /** Not the running jobs' memory, for which a submission might wait for hours. */
+    private final JobMemory memory = new JobMemory(Runtime.getRuntime().maxMemory() / 16);
+
     private final Semaphore places = new Semaphore(MAX_PENDING);
     private final Semaphore turns = new Semaphore(threads, true);
     /** One analyst can take half the threads at most, and so never stands between the others and their turn. */
@@ -53,7 +57,12 @@ final class Explainer implements AutoCloseable {
     }
 
     private Explanation run(JobRequest request) throws InterruptedException {
-        Future<Explanation> plan = workers.submit(() -> engine.explain(request.submission(), request.options()));
+        Future<Explanation> plan = workers.submit(() -> {
+            try (JobMemory.Account account = memory.open()) {
+                return ScopedValue.where(Space.OF_JOB, account)
+                        .call(() -> engine.explain(request.submission(), request.options()));
+            }
+        });
         try {
             // A second at a time, so that a pause of the whole process is not held against the script.
             for (long second = 0; second < TIME_LIMIT.toSeconds(); second++) {

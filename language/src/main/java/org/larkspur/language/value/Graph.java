@@ -47,6 +47,7 @@ public final class Graph {
             String name, Central.Type type, long rows, long cols, Supplier<Matrix> recipe, Central... inputs) {
         requireRoom(rows, cols);
         meter.work(rows * cols);
+        meter.expect(rows * cols);
         Lazy<?>[] nodes = new Lazy<?>[inputs.length];
         long read = 0;
         for (int i = 0; i < inputs.length; i++) {

@@ -8,11 +8,13 @@ import org.larkspur.algebra.LarkspurException;
 public final class Meter {
     static final long WORK_OF_A_RECIPE = 2000;
 
-    /** Live memory is counted by a walk over all values, once this many cells have been allocated since the last. */
-    private static final long CELLS_BETWEEN_COUNTS = 1 << 23;
+    /** Live memory is counted by a walk over all values, once it may have grown by a quarter, and by at least this. */
+    private static final long LEAST_CELLS_BETWEEN_COUNTS = 1 << 18;
 
     private final Limits limits;
     private final LongSupplier liveCells;
+    private final Space space = Space.current();
+    private long uncounted = LEAST_CELLS_BETWEEN_COUNTS;
     private long instructions;
     private double work;
     private long aggregates;
@@ -60,13 +62,35 @@ public final class Meter {
     public void allocate(long cells) {
         work(cells);
         allocated += cells;
-        if (allocated > CELLS_BETWEEN_COUNTS && limits.liveCells() < Long.MAX_VALUE) {
-            allocated = 0;
-            if (liveCells.getAsLong() > limits.liveCells()) {
-                throw Errors.limit(
-                        "the script holds more than " + (limits.liveCells() >> 17) + " MiB at the coordinator",
-                        "Use smaller matrices, or fewer at a time.");
-            }
+        if (allocated > uncounted) {
+            count(0);
+        }
+    }
+
+    /** Called before a matrix is made, since many jobs might make a large one at the same moment. */
+    void expect(long cells) {
+        if (allocated + cells > uncounted) {
+            count(cells);
+        }
+    }
+
+    private void count(long expected) {
+        allocated = 0;
+        if (limits.liveCells() == Long.MAX_VALUE) {
+            return;
+        }
+        long live = liveCells.getAsLong();
+        if (live > limits.liveCells()) {
+            throw Errors.limit(
+                    "the script holds more than " + (limits.liveCells() >> 17) + " MiB at the coordinator",
+                    "Use smaller matrices, or fewer at a time.");
+        }
+        uncounted = expected + Math.max(LEAST_CELLS_BETWEEN_COUNTS, live / 4);
+        try {
+            space.hold(this, live + live / 4 + expected);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            requireNotCancelled();
         }
     }
 

@@ -1,0 +1,87 @@
+package org.larkspur.coordinator.jobs;
+
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.larkspur.language.value.Space;
+
+/**
+ * The heap that jobs share for their matrices and their sites' answers. A job that needs more than is left waits. Since
+ * it waits while it holds some, one job at a time may overdraw: that one never waits, and frees its memory in the end.
+ */
+final class JobMemory {
+    /** A job that holds more than so small a part of the whole leaves a third to those that hold less. */
+    private static final int SMALL_JOBS_THAT_FIT = 64;
+
+    private final long limit;
+    private long used;
+    private Account overdrawn;
+
+    JobMemory(long limitBytes) {
+        this.limit = limitBytes;
+    }
+
+    /** What one job holds. */
+    final class Account implements Space, AutoCloseable {
+        private final Map<Object, Long> parts = new IdentityHashMap<>();
+        private long held;
+        private volatile boolean waiting;
+
+        @Override
+        public void hold(Object part, long cells) throws InterruptedException {
+            long more = cells * Double.BYTES - parts.getOrDefault(part, 0L);
+            if (more != 0) {
+                change(this, more);
+                parts.put(part, cells * Double.BYTES);
+            }
+        }
+
+        boolean isWaiting() {
+            return waiting;
+        }
+
+        @Override
+        public void close() {
+            synchronized (JobMemory.this) {
+                add(this, -held);
+            }
+        }
+    }
+
+    Account open() {
+        return new Account();
+    }
+
+    private synchronized void change(Account account, long more) throws InterruptedException {
+        try {
+            while (more > 0 && account != overdrawn && !fits(account.held + more, more)) {
+                if (overdrawn == null) {
+                    overdrawn = account;
+                } else {
+                    account.waiting = true;
+                    wait();
+                }
+            }
+        } finally {
+            account.waiting = false;
+        }
+        add(account, more);
+    }
+
+    /** The overdraft is not held against the others: the heap has room for one job beside the limit. */
+    private boolean fits(long holding, long more) {
+        long room = holding > limit / SMALL_JOBS_THAT_FIT ? limit / 3 * 2 : limit;
+        return used - (overdrawn == null ? 0 : overdrawn.held) + more <= room;
+    }
+
+    private void add(Account account, long more) {
+        account.held += more;
+        used += more;
+        boolean settled = account == overdrawn && (account.held == 0 || fits(account.held, account.held));
+        if (settled) {
+            overdrawn = null;
+        }
+        if (settled || more < 0) {
+            notifyAll();
+        }
+    }
+}
