@@ -7,7 +7,7 @@ the machine's memory as its limit, and sizes its collector and compiler for all 
 
 | Flag | Why |
 |---|---|
-| heap: the budget + 600 MiB; direct memory: 128 MiB | leaves 296 MiB of the GiB for code, classes and stacks |
+| heap: the budget + 700 MiB (600 before `0108`); direct memory: 128 MiB | leaves 196 MiB of the GiB for code, classes and stacks |
 | Serial collector, starting at 192 MiB | no collector threads to compete with the scan; the heap grows only if it must. Above 2 GiB it is G1 |
 | two compiler threads; as many processors as scan threads | libraries size their pools from that count |
 | `MALLOC_ARENA_MAX=2`, and a trim every 5 s | so that glibc gives back what the compiler used |

@@ -24,6 +24,10 @@ final class SiteMetrics {
         gauge("row.memory.bytes", "Memory that grows with rows", scan(ScanGauges::rowMemoryBytes));
         gauge("row.memory.peak.bytes", "The most row memory ever held", scan(ScanGauges::rowMemoryPeakBytes));
         gauge("row.memory.budget.bytes", "The most row memory allowed", scan(ScanGauges::rowMemoryBudgetBytes));
+        gauge(
+                "work.memory.bytes",
+                "Memory granted to steps, riders, builds, replies and caches",
+                site -> site.evaluator().workMemory().used());
         gauge("spilled.bytes", "Intermediates on disk", scan(ScanGauges::spilledBytes));
         gauge("intermediates", "Intermediates held, in memory or spilled", scan(ScanGauges::intermediates));
         gauge("riders", "Fragments in the shared scan, or waiting to board", scan(ScanGauges::riders));
@@ -36,6 +40,10 @@ final class SiteMetrics {
                 workforce(Workforce::lapsInGateway));
         counter("workers.fetched.bytes", "Blocks sent to workers", workforce(Workforce::fetchedBytes));
         counter("scanned.bytes", "Read from the store by the scan", scan(ScanGauges::scannedBytes));
+        counter(
+                "verified.bytes",
+                "Read from the store to vouch for answers",
+                site -> site.store().verifiedBytes());
         counter("passes", "Blocks read, in laps of their tables", scan(ScanGauges::passes));
         counter(
                 "boundary.lines",

@@ -10,13 +10,15 @@ import java.util.List;
 import org.larkspur.cli.Installation;
 import org.larkspur.cli.shaper.ShaperMain;
 import org.larkspur.site.SiteConfig;
+import org.larkspur.site.memory.WorkMemory;
 
 /** The command lines of Larkspur's processes. {@code journal/0045} gives the reasons for the numbers. */
 public final class JavaCommand {
     private static final long MIB = 1 << 20;
 
-    /** A site may use 1 GiB beyond its budget. What these two leave of it is for code, classes, stacks and import. */
-    private static final long SITE_HEAP_BEYOND_BUDGET = 600 * MIB;
+    /** A site may use 1 GiB beyond its budget. Its heap has room beside its work for the young generation and for what
+     * never grows. What these two leave is for code, classes and stacks. */
+    private static final long SITE_HEAP_BEYOND_BUDGET = WorkMemory.BYTES + 160 * MIB;
 
     private static final long SITE_DIRECT_MEMORY = 128 * MIB;
 

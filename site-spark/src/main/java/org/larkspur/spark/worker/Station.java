@@ -67,7 +67,7 @@ public final class Station implements AutoCloseable {
         this.gateway = gateway;
         this.spill = stateDir.resolve("spill");
         this.memory = new RowMemory(memoryBytes, RowMemory.spillFor(memoryBytes, spill), spill);
-        this.scan = new SharedScan(threads, memory.budget());
+        this.scan = new SharedScan(threads, memory);
         this.copies = new Copies(stateDir.resolve("tables"), gateway);
     }
 

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
@@ -18,6 +17,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.scan.Evaluator;
@@ -40,8 +40,7 @@ final class Attempts {
 
     private static final Logger LOG = LoggerFactory.getLogger(Attempts.class);
     private static final int MAX_ATTEMPTS = 8192;
-    private static final long MAX_BYTES_IN_HAND = 256L << 20;
-    private static final int STEP_BYTES = 32 << 10;
+
     private static final long MAX_REMEMBERED_CELLS = 8192;
     private static final long MAX_REPLY_CELLS = 4L << 20;
 
@@ -65,8 +64,7 @@ final class Attempts {
     private final Evaluator evaluator;
     private final AwakeClock clock;
     private final Map<AttemptId, Lease> leases = new HashMap<>();
-    /** Not under the lock, which scan threads must never wait for. */
-    private final AtomicLong bytesInHand = new AtomicLong();
+    private final WorkMemory memory;
 
     Attempts(
             Fence fence,
@@ -80,6 +78,7 @@ final class Attempts {
         this.store = store;
         this.policy = policy;
         this.evaluator = evaluator;
+        this.memory = evaluator.workMemory();
         this.clock = clock;
     }
 
@@ -115,7 +114,7 @@ final class Attempts {
             return new Refused<>(Refusal.NOT_ADMITTED);
         }
         if (lease == null) {
-            lease = new Lease(analyst, Optional.of(subject), store.pinCurrent());
+            lease = new Lease(analyst, Optional.of(subject), store.pinCurrent(), memory.lastVerdicts);
             leases.put(attempt, lease);
             LOG.info(
                     "job {}: attempt {} of {} opened on version {}",
@@ -144,13 +143,13 @@ final class Attempts {
         if (spoiled.contains(attempt)) {
             return new Spoiled<>();
         }
-        if (bytesInHand.get() > MAX_BYTES_IN_HAND || (leases.size() >= MAX_ATTEMPTS && !leases.containsKey(attempt))) {
+        if (leases.size() >= MAX_ATTEMPTS && !leases.containsKey(attempt)) {
             return new Busy<>();
         }
         Lease lease = leases.computeIfAbsent(
                 attempt,
                 _ -> store.pin(purpose.version())
-                        .map(pin -> new Lease(purpose.analyst(), Optional.empty(), pin))
+                        .map(pin -> new Lease(purpose.analyst(), Optional.empty(), pin, memory.lastVerdicts))
                         .orElse(null));
         if (lease == null || !lease.snapshot().version().equals(purpose.version())) {
             return new Refused<>(Refusal.VERSION_GONE);
@@ -170,8 +169,11 @@ final class Attempts {
         }
         lease.renew(clock.nanos());
         Lease.Question question = new Lease.Question(purpose.stamp().step(), terms.threshold(), request.lineages());
-        return new Granted<>(
-                lease, lease.verdictsOn(question).orElseGet(() -> evaluate(attempt, lease, question, request)));
+        Optional<CompletableFuture<List<Verdict>>> known = lease.verdictsOn(question);
+        if (known.isEmpty() && !memory.steps.tryTake(request.bytes())) {
+            return new Busy<>();
+        }
+        return new Granted<>(lease, known.isPresent() ? known.get() : evaluate(attempt, lease, question, request));
     }
 
     /** @param areAll no other attempt can come back for a version that it pinned before this site restarted */
@@ -240,8 +242,7 @@ final class Attempts {
     private CompletableFuture<List<Verdict>> evaluate(
             AttemptId attempt, Lease lease, Lease.Question question, DecodedWork request) {
         Pin reading = store.pin(lease.snapshot().version()).orElseThrow();
-        long bytes = STEP_BYTES + request.bytes();
-        bytesInHand.addAndGet(bytes);
+        long bytes = request.bytes();
         CompletableFuture<List<Verdict>> verdicts;
         try {
             Screening screening = Screening.of(request.work(), policy.approvals(), lease.subject());
@@ -252,10 +253,10 @@ final class Attempts {
         }
         verdicts.whenComplete((_, _) -> {
             reading.close();
-            bytesInHand.addAndGet(-bytes);
+            memory.steps.giveBack(bytes);
         });
         if (request.resultCells() <= MAX_REMEMBERED_CELLS) {
-            lease.remember(question, verdicts);
+            lease.remember(question, verdicts, request.resultCells() * Double.BYTES);
         }
         return verdicts;
     }

@@ -182,6 +182,18 @@ final class Dispatch {
         };
     }
 
+    /** About what their answers would take. */
+    static long sizeOf(List<Verdict> verdicts) {
+        return Double.BYTES
+                * verdicts.stream()
+                        .mapToLong(verdict -> switch (verdict.answer()) {
+                            case MomentTable table -> table.cells().values().length;
+                            case Cells(Matrix values) -> values.values().length;
+                            case Refusal _, Answer.Forgotten _ -> 0;
+                        })
+                        .sum();
+    }
+
     Lane lane() {
         return lane;
     }

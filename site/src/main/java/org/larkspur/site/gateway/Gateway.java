@@ -12,6 +12,7 @@ import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.masked.MaskedJoins;
+import org.larkspur.site.memory.Quota;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.scan.Evaluator;
 import org.larkspur.site.store.SiteStore;
@@ -28,6 +29,7 @@ public final class Gateway implements AutoCloseable {
     private final Attempts attempts;
     private final Condition condition;
     private final MaskedJoins joins;
+    private final Quota unsent;
     private final Map<Endpoint, Call> calls = new ConcurrentHashMap<>();
     private Runnable stopDialling = () -> {};
     private boolean closed;
@@ -45,6 +47,7 @@ public final class Gateway implements AutoCloseable {
             throws IOException {
         this.log = log;
         this.joins = joins;
+        this.unsent = evaluator.workMemory().unsent;
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
         this.attempts =
@@ -95,7 +98,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void call(Dialer dialer, Endpoint coordinator) {
-        Outbox outbox = new Outbox(log);
+        Outbox outbox = new Outbox(log, unsent);
         Session session = new Session(coordinator.name(), attempts, condition, joins, outbox, clock);
         calls.put(coordinator, new Call(session, clock.nanos()));
         outbox.dial(dialer, coordinator, session::listen);

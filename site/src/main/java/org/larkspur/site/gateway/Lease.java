@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.memory.Quota;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Snapshot;
 
@@ -14,11 +15,12 @@ final class Lease {
     /** What determines a step's verdicts, given the lease's version. */
     record Question(long step, int threshold, List<Lineage> fragments) {}
 
-    private record Evaluation(Question question, CompletableFuture<List<Verdict>> verdicts) {}
+    private record Evaluation(Question question, CompletableFuture<List<Verdict>> verdicts, long bytes) {}
 
     private final AnalystId analyst;
     private final Optional<Lineage> subject;
     private final Pin pin;
+    private final Quota memory;
     private Optional<Evaluation> last = Optional.empty();
     private long renewedAt;
     private boolean lapsed;
@@ -26,10 +28,11 @@ final class Lease {
     private volatile boolean ended;
 
     /** @param subject names the script and its arguments, unless the attempt was opened before a restart */
-    Lease(AnalystId analyst, Optional<Lineage> subject, Pin pin) {
+    Lease(AnalystId analyst, Optional<Lineage> subject, Pin pin, Quota memory) {
         this.subject = subject;
         this.analyst = analyst;
         this.pin = pin;
+        this.memory = memory;
     }
 
     AnalystId analyst() {
@@ -76,20 +79,29 @@ final class Lease {
                 .filter(verdicts -> !verdicts.isCompletedExceptionally());
     }
 
-    void remember(Question question, CompletableFuture<List<Verdict>> verdicts) {
-        last = Optional.of(new Evaluation(question, verdicts));
+    void remember(Question question, CompletableFuture<List<Verdict>> verdicts, long bytes) {
+        forget();
+        if (memory.tryTake(bytes)) {
+            last = Optional.of(new Evaluation(question, verdicts, bytes));
+        }
     }
 
     /** @return false if it had lapsed already */
     boolean lapse() {
         boolean was = lapsed;
         lapsed = true;
-        last = Optional.empty();
+        forget();
         return !was;
     }
 
     void end() {
         ended = true;
         pin.close();
+        forget();
+    }
+
+    private void forget() {
+        last.ifPresent(evaluation -> memory.giveBack(evaluation.bytes()));
+        last = Optional.empty();
     }
 }

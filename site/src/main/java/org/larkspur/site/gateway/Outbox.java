@@ -10,17 +10,19 @@ import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.Logged;
+import org.larkspur.site.memory.Quota;
 
 /** Holds a session's links, so that nothing else in the site can write to them. */
 final class Outbox {
-    /** Well short of the backlog at which a link closes itself, and every job on it has to try again. */
-    private static final long CONGESTED_BYTES = 96L << 20;
 
     private final BoundaryLog log;
+    private final Unsent unsent;
     private final Map<Lane, Link> links = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
-    Outbox(BoundaryLog log) {
+    /** @param memory has a limit well short of the backlog at which a link closes itself */
+    Outbox(BoundaryLog log, Quota memory) {
+        this.unsent = new Unsent(memory);
         this.log = log;
     }
 
@@ -40,9 +42,14 @@ final class Outbox {
      */
     synchronized void post(Dispatch dispatch) {
         if (!closed) {
+            long bytes = dispatch.releases().stream()
+                    .mapToLong(release -> release.payload().length)
+                    .sum();
+            unsent.update(bytes, backlog());
             log.append(dispatch.releases()).whenComplete((logged, failure) -> {
                 if (failure == null) {
                     send(dispatch.lane(), logged);
+                    unsent.update(-bytes, backlog());
                 } else {
                     close();
                 }
@@ -51,8 +58,9 @@ final class Outbox {
     }
 
     /** A small site can build tables faster than its share of the coordinator's link carries them. */
-    boolean isCongested() {
-        return links.get(Lane.BULK).backlog() > CONGESTED_BYTES;
+    boolean hasRoomFor(long bytes) {
+        unsent.update(0, backlog());
+        return unsent.hasRoomFor(bytes);
     }
 
     boolean isClosed() {
@@ -62,7 +70,16 @@ final class Outbox {
     /** The links end together, so that the coordinator has a single event to recover from. */
     void close() {
         closed = true;
+        unsent.close();
         links.values().forEach(Link::close);
+    }
+
+    private long backlog() {
+        long bytes = 0;
+        for (Link link : links.values()) {
+            bytes += link.backlog();
+        }
+        return bytes;
     }
 
     private void send(Lane lane, Logged logged) {

@@ -241,7 +241,7 @@ final class Session {
             Purpose purpose, List<Lineage> fragments, List<Verdict> verdicts, boolean inFull, List<Wire.Reuse> reuses) {
         if (!site.mayServe()) {
             close();
-        } else if (outbox.isCongested() && verdicts.stream().anyMatch(Dispatch::isBulky)) {
+        } else if (verdicts.stream().anyMatch(Dispatch::isBulky) && !outbox.hasRoomFor(Dispatch.sizeOf(verdicts))) {
             outbox.post(Dispatch.busy(coordinator, purpose));
         } else if (!outbox.isClosed()) {
             for (Verdict verdict : verdicts) {

@@ -20,7 +20,8 @@ import org.larkspur.protocol.masked.Courtesy;
 import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.gate.Verdict;
-import org.larkspur.site.memory.Allowance;
+import org.larkspur.site.memory.Quota;
+import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.scan.Declined;
@@ -36,16 +37,13 @@ public final class MaskedJoins implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MaskedJoins.class);
     private static final Duration ROUNDS = Duration.ofMillis(250);
 
-    /** For work buffers. Nothing here grows with the rows. */
-    private static final long BUFFER_BYTES = 256L << 20;
-
     /** Beside those that wait for the log, there are four to mask with and three to multiply. */
     private static final int BLOCKS_HELD = BlockStream.BLOCKS_AHEAD + 7;
 
     private static final int PRODUCTS_HELD = 4;
 
     private final Premises here;
-    private final Allowance buffers = new Allowance(BUFFER_BYTES);
+    private final Quota buffers;
     private volatile boolean closed;
 
     /**
@@ -68,6 +66,7 @@ public final class MaskedJoins implements AutoCloseable {
                 partners,
                 peer -> policy.current().exchangesWith(peer));
         Courtesy courtesy = new Courtesy(cores, () -> evaluator.gauges().riders() > 0);
+        this.buffers = evaluator.workMemory().maskedProducts;
         this.here = new Premises(site, store, evaluator, policy, log, switchboard, courtesy);
     }
 
@@ -110,7 +109,10 @@ public final class MaskedJoins implements AutoCloseable {
      */
     public CompletableFuture<Share> multiply(
             Assignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted) {
-        long bytes = Math.min(BUFFER_BYTES, buffersOf(assignment));
+        long bytes = buffersOf(assignment);
+        if (bytes > WorkMemory.LARGEST_MASKED_PRODUCT) {
+            return CompletableFuture.failedFuture(Declined.because(Refusal.TOO_LARGE));
+        }
         if (!buffers.tryTake(bytes)) {
             return CompletableFuture.failedFuture(new CancellationException());
         }

@@ -25,6 +25,12 @@ public final class Allowance {
         return true;
     }
 
+    /** Takes the bytes even if they are not there. */
+    synchronized void take(long bytes) {
+        used += bytes;
+        peak = Math.max(peak, used);
+    }
+
     public synchronized void giveBack(long bytes) {
         used -= bytes;
     }

@@ -22,6 +22,7 @@ public final class RowMemory {
 
     private final Allowance budget;
     private final Allowance spill;
+    private final WorkMemory work = new WorkMemory();
     private final Path folder;
     private final AtomicLong files = new AtomicLong();
     private final AtomicLong values = new AtomicLong();
@@ -52,6 +53,11 @@ public final class RowMemory {
 
     public Allowance budget() {
         return budget;
+    }
+
+    /** The rest of the heap, which does not grow with the rows. */
+    public WorkMemory work() {
+        return work;
     }
 
     public Allowance spill() {

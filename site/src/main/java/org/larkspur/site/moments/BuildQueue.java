@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.site.memory.Quota;
 
 /**
  * Keeps the memory of the builds under way within a budget. The others wait in rounds, one build of each analyst
@@ -22,12 +23,11 @@ final class BuildQueue {
         }
     }
 
-    private final long budget;
+    private final Quota budget;
     private final List<Ticket> waiting = new ArrayList<>();
     private long round;
-    private long used;
 
-    BuildQueue(long budget) {
+    BuildQueue(Quota budget) {
         this.budget = budget;
     }
 
@@ -64,19 +64,21 @@ final class BuildQueue {
     }
 
     private synchronized void leave(Ticket ticket) {
-        used -= ticket.bytes();
+        budget.giveBack(ticket.bytes());
         admit();
     }
 
     private void admit() {
         while (!waiting.isEmpty()) {
             Ticket next = Collections.min(waiting, Comparator.comparingLong(Ticket::place));
-            if (used > 0 && used + next.bytes() > budget) {
+            if (budget.used() == 0) {
+                budget.take(next.bytes());
+            } else if (!budget.tryTake(next.bytes())) {
                 return;
             }
             waiting.remove(next);
             round = Math.max(round, next.round());
-            used += next.bytes();
+
             next.turn().complete(null);
         }
     }

@@ -19,6 +19,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.scan.ColumnView;
 import org.larkspur.site.scan.PlainAggregates;
 import org.larkspur.site.scan.Request;
@@ -30,12 +31,12 @@ import org.larkspur.site.store.Table;
  * reads as the sequence of laps that it is.
  */
 public final class MomentService {
+    /** A build of so many fits in {@link WorkMemory#LARGEST_BUILD}. */
     private static final long MOST_CELLS = 1560L * 1560;
+
     private static final int MOST_FACTOR_COLUMNS = 16;
     private static final int LONGEST_QUEUE = 4096;
-    private static final long BUILDING_BYTES = 160L << 20;
-    private static final long TABLE_BYTES = 128L << 20;
-    private static final long WITNESS_BYTES = 16L << 20;
+
     private static final Executor WAITERS =
             task -> Thread.ofVirtual().name("moments").start(task);
 
@@ -44,13 +45,16 @@ public final class MomentService {
 
     private final Scan scan;
     private final PlainAggregates plain;
-    private final BuildQueue queue = new BuildQueue(BUILDING_BYTES);
-    private final SharedBuilds<Key, KeptTable> tables = new SharedBuilds<>(TABLE_BYTES, KeptTable::bytes);
-    private final SharedBuilds<Key, Witnesses> witnesses = new SharedBuilds<>(WITNESS_BYTES, Witnesses::bytes);
+    private final BuildQueue queue;
+    private final SharedBuilds<Key, KeptTable> tables;
+    private final SharedBuilds<Key, Witnesses> witnesses;
 
-    public MomentService(Scan scan, PlainAggregates plain) {
+    public MomentService(Scan scan, PlainAggregates plain, WorkMemory memory) {
         this.scan = scan;
         this.plain = plain;
+        this.queue = new BuildQueue(memory.builds);
+        this.tables = new SharedBuilds<>(memory.tables, KeptTable::bytes);
+        this.witnesses = new SharedBuilds<>(memory.witnesses, Witnesses::bytes);
     }
 
     /** The future stays open for as long as a build reads the request's snapshot, even if the attempt is discarded. */

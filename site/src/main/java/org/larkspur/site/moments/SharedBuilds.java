@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
+import org.larkspur.site.memory.Quota;
 
 /** A cache in which the first to ask for a missing value builds it, and all who ask meanwhile wait for that build. */
 final class SharedBuilds<K, V> {
@@ -25,13 +27,18 @@ final class SharedBuilds<K, V> {
         }
     }
 
+    private final Quota budget;
+    private final ToIntFunction<V> bytes;
     private final Cache<K, V> built;
     private final Map<K, Build<V>> underWay = new ConcurrentHashMap<>();
 
-    SharedBuilds(long budgetBytes, ToIntFunction<V> bytes) {
+    SharedBuilds(Quota budget, ToIntFunction<V> bytes) {
+        this.budget = budget;
+        this.bytes = bytes;
         this.built = Caffeine.newBuilder()
-                .maximumWeight(budgetBytes)
+                .maximumWeight(budget.limit())
                 .<K, V>weigher((_, value) -> bytes.applyAsInt(value))
+                .removalListener((_, value, _) -> budget.giveBack(bytes.applyAsInt(value)))
                 .executor(Runnable::run)
                 .build();
     }
@@ -68,12 +75,25 @@ final class SharedBuilds<K, V> {
         }
     }
 
+    /** The least wanted values make room. If other work holds it all, the value only goes to those who wait now. */
+    private synchronized void keep(K key, V value) {
+        int size = bytes.applyAsInt(value);
+        while (!budget.tryTake(size)) {
+            Set<K> coldest = built.policy().eviction().orElseThrow().coldest(1).keySet();
+            if (coldest.isEmpty()) {
+                return;
+            }
+            built.invalidateAll(coldest);
+        }
+        built.put(key, value);
+    }
+
     private V build(K key, Build<V> build, Function<IntSupplier, V> builder) {
         try {
             V value = built.getIfPresent(key);
             if (value == null) {
                 value = builder.apply(build::wanted);
-                built.put(key, value);
+                keep(key, value);
             }
             underWay.remove(key, build);
             build.value().complete(value);

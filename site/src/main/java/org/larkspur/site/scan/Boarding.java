@@ -7,6 +7,8 @@ import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.site.memory.Quota;
+import org.larkspur.site.memory.WorkMemory;
 
 /**
  * Decides who rides when there is not room for all. Light riders, such as gradients, and heavy ones, such as tables of
@@ -15,24 +17,29 @@ import org.larkspur.algebra.id.AnalystId;
  */
 final class Boarding {
     private static final long MOST_FLOPS_PER_ROW = 1L << 25;
-    private static final long MOST_BYTES_PER_RIDER = 128L << 20;
+
     private static final long LIGHT_FLOPS_PER_ROW = 1L << 14;
-    private static final long LIGHT_BYTES = 16L << 20;
+
     private static final int MOST_WAITING = 1 << 14;
 
-    private final Queue light = new Queue(1L << 21, 128L << 20);
-    private final Queue heavy = new Queue(1L << 23, 256L << 20);
+    private final Queue light;
+    private final Queue heavy;
+
+    Boarding(WorkMemory memory) {
+        light = new Queue(1L << 21, memory.lightRiders);
+        heavy = new Queue(1L << 23, memory.heavyRiders);
+    }
 
     /** @throws Declined if no rider may be so large */
     static void checkLimits(long flopsPerRow, long bytesPerLane) {
-        if (flopsPerRow > MOST_FLOPS_PER_ROW || bytesPerLane > MOST_BYTES_PER_RIDER) {
+        if (flopsPerRow > MOST_FLOPS_PER_ROW || bytesPerLane > WorkMemory.LARGEST_RIDER) {
             throw Declined.because(Refusal.TOO_LARGE);
         }
     }
 
     /** How many threads may work for a rider at once. */
     static int lanesFor(long bytesPerLane, int threads) {
-        return Math.clamp(MOST_BYTES_PER_RIDER / Math.max(1, bytesPerLane), 1, threads);
+        return Math.clamp(WorkMemory.LARGEST_RIDER / Math.max(1, bytesPerLane), 1, threads);
     }
 
     /** @throws Declined if the queue is full */
@@ -48,6 +55,7 @@ final class Boarding {
 
     void leave(Ride ride) {
         queueOf(ride).count(ride, -1);
+        queueOf(ride).memory.giveBack(ride.bytes());
     }
 
     /** Those on board and those waiting. */
@@ -56,24 +64,26 @@ final class Boarding {
     }
 
     private Queue queueOf(Ride ride) {
-        return ride.flopsPerRow <= LIGHT_FLOPS_PER_ROW && ride.bytes() <= LIGHT_BYTES ? light : heavy;
+        return ride.flopsPerRow <= LIGHT_FLOPS_PER_ROW && ride.bytes() <= WorkMemory.LARGEST_LIGHT_RIDER
+                ? light
+                : heavy;
     }
 
     private record Ticket(Ride ride, long turn) {}
 
     private static final class Queue {
         private final long mostFlops;
-        private final long mostBytes;
+        private final Quota memory;
         private final PriorityQueue<Ticket> waiting = new PriorityQueue<>(Comparator.comparingLong(Ticket::turn));
         private final Map<AnalystId, Long> lastTurn = new HashMap<>();
         private long now;
         private long flops;
-        private long bytes;
+
         private int aboard;
 
-        Queue(long mostFlops, long mostBytes) {
+        Queue(long mostFlops, Quota memory) {
             this.mostFlops = mostFlops;
-            this.mostBytes = mostBytes;
+            this.memory = memory;
         }
 
         void add(Ride ride) {
@@ -87,7 +97,7 @@ final class Boarding {
         }
 
         void admit(Consumer<Ride> board) {
-            while (!waiting.isEmpty() && fits(waiting.peek().ride())) {
+            while (!waiting.isEmpty() && makeRoom(waiting.peek().ride())) {
                 Ticket next = waiting.poll();
                 now = Math.max(now, next.turn());
                 lastTurn.remove(next.ride().request.analyst(), next.turn());
@@ -96,17 +106,18 @@ final class Boarding {
             }
         }
 
-        /** A cancelled ride boards only to get off again. */
-        private boolean fits(Ride ride) {
-            return aboard == 0
-                    || ride.request.cancelled()
-                    || (flops + ride.flopsPerRow <= mostFlops && bytes + ride.bytes() <= mostBytes);
+        /** The first aboard fits in the quota's floor. A cancelled ride boards only to get off again. */
+        private boolean makeRoom(Ride ride) {
+            if (aboard == 0 || ride.request.cancelled()) {
+                memory.take(ride.bytes());
+                return true;
+            }
+            return flops + ride.flopsPerRow <= mostFlops && memory.tryTake(ride.bytes());
         }
 
         void count(Ride ride, int sign) {
             aboard += sign;
             flops += sign * ride.flopsPerRow;
-            bytes += sign * ride.bytes();
         }
     }
 }

@@ -25,6 +25,7 @@ import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.KeptName;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.moments.MomentService;
 import org.larkspur.site.store.Snapshot;
 
@@ -57,10 +58,10 @@ public final class Evaluator implements AutoCloseable {
 
     private Evaluator(int threads, RowMemory memory, UnaryOperator<Scan> workers) {
         this.memory = memory;
-        scan = new SharedScan(threads, memory.budget());
+        scan = new SharedScan(threads, memory);
         laps = workers.apply(scan);
         plain = new PlainAggregates(laps);
-        moments = new MomentService(laps, plain);
+        moments = new MomentService(laps, plain, memory.work());
     }
 
     /**
@@ -148,6 +149,11 @@ public final class Evaluator implements AutoCloseable {
 
     public Workforce workforce() {
         return laps.workforce();
+    }
+
+    /** Also for what the gateway and masked products hold. */
+    public WorkMemory workMemory() {
+        return memory.work();
     }
 
     public ScanGauges gauges() {

@@ -12,7 +12,6 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.site.memory.Allowance;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.RowMemory;
 
@@ -24,7 +23,7 @@ import org.larkspur.site.memory.RowMemory;
 public final class SharedScan implements Scan {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
-    private final Boarding boarding = new Boarding();
+    private final Boarding boarding;
     private final Map<CohortName, Circle> circles = new HashMap<>();
     private final Deque<Circle> turns = new ArrayDeque<>();
     private final ScanMeter meter = new ScanMeter();
@@ -55,9 +54,10 @@ public final class SharedScan implements Scan {
 
     private record Leg(int block, List<Ride.Seat> seats) {}
 
-    /** @param budget pays for the cohorts' bitmaps */
-    public SharedScan(int threadCount, Allowance budget) {
-        cohorts = new CohortCache(budget);
+    /** @param memory pays for the riders and the cohorts' bitmaps */
+    public SharedScan(int threadCount, RowMemory memory) {
+        boarding = new Boarding(memory.work());
+        cohorts = new CohortCache(memory.budget());
         threads = IntStream.range(0, threadCount)
                 .mapToObj(index ->
                         Thread.ofPlatform().daemon().name("scan-" + index).unstarted(() -> work(index)))

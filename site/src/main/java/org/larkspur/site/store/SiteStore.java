@@ -153,6 +153,11 @@ public final class SiteStore implements AutoCloseable {
                 .toArray(CompletableFuture[]::new));
     }
 
+    /** What {@link #verify} has read so far. */
+    public long verifiedBytes() {
+        return verifier.verifiedBytes();
+    }
+
     /** Deletes the versions that nothing pins, and checks the next few bytes of the rest. Waits for no publisher. */
     public void upkeep(long scrubBytes) {
         if (!disks.tryLock()) {

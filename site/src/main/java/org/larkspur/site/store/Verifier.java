@@ -6,6 +6,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Checks whole tables on demand. A check begins after it is asked for, so it speaks for all that was read before. Those
@@ -14,6 +15,7 @@ import java.util.concurrent.Executors;
 final class Verifier implements AutoCloseable {
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("verifier").factory());
+    private final AtomicLong bytes = new AtomicLong();
     private final Map<TableFile, CompletableFuture<Void>> notBegun = new HashMap<>();
 
     /** When it is done, {@link TableFile#rotten} has the finding. */
@@ -22,6 +24,10 @@ final class Verifier implements AutoCloseable {
             return CompletableFuture.failedFuture(new CancellationException());
         }
         return notBegun.computeIfAbsent(file, _ -> CompletableFuture.runAsync(() -> begin(file), thread));
+    }
+
+    long verifiedBytes() {
+        return bytes.get();
     }
 
     /** Returns once no table is being read. */
@@ -40,6 +46,7 @@ final class Verifier implements AutoCloseable {
         // A file that was cut short cannot even be read, and the store knows of it already.
         if (file.untouched()) {
             file.checkAll();
+            bytes.addAndGet(file.size());
         }
     }
 }

@@ -9,9 +9,10 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.site.memory.Quota;
 
 class BuildQueueTest {
-    private final BuildQueue queue = new BuildQueue(10);
+    private final BuildQueue queue = new BuildQueue(Quota.of(10));
     private final List<String> order = new CopyOnWriteArrayList<>();
     private final List<Thread> builders = new ArrayList<>();
 

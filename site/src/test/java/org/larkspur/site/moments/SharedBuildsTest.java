@@ -7,9 +7,10 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.larkspur.site.memory.Quota;
 
 class SharedBuildsTest {
-    private final SharedBuilds<String, String> builds = new SharedBuilds<>(100, String::length);
+    private final SharedBuilds<String, String> builds = new SharedBuilds<>(Quota.of(100), String::length);
 
     @Test
     void oneWhoWaitedForACancelledBuildBeginsItAgain() {

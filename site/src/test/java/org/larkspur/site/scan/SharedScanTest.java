@@ -94,7 +94,7 @@ class SharedScanTest {
     @BeforeEach
     void open(@TempDir Path spill) {
         memory = new RowMemory(1 << 20, 0, spill);
-        scan = new SharedScan(1, memory.budget());
+        scan = new SharedScan(1, memory);
     }
 
     @AfterEach
@@ -196,7 +196,7 @@ class SharedScanTest {
     @Test
     void aBulkyRiderGetsFewLanesAndAnOversizedOneNone() {
         scan.close();
-        scan = new SharedScan(8, memory.budget());
+        scan = new SharedScan(8, memory);
         Counter bulky = new Counter();
         bulky.bytes = 50L << 20;
         Counter oversized = new Counter();

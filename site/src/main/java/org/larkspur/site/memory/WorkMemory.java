@@ -1,0 +1,66 @@
+package org.larkspur.site.memory;
+
+import java.util.stream.Stream;
+
+/**
+ * All of a site's heap that grows with the work in hand. What grows with the rows is {@link RowMemory}'s.
+ *
+ * <p>A step may wait for a build, and a build for a ride, each while it holds memory. So builds and rides have floors
+ * that fit the largest of their kind: one of each can always go ahead, and nothing waits in a circle. The rest is common.
+ * Work that can wait leaves some of that to work that would otherwise be turned away.
+ */
+public final class WorkMemory {
+    private static final long MIB = 1 << 20;
+
+    public static final long BYTES = 540 * MIB;
+
+    public static final long LARGEST_LIGHT_RIDER = 16 * MIB;
+    public static final long LARGEST_RIDER = 128 * MIB;
+    public static final long LARGEST_BUILD = 112 * MIB;
+
+    /** These two fit even while the caches are full. */
+    public static final long LARGEST_STEP = 112 * MIB;
+
+    public static final long LARGEST_MASKED_PRODUCT = 72 * MIB;
+
+    /** Enough for a burst's gradients, whatever else goes on. */
+    private static final long STEPS_FLOOR = 16 * MIB;
+
+    private static final long FLOORS = STEPS_FLOOR + LARGEST_LIGHT_RIDER + LARGEST_RIDER + LARGEST_BUILD;
+
+    private final Allowance common = new Allowance(BYTES - FLOORS);
+
+    /** Steps from their arrival to their verdicts. Without room, a step is told that the site is busy. */
+    public final Quota steps = new Quota(STEPS_FLOOR, 256 * MIB, common, 0);
+
+    /** Replies that wait for the boundary log or the link. */
+    public final Quota unsent = new Quota(0, 96 * MIB, common, 0);
+
+    public final Quota lightRiders = new Quota(LARGEST_LIGHT_RIDER, 128 * MIB, common, 8 * MIB);
+    public final Quota heavyRiders = new Quota(LARGEST_RIDER, 256 * MIB, common, 64 * MIB);
+
+    /** Tables of moments that are being built, apart from their riders. */
+    public final Quota builds = new Quota(LARGEST_BUILD, 160 * MIB, common, 64 * MIB);
+
+    public final Quota maskedProducts = new Quota(0, 256 * MIB, common, 32 * MIB);
+
+    // The caches, which make room or go without.
+    public final Quota tables = new Quota(0, 128 * MIB, common, 32 * MIB);
+    public final Quota witnesses = new Quota(0, 16 * MIB, common, 32 * MIB);
+    public final Quota lastVerdicts = new Quota(0, 16 * MIB, common, 32 * MIB);
+
+    public long used() {
+        return Stream.of(
+                        steps,
+                        unsent,
+                        lightRiders,
+                        heavyRiders,
+                        builds,
+                        maskedProducts,
+                        tables,
+                        witnesses,
+                        lastVerdicts)
+                .mapToLong(Quota::used)
+                .sum();
+    }
+}

@@ -1,0 +1,74 @@
+package org.larkspur.site.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class WorkMemoryTest {
+    private final WorkMemory memory = new WorkMemory();
+    private final List<Quota> caches = List.of(memory.tables, memory.witnesses, memory.lastVerdicts);
+    private final List<Quota> all = Stream.concat(
+                    caches.stream(),
+                    Stream.of(
+                            memory.steps,
+                            memory.unsent,
+                            memory.lightRiders,
+                            memory.heavyRiders,
+                            memory.builds,
+                            memory.maskedProducts))
+            .toList();
+
+    @Test
+    void noMixTakesMoreThanTheWholeOrShutsOutARideOrABuild() {
+        Random random = new Random(1);
+        List<Runnable> givingBack = new ArrayList<>();
+        for (int turn = 0; turn < 100_000; turn++) {
+            Quota quota = all.get(random.nextInt(all.size()));
+            long bytes = random.nextLong(1L << random.nextInt(10, 28));
+            if (quota.tryTake(bytes)) {
+                givingBack.add(() -> quota.giveBack(bytes));
+            } else if (!givingBack.isEmpty()) {
+                givingBack.remove(random.nextInt(givingBack.size())).run();
+            }
+
+            assertThat(memory.used()).isLessThanOrEqualTo(WorkMemory.BYTES);
+            assertThat(memory.heavyRiders.used() > 0 || fits(memory.heavyRiders, WorkMemory.LARGEST_RIDER))
+                    .isTrue();
+            assertThat(memory.builds.used() > 0 || fits(memory.builds, WorkMemory.LARGEST_BUILD))
+                    .isTrue();
+        }
+        givingBack.forEach(Runnable::run);
+        assertThat(memory.used()).isZero();
+    }
+
+    @Test
+    void fullCachesLeaveRoomForTheLargestStepOrMaskedProduct() {
+        caches.forEach(cache -> assertThat(cache.tryTake(cache.limit())).isTrue());
+
+        assertThat(fits(memory.steps, WorkMemory.LARGEST_STEP)).isTrue();
+        assertThat(fits(memory.maskedProducts, WorkMemory.LARGEST_MASKED_PRODUCT))
+                .isTrue();
+    }
+
+    @Test
+    void tablesThatAreBeingBuiltLeaveRoomForGradients() {
+        for (Quota heavy : List.of(memory.heavyRiders, memory.builds, memory.tables)) {
+            while (heavy.tryTake(1 << 20)) {}
+        }
+
+        assertThat(memory.steps.tryTake(20 << 20)).isTrue();
+        assertThat(memory.lightRiders.tryTake(20 << 20)).isTrue();
+    }
+
+    private static boolean fits(Quota quota, long bytes) {
+        boolean fits = quota.tryTake(bytes);
+        if (fits) {
+            quota.giveBack(bytes);
+        }
+        return fits;
+    }
+}
