@@ -15,6 +15,15 @@ A test that is changed must stay as strict, in the judgement of someone who did 
 | `f3f7d36`, read by a second person | **Weaker than before, and wider than its reason.** The old bound was wrong for a killed site. But the new one also grants a step for each pause and cut, though a pause cost none in `site-paused`. A long job in `random` met 55 site faults and took 17 round trips beside its loop, so up to about 40 wasted steps would pass there. It stays tight where faults are few. It should count only faults that can lose a vector |
 | `41d881a`: tokens are found by name (`0074`) | **As strict.** No check changed. Up to 999 analysts it picks the same token, and beyond that the right one. Local clusters never had the fault |
 
+## Changes that still want a second reader
+
+| Change | Its author's view |
+|---|---|
+| `carries-on` grants a step only for a kill, for rot, or for a cut that lasted as long as a lease | Stricter than `f3f7d36`. A pause grants none. The two steps beside the loop now include the one that verifies (`0106`) |
+| `first-attempt` also excuses a job that met rot at one of its sites | Only `site-rot` has such a fault, and there a new attempt is the right outcome |
+| `LostDiskTest` has a fifth kind of loss, and waits for a peer to witness the victim before each | The four older kinds are checked as before |
+| `ProbationTest` gives the node one peer's word at each restart; `FailoverTest` expects a longer word | They follow `0107`. No assertion was dropped |
+
 ## The privacy suite, since `bb27917`
 
 | Change | Verdict |

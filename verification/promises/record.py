@@ -86,7 +86,7 @@ class Order:
 class Fault:
     """A command takes time, so a fault starts somewhere between `ordered` and `struck`."""
 
-    kind: str  # kill, pause or cut
+    kind: str  # kill, pause, cut or rot
     node: str
     ordered: float
     struck: float

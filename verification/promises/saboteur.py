@@ -8,8 +8,10 @@ import re
 import shutil
 import signal
 import time
+from contextlib import contextmanager
 from pathlib import Path
 from random import Random
+from typing import Iterable, Iterator
 
 from ..harness.cluster import Cluster, eventually
 from .analysts import Analysts
@@ -20,6 +22,7 @@ from .watch import INTERMEDIATES, Watch, process_status
 RECOVERY_SECONDS = 120
 UNSYNCED_SECONDS = 2
 STUTTERS = 40
+CELLS_BETWEEN_FLIPS = 1009
 
 
 class Saboteur:
@@ -39,14 +42,17 @@ class Saboteur:
 
     def back_up(self, node: str) -> None:
         """Copies its disk as a crash would leave it. The node may later come back on that copy."""
-        pid = self._cluster.nodes[node]["pid"]
         shutil.rmtree(self._backup(node), ignore_errors=True)
-        os.kill(pid, signal.SIGSTOP)
-        try:
-            eventually(lambda: _stands_still(pid), 60, f"{node} to stop")
+        with self._stopped(node):
             shutil.copytree(self._disk(node), self._backup(node))
-        finally:
-            os.kill(pid, signal.SIGCONT)
+
+    def rot(self, site: str, byte_of_cell: int) -> None:
+        """Changes cells all over the largest file of a site that runs on. It stands still, so it sees no new time."""
+        in_flight, ordered = len(self._analysts.in_flight()), time.time()
+        with self._stopped(site):
+            file = max(filter(Path.is_file, self._disk(site).rglob("*")), key=lambda each: each.stat().st_size)
+            _flip(file, range(byte_of_cell, file.stat().st_size, 8 * CELLS_BETWEEN_FLIPS))
+        self._record.faults.append(Fault("rot", site, ordered, time.time(), in_flight, lifted=time.time()))
 
     def strike(self, kind: str, node: str) -> Fault:
         pid, in_flight, ordered = self._cluster.nodes[node]["pid"], len(self._analysts.in_flight()), time.time()
@@ -121,6 +127,16 @@ class Saboteur:
         for fault in returning:
             fault.recovered = time.time()
 
+    @contextmanager
+    def _stopped(self, node: str) -> Iterator[None]:
+        pid = self._cluster.nodes[node]["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            eventually(lambda: _stands_still(pid), 60, f"{node} to stop")
+            yield
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
     def _unharmed(self) -> list[str]:
         harmed = {fault.node for fault in self._record.faults if fault.lifted == math.inf}
         return [node for node in self._watch.coordinators if node not in harmed]
@@ -138,7 +154,7 @@ class Saboteur:
         if disk == "corrupt":
             for file in sorted(folder.rglob("*")):
                 if file.is_file() and file.stat().st_size:
-                    _rot(file)
+                    _flip(file, {Random(place).randrange(file.stat().st_size) for place in range(5)})
         elif disk != "kept":
             shutil.rmtree(folder)
             if disk == "old":
@@ -167,11 +183,11 @@ def _life(pid: int) -> str | None:
     return None if (state, threads) == ("Z", "1") else started
 
 
-def _rot(file: Path) -> None:
-    """Changes a few bytes, and neither the size nor the time."""
+def _flip(file: Path, offsets: Iterable[int]) -> None:
+    """Changes these bytes, and neither the size nor the time."""
     before = file.stat()
     with open(file, "r+b") as content:
-        for offset in {Random(place).randrange(before.st_size) for place in range(5)}:
+        for offset in offsets:
             content.seek(offset)
             byte = content.read(1)[0]
             content.seek(offset)

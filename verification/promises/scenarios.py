@@ -10,6 +10,7 @@ from .book import Book
 from .record import Fault
 from .stage import ITERATIONS, Inconclusive, Stage
 from .watch import INTERMEDIATES
+from .work import Weighted, Wide
 
 MIB = 2**20
 PAUSE_SECONDS = 30
@@ -49,6 +50,17 @@ def site_disks(stage: Stage) -> None:
         stage.saboteur.publish(site)
         _hold(stage, stage.saboteur.strike("kill", site), 0, disk)
         stage.await_fresh_results()
+
+
+def site_rot(stage: Stage) -> None:
+    """Cells change on the disks of two running lenders: at one by a little, and then at the other by a lot."""
+    stage.await_round_trips(stage.burst(), 10)
+    stage.saboteur.publish(stage.book.publishers[0])
+    for site, byte_of_cell in ((stage.book.size.lenders[0], 5), (stage.book.size.lenders[2], 7)):
+        stage.await_round_trips(stage.carriers(2, 60), 10)
+        stage.saboteur.rot(site, byte_of_cell)
+        stage.await_end(stage.carriers(1, 5))
+        stage.saboteur.await_recovery()
 
 
 def late_replies(stage: Stage) -> None:
@@ -125,6 +137,16 @@ def memory(stage: Stage) -> None:
     cancel_some()
     _hold(stage, fault, 0)
     stage.saboteur.publish(stage.book.publishers[0])
+
+
+def crowd(stage: Stage) -> None:
+    """No fault, but every kind of work that takes memory at once, each many times what a site has room for."""
+    shapes = [(500, None), (400, None), (500, 500), (300, 400), (1000, 50)] * 6
+    wide = [stage.analysts.place(Wide(*shape, round(0.3 + n / 100, 2))) for n, shape in enumerate(shapes)]
+    wide += [stage.analysts.place(Weighted(round(0.3 + n / 100, 2))) for n in range(60)]
+    stage.await_round_trips(stage.burst() + stage.carriers(_carriers_beyond_budget(stage.book), 20), 10)
+    stage.saboteur.publish(stage.book.publishers[0])
+    stage.await_end(wide)
 
 
 def random_faults(stage: Stage) -> None:
@@ -229,6 +251,8 @@ SCENARIOS = {
     "coordinator-disks": Scenario(coordinator_disks),
     "leader-lost": Scenario(leader_lost),
     "site-disks": Scenario(site_disks, coordinators=1),
+    "site-rot": Scenario(site_rot, coordinators=1),
+    "crowd": Scenario(crowd, coordinators=1),
     "late-replies": Scenario(late_replies, coordinators=1),
     "site-paused": Scenario(site_paused, coordinators=1),
     "site-killed": Scenario(site_killed, coordinators=1),

@@ -65,12 +65,15 @@ class Stage:
 
     def await_fresh_results(self) -> None:
         """Until the cluster has accepted and completed something new, at every site."""
-        order = self.analysts.place(Products(("loans", *self._partner_datasets()), 1))
+        self.await_end([self.analysts.place(Products(("loans", *self._partner_datasets()), 1))])
+
+    def await_end(self, orders: list[Order]) -> None:
         deadline = time.monotonic() + PROGRESS_SECONDS
-        while not order.ending:
-            if time.monotonic() > deadline or any(exchange.status == 404 for exchange in order.exchanges):
-                raise TimeoutError(f"{order} did not end")
-            time.sleep(0.1)
+        for order in orders:
+            while not order.ending:
+                if time.monotonic() > deadline or any(exchange.status == 404 for exchange in order.exchanges):
+                    raise TimeoutError(f"{order} did not end")
+                time.sleep(0.1)
 
     def _dataset_at(self, site: str) -> str:
         return next(name for name in ("loans", *PARTNER_DATASETS) if site in self.book.holders(name))

@@ -18,6 +18,7 @@ PEAK = "larkspur_site_row_memory_peak_bytes"
 INTERMEDIATES = "larkspur_site_intermediates"
 SPILLED = "larkspur_site_spilled_bytes"
 VERSIONS = "larkspur_site_versions"
+WORK = "larkspur_site_work_memory_bytes"
 ANONYMOUS = "RssAnon"
 
 REPLY_SECONDS = 3

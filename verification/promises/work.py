@@ -10,6 +10,7 @@ from ..benchmark.cohorts import Cohort
 from .book import Book
 
 CARRIED_COLUMNS = 8
+CENTRAL_COLUMNS = 4000
 
 
 @dataclass(frozen=True)
@@ -118,7 +119,67 @@ class Probe:
         return _cohort_rows(book, site, edition, Cohort(((self.column, "<=", self.share),)))
 
 
-Work = Model | Carrier | Products | Probe
+@dataclass(frozen=True)
+class Wide:
+    """Products of hundreds of made-up columns, and large matrices at the coordinator. Each takes much memory."""
+
+    left: int  # columns
+    right: int | None  # the same columns if there are none
+    rate: float
+    datasets = ("loans",)
+
+    def submission(self) -> tuple[str, dict]:
+        script = f"""
+            X = read($X)
+            X = X[, 1:{CARRIED_COLUMNS}]
+            L = 2 + sin(X %*% cos(seq(1, ncol(X)) %*% t(seq(1, {self.left})) * $rate))
+            R = {f"2 + cos(X %*% sin(seq(1, ncol(X)) %*% t(seq(1, {self.right})) * $rate))" if self.right else "L"}
+            G = t(L) %*% R / nrow(X)
+            write(rowSums(sqrt(G %*% matrix(1, rows = ncol(G), cols = 1) %*% t(seq(1, {CENTRAL_COLUMNS})))), $sums)
+        """
+        return script, {"X": "loans", "rate": self.rate, "sums": "sums"}
+
+    def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
+        def angles(columns: int) -> np.ndarray:
+            return np.outer(np.arange(1, CARRIED_COLUMNS + 1), np.arange(1, columns + 1)) * self.rate
+
+        total = 0
+        for part in parts["loans"]:
+            x = part[:, :CARRIED_COLUMNS]
+            left = 2 + np.sin(x @ np.cos(angles(self.left)))
+            total += (2 + np.cos(x @ np.sin(angles(self.right))) if self.right else left).sum(axis=1) @ left
+        means = total / sum(map(len, parts["loans"]))
+        return {"sums": np.sqrt(means)[:, None] * np.sqrt(np.arange(1, CENTRAL_COLUMNS + 1)).sum()}
+
+    def rows(self, book: Book, site: str, edition: int) -> int:
+        return len(book.part("loans", site, edition))
+
+
+@dataclass(frozen=True)
+class Weighted:
+    """X'WX of all the dense columns, under a weight that no other job shares."""
+
+    rate: float
+    datasets = ("loans",)
+
+    def submission(self) -> tuple[str, dict]:
+        script = f"""
+            X = read($X)
+            X = X[, 1:{jobs.DENSE_COLUMNS}]
+            write(rowSums(abs(t(X) %*% (X * (10 + sin(X[, 1] * $rate))))), $sums)
+        """
+        return script, {"X": "loans", "rate": self.rate, "sums": "sums"}
+
+    def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
+        dense = (part[:, : jobs.DENSE_COLUMNS] for part in parts["loans"])
+        gram = sum(x.T @ (x * (10 + np.sin(x[:, :1] * self.rate))) for x in dense)
+        return {"sums": np.abs(gram).sum(axis=1, keepdims=True)}
+
+    def rows(self, book: Book, site: str, edition: int) -> int:
+        return len(book.part("loans", site, edition))
+
+
+Work = Model | Carrier | Products | Probe | Wide | Weighted
 
 
 def sites_of(work: Work, book: Book) -> set[str]:

@@ -5,12 +5,14 @@ import json
 from collections import Counter, defaultdict
 from typing import Iterator
 
-from ..record import Order, Record
+from ..record import Fault, Order, Record
 from ..work import Carrier, sites_of
 from .findings import Findings
 
 THRESHOLD = 50
 STEPS_BESIDE_THE_LOOP = 2
+LEASE_SECONDS = 30
+SECONDS_BETWEEN_RENEWALS = 2
 BYTES_A_CELL_AT_MOST = 32
 BYTES_OF_ENVELOPE = 4096
 
@@ -94,9 +96,16 @@ def _check_that_it_carried_on(record: Record, order: Order, steps: int, findings
     """A site that has lost a vector may cost one step, in which it is told the recipe. Starting over costs many."""
     if isinstance(order.work, Carrier):
         sites = sites_of(order.work, record.book)
-        losses = sum(fault.node in sites and order.met(fault) for fault in record.faults)
+        losses = sum(fault.node in sites and order.met(fault) and _can_lose_vectors(fault) for fault in record.faults)
         if steps > order.work.iterations + STEPS_BESIDE_THE_LOOP + losses:
             findings.violate("carries-on", f"{order} took {steps} steps for {order.work.iterations} iterations")
+
+
+def _can_lose_vectors(fault: Fault) -> bool:
+    """A site loses them with its memory, or when their lease lapses. A lease does not run while the site is paused."""
+    if fault.kind == "cut":
+        return fault.recovered - fault.ordered + SECONDS_BETWEEN_RENEWALS >= LEASE_SECONDS
+    return fault.kind in ("kill", "rot")
 
 
 class _Stamps:

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from ..record import Order, Record
-from ..work import Probe
+from ..work import Probe, sites_of
 from .findings import Findings
 
 LASTING = ("state", "attempt", "versions", "outputs", "printed", "error")
@@ -55,7 +55,7 @@ def _check_end(record: Record, order: Order, findings: Findings) -> None:
         findings.violate("every-job-ends", f"{order} is still {last.get('state')}: {last.get('waiting_for')}")
     elif not order.completed and not _may_fail(record, order):
         findings.violate("explained-failure", f"{order} failed with {order.result.get('error')}")
-    elif order.result["attempt"] > 1 and not _met_coordinator_fault(record, order):
+    elif order.result["attempt"] > 1 and not _may_start_over(record, order):
         findings.violate("first-attempt", f"{order} took {order.result['attempt']} attempts, with no leader harmed")
 
 
@@ -68,5 +68,10 @@ def _may_fail(record: Record, order: Order) -> bool:
     )
 
 
-def _met_coordinator_fault(record: Record, order: Order) -> bool:
-    return any(fault.node.startswith("coordinator") and order.met(fault) for fault in record.faults)
+def _may_start_over(record: Record, order: Order) -> bool:
+    """Only if its leader may have gone, or if it may have computed on rot."""
+    sites = sites_of(order.work, record.book)
+    return any(
+        (fault.node.startswith("coordinator") or (fault.kind == "rot" and fault.node in sites)) and order.met(fault)
+        for fault in record.faults
+    )

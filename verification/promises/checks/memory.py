@@ -1,7 +1,7 @@
 """No node outgrows its memory or dies, and nothing is left when the jobs are gone."""
 
 from ..record import Record
-from ..watch import ANONYMOUS, INTERMEDIATES, PEAK, SPILLED, VERSIONS
+from ..watch import ANONYMOUS, INTERMEDIATES, PEAK, SPILLED, VERSIONS, WORK
 from .findings import Findings
 
 MIB = 2**20
@@ -25,5 +25,6 @@ def check(record: Record, findings: Findings) -> None:
 
     findings.figures.append(
         f"at most {most(INTERMEDIATES):.0f} intermediates at a site, {most(SPILLED) / MIB:.0f} MiB spilled, "
-        f"{most(PEAK) / MIB:.1f} of {record.budget // MIB} MiB for rows, {most(ANONYMOUS) / MIB:.0f} MiB anonymous"
+        f"{most(PEAK) / MIB:.1f} of {record.budget // MIB} MiB for rows, {most(WORK) / MIB:.0f} MiB for work, "
+        f"{most(ANONYMOUS) / MIB:.0f} MiB anonymous"
     )
