@@ -27,6 +27,5 @@ site drops its store, caches and links, and starts anew in the same process. Job
 **Measured.** A lender of 33,600 rows was killed after a publication and its folder emptied. It served the
 published version again 3.4 s after it was started, and its boundary log had every line.
 
-**Limits.** Rot that changes no time is served until the scrub reaches it: up to 100 s at the stand-in's
-largest lender, and eight hours at full size. A start reads all the data once. If the mark folder is lost too,
+**Limits.** Rot that changes no time was served until the scrub reached it; `0106` closes that. A start reads all the data once. If the mark folder is lost too,
 the site starts again from `source_dir`, as a new site would.

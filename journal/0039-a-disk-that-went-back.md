@@ -32,7 +32,8 @@ aside, and the node starts as if empty.
   first and third of these. The requirement is to catch up before voting, so it is not built.
 
 **What it does not catch.** A disk and a mark that are put back *together*, as by restoring a whole virtual
-machine. Delete the mark after such a restore, and the node asks its peers.
+machine. Delete the mark after such a restore, and the node asks its peers. Since `0107` the peers notice, unless
+they too have been down since the backup.
 
 **One coordinator alone** has nobody to catch up from. It logs which entries are lost and carries on. The term
 that sites fence by is not Raft's. A leader commits it at the start of its tenure, as the greatest of the last

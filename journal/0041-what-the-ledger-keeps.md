@@ -17,7 +17,7 @@ left. The first end is the only one.
 | Append to a pack file, and seal it at the next snapshot | **chosen** |
 
 A snapshot is a small index and the names of the packs, so a result is written to a pack once. Each piece has a
-CRC-32C. A damaged piece is never served, but nothing repairs it: empty that node's disk, and it refills.
+CRC-32C. A damaged piece is never served, and since `0107` it is mended from a peer.
 
 **Retention.** A snapshot is taken every 4,096 entries, and the log before it goes. An ended job is kept for 30
 days, or until 100,000 jobs or 64 GiB have come after it. Its request id goes with it. A pack is deleted when no

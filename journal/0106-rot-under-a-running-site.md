@@ -1,0 +1,42 @@
+# No result rests on a block that has rotted
+
+**Problem.** A site checks every block when it starts (`0028`). A bit that flipped later was served until the scrub came
+to it. Worse, the site then rebuilt its store and the jobs carried on, with what they had computed from the bad block.
+
+**What a check costs.** CRC32C over a mapped file of 1.6 GB, in one thread's processor time, four runs each. The machine
+had four times more work than cores.
+
+| The block comes from | GB/s |
+|---|---|
+| memory | 1.9 to 2.4 |
+| the cache, having just been read | 16.6 to 19.7 |
+
+The stand-in has 6.7 GB. The costs below are worked out from those rates, against a burst of about 4,000 core-seconds.
+
+| Check | Core-seconds | Leaves |
+|---|---|---|
+| each block in each of 600 passes, while it is in the cache | 220 | nothing |
+| each block in use, once in 2 s | 40 to 220 | results from the last 2 s |
+| after the reads, and before the result is acknowledged | 3 for each check, which all waiting jobs share | **chosen** |
+
+Rot stays where it is. So a block that is sound now was sound when it was read.
+
+**Decision.** A step can ask for its datasets to be verified, and the reply then waits for a check that began after the
+step's reads (`Verifier`).
+
+- A step with a table of moments always asks. So does a masked share, since later jobs use the product. The site
+  remembers verified answers by their content, so a cached table takes no second check. CG and PCA gain no round trip.
+- A job that took any other answer ends with one more step, which only verifies. So does one that is about to fail with
+  `TOO_FEW_ROWS` or `NUMERICALLY_UNSTABLE`: one flipped exponent makes a row dominate a cell.
+- A site that finds rot writes down, off its state disk, every attempt that has had unverified answers. After the
+  rebuild it tells each that it is spoiled, and the job starts a new attempt.
+- A table over 8 GiB is likely to come off the disk in each pass, where a check afterwards would be a pass of its own and
+  would see other bytes. Its blocks are checked each time that they are fetched. That path has not been timed.
+- A spilled page of a kept value has a checksum too. One that fails is missing, and is recomputed (`0020`).
+
+**Shown by** `RotTest`, and by the scenario `site-rot`, which flips cells under two running lenders. The break `rot`
+lets the attempts carry on.
+
+**Limits.** A site that dies after reading rot and before finding it mends the block at its next start, and spoils
+nobody. It cannot tell that from damage done while it was down, which must cost no attempt. The scrub bounds that window
+as before. A bit that flips in memory and back again is for the hardware to catch.
