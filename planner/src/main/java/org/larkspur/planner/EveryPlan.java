@@ -84,7 +84,7 @@ public final class EveryPlan implements Repertoire {
             demand.fragment().operands().forEach(operand -> premises.add(SkippedRows.finite(operand)));
         }
         premises.stream()
-                .flatMap(premise -> lowering.exceptions(premise, lowered).stream())
+                .flatMap(premise -> lowering.count(premise, lowered).stream())
                 .forEach(count -> Collections.addAll(fragments, count, fusing.apply(count)));
         lowered.keptGram().ifPresent(match -> fragments.add(match.fragment()));
         if (lowered.keptGram().isEmpty()) {

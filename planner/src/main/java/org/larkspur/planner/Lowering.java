@@ -99,14 +99,18 @@ final class Lowering {
                 : Set.of();
     }
 
-    /** The count of the rows that break a premise, unless no one site could take it. */
-    Optional<Fragment> exceptions(Bound premise, Lowered lowered) {
-        return groups.localize(premise.exceptions(lowered.fragment.cohort().base()));
+    /** The count of the rows that bear a premise out, unless no one site could take it. */
+    Optional<Fragment> count(Bound premise, Lowered lowered) {
+        return groups.localize(premise.count(lowered.fragment.cohort().base()));
     }
 
     Question question(Fragment fragment, CallSite origin) {
         PlanCheck.atOneGroup("placing", fragment, groups);
         return new Question(fragment, groups.of(fragment.cohort().base()).sites(), origin);
+    }
+
+    long rowsOf(Fragment fragment) {
+        return groups.of(fragment.cohort().base()).rows();
     }
 
     Question question(Coverage table, CallSite origin) {

@@ -33,7 +33,7 @@ final class Premises {
         }
         for (Bound bound : lowering.premises(lowered)) {
             if (seen.add(bound)) {
-                Fragment count = lowering.exceptions(bound, lowered).orElseThrow(Caution.KEEP_MASKS::needed);
+                Fragment count = lowering.count(bound, lowered).orElseThrow(Caution.KEEP_MASKS::needed);
                 unasked.add(lowering.question(asSent.apply(count), lowered.origin()));
             }
         }
@@ -46,16 +46,24 @@ final class Premises {
     Optional<Route> ask() {
         List<Question> questions = List.copyOf(unasked);
         unasked.clear();
-        return questions.isEmpty() ? Optional.empty() : Optional.of(new Confirmation(questions));
+        return questions.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Confirmation(
+                        questions,
+                        questions.stream()
+                                .map(question -> lowering.rowsOf(question.fragment()))
+                                .toList()));
     }
 
     /** A refusal confirms nothing: the rows that break the bound may be too few to count. */
-    record Confirmation(List<Question> questions) implements Route {
+    record Confirmation(List<Question> questions, List<Long> allRows) implements Route {
         @Override
         public Optional<Route> settle(List<Reply> replies) {
-            if (!replies.stream()
-                    .allMatch(reply -> reply instanceof Reply.Value(Matrix count) && count.get(0, 0) == 0)) {
-                throw Caution.KEEP_MASKS.needed();
+            for (int i = 0; i < replies.size(); i++) {
+                if (!(replies.get(i) instanceof Reply.Value(Matrix count)
+                        && (long) count.get(0, 0) == allRows.get(i))) {
+                    throw Caution.KEEP_MASKS.needed();
+                }
             }
             return Optional.empty();
         }

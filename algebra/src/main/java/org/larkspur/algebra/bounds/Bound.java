@@ -13,23 +13,22 @@ import org.larkspur.algebra.rows.RowOp;
 
 /**
  * The claim that in every row of a dataset, no cell of a value is NaN or larger than a limit. Sites are asked by an
- * ordinary aggregate, which the gate judges like any other: the number of rows that break it.
+ * ordinary aggregate, which the gate judges like any other: the number of rows that keep to it.
  */
 public record Bound(RowExpr value, double limit) {
-    public Fragment exceptions(DatasetName base) {
+    public Fragment count(DatasetName base) {
         RowExpr within = value.map(UnaryOp.ABS).zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(limit));
-        return new Fragment.Sums(Cohort.allOf(base), within.map(UnaryOp.NOT).fold(RowFold.MAX));
+        return new Fragment.Sums(Cohort.allOf(base), within.fold(RowFold.MIN));
     }
 
-    /** The bound whose {@link #exceptions} the fragment counts, if it does. */
+    /** The bound of which the fragment is the {@link #count}, if it is one. */
     public static Optional<Bound> countedBy(Fragment fragment) {
         if (!(fragment instanceof Fragment.Sums(Cohort cohort, RowExpr counted))
                 || !cohort.filters().isEmpty()
-                || !counted.op().equals(new RowOp.Fold(RowFold.MAX))
-                || !counted.input(0).op().equals(new RowOp.Unary(UnaryOp.NOT))) {
+                || !counted.op().equals(new RowOp.Fold(RowFold.MIN))) {
             return Optional.empty();
         }
-        RowExpr within = counted.input(0).input(0);
+        RowExpr within = counted.input(0);
         return within.op().equals(new RowOp.Binary(BinaryOp.LESS_OR_EQUAL))
                         && within.input(0).op().equals(new RowOp.Unary(UnaryOp.ABS))
                         && within.input(1).op() instanceof RowOp.Constant(Matrix limit)

@@ -61,6 +61,12 @@ public final class ReleaseGate {
         return certificate.contributing(column) != Certificate.IN_DOUBT;
     }
 
+    /** Judges a count that takes in every one of the site's rows. */
+    public void everyRow(int cell, long count) {
+        refuse(rules.few(count) ? Optional.of(Refusal.FEW_ROWS_IN_CELL) : Optional.empty());
+        admit(cell, (double) count, count);
+    }
+
     public void extreme(int cell, ExtremeEvidence evidence) {
         refuse(rules.judgeExtreme(evidence.sharing()));
         admit(cell, evidence.value(), evidence.sharing());

@@ -11,13 +11,12 @@ import org.larkspur.algebra.bounds.Interval;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.site.gate.CellEvidence;
 import org.larkspur.site.gate.ReleaseGate;
 import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.store.ColumnStatistics;
 
 /**
- * Shows from the ranges of a site's columns that no row breaks a {@link Bound}. The count of its exceptions is then zero,
+ * Shows from the ranges of a site's columns that no row breaks a {@link Bound}. Its count is then all the rows,
  * as a pass would have found, so the ranges save a pass and tell nobody anything.
  */
 final class BoundProof {
@@ -35,15 +34,11 @@ final class BoundProof {
 
     /** Empty if the fragment needs a pass. */
     static Optional<Verdict> settle(Request request, Fragment fragment) {
-        return Bound.countedBy(fragment)
-                .filter(_ -> !request.rules()
-                        .few(request.table(fragment.cohort().base()).rows()))
-                .filter(bound -> holds(request, bound))
-                .map(_ -> {
-                    ReleaseGate gate = new ReleaseGate(request.rules(), 1, 1, Optional.empty());
-                    gate.sum(0, new CellEvidence(request.rules().threshold()));
-                    return gate.verdict();
-                });
+        return Bound.countedBy(fragment).filter(bound -> holds(request, bound)).map(_ -> {
+            ReleaseGate gate = new ReleaseGate(request.rules(), 1, 1, Optional.empty());
+            gate.everyRow(0, request.table(fragment.cohort().base()).rows());
+            return gate.verdict();
+        });
     }
 
     private static boolean holds(Request request, Bound bound) {

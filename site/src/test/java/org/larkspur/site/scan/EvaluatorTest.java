@@ -95,13 +95,15 @@ class EvaluatorTest {
     @Test
     void aBoundThatFollowsFromTheColumnsRangesNeedsNoPass() {
         RowExpr odds = complete.times(weights(complete.cols(), 1)).map(UnaryOp.EXP);
-        lender.assertAnswers(new Bound(odds.zip(BinaryOp.MULTIPLY, labels), Double.MAX_VALUE).exceptions(LOANS));
-        lender.assertAnswers(new Bound(zip(complete, BinaryOp.DIVIDE, 3), 10).exceptions(LOANS));
+        lender.assertAnswers(new Bound(odds.zip(BinaryOp.MULTIPLY, labels), Double.MAX_VALUE).count(LOANS));
+        lender.assertAnswers(new Bound(zip(complete, BinaryOp.DIVIDE, 3), 10).count(LOANS));
+        assertThat(((Cleared) lender.ask(new Bound(labels, 1).count(LOANS))).minRows())
+                .hasValue(ROWS);
         assertThat(lender.evaluator().gauges().scannedBytes()).isZero();
 
-        lender.assertAnswers(new Bound(loans, Double.MAX_VALUE).exceptions(LOANS));
-        lender.assertAnswers(new Bound(odds.map(UnaryOp.LOG).map(UnaryOp.LOG), 1e9).exceptions(LOANS));
-        lender.assertAnswers(new Bound(complete, 3).exceptions(LOANS));
+        lender.assertAnswers(new Bound(loans, Double.MAX_VALUE).count(LOANS));
+        lender.assertAnswers(new Bound(odds.map(UnaryOp.LOG).map(UnaryOp.LOG), 1e9).count(LOANS));
+        lender.assertAnswers(new Bound(complete, 3).count(LOANS));
     }
 
     private Matrix weights(int rows, int cols) {
