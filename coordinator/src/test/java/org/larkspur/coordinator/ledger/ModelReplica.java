@@ -1,0 +1,135 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Raft in its plainest form, under the real {@link Probation} and {@link Mark}, which it consults where {@link PeerRpc}
+ * does. Ratis keeps its own threads and clocks, so no seed could replay it.
+ */
+final class ModelReplica {
+    /** An entry is the term that wrote it and a number that no other has. */
+    record Logged(long term, int number) {}
+
+    record Disk(long term, int votedFor, List<Logged> log) {
+        static final Disk EMPTY = new Disk(0, -1, List.of());
+
+        Position position() {
+            return new Position(
+                    term,
+                    log.isEmpty()
+                            ? TermIndex.INITIAL_VALUE
+                            : TermIndex.valueOf(log.getLast().term(), log.size() - 1));
+        }
+    }
+
+    final int id;
+    final Path markFolder;
+    final long[] witnessed = new long[3];
+    Disk disk = Disk.EMPTY;
+    Mark mark;
+    Probation probation;
+    boolean standing;
+    boolean leading;
+
+    ModelReplica(int id, Path markFolder) {
+        this.id = id;
+        this.markFolder = markFolder;
+    }
+
+    boolean isUp() {
+        return mark != null;
+    }
+
+    void start() throws IOException {
+        mark = new Mark(markFolder);
+        probation = new Probation(mark);
+        probation.watch(() -> disk.position());
+    }
+
+    void crash() throws IOException {
+        if (isUp()) {
+            mark.close();
+        }
+        mark = null;
+        standing = false;
+        leading = false;
+    }
+
+    boolean stand() throws IOException {
+        if (leading) {
+            return false;
+        }
+        if (!mayVoteIn(disk.term() + 1)) {
+            // It is refused its own vote, and told the term as any candidate would be.
+            learn(termToTell());
+            return false;
+        }
+        write(new Disk(disk.term() + 1, id, disk.log()));
+        standing = true;
+        return true;
+    }
+
+    boolean vote(int candidate, Position of) throws IOException {
+        if (!mayVoteIn(of.raftTerm())) {
+            return false;
+        }
+        learn(of.raftTerm());
+        boolean grants = of.raftTerm() == disk.term()
+                && (disk.votedFor() < 0 || disk.votedFor() == candidate)
+                && of.hasLogAsLateAs(disk.position());
+        if (grants) {
+            write(new Disk(disk.term(), candidate, disk.log()));
+        }
+        return grants;
+    }
+
+    /** @param entries the start of the leader's log */
+    boolean append(long term, List<Logged> entries) throws IOException {
+        if (!probation.hasFloor() || term < probation.leastRaftTerm() || term < disk.term()) {
+            return false;
+        }
+        learn(term);
+        standing = false;
+        if (entries.size() > disk.log().size()
+                || !disk.log().subList(0, entries.size()).equals(entries)) {
+            write(new Disk(term, disk.votedFor(), entries));
+        }
+        return true;
+    }
+
+    void propose(int number) throws IOException {
+        write(new Disk(
+                disk.term(),
+                disk.votedFor(),
+                Stream.concat(disk.log().stream(), Stream.of(new Logged(disk.term(), number)))
+                        .toList()));
+    }
+
+    void learn(long term) throws IOException {
+        if (term > disk.term()) {
+            standing = false;
+            leading = false;
+            write(new Disk(term, -1, disk.log()));
+        }
+    }
+
+    /** What a refusal tells the sender. */
+    long termToTell() throws IOException {
+        return probation.hasFloor() ? Math.max(disk.term(), probation.leastRaftTerm()) : 0;
+    }
+
+    private boolean mayVoteIn(long term) {
+        return probation.mayVote(
+                RequestVoteRequestProto.newBuilder().setCandidateTerm(term).build());
+    }
+
+    private void write(Disk next) throws IOException {
+        disk = next;
+        probation.keepMark();
+    }
+}

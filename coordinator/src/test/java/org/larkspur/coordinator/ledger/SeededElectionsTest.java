@@ -1,0 +1,227 @@
+package org.larkspur.coordinator.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.larkspur.coordinator.ledger.ModelReplica.Disk;
+import org.larkspur.coordinator.ledger.ModelReplica.Logged;
+
+/** Messages come late, twice or never, and coordinators return with less than they had. No leader lacks a result. */
+class SeededElectionsTest {
+    private static final int EVENTS = 1500;
+
+    private interface Message {
+        void arrive() throws IOException;
+    }
+
+    private record Backup(Disk disk, byte[] mark, long edition) {}
+
+    private final List<ModelReplica> nodes = new ArrayList<>();
+    private final List<Message> inFlight = new ArrayList<>();
+    private final Map<ModelReplica, Backup> backups = new HashMap<>();
+    private final Map<Long, ModelReplica> leaders = new HashMap<>();
+
+    /** Each with the term in which it was acknowledged. */
+    private final Map<Logged, Long> acknowledged = new HashMap<>();
+
+    /** Those that have not caught up since their first start, or their last loss. */
+    private final Set<ModelReplica> behind = new HashSet<>();
+
+    private Random random;
+
+    private int proposals;
+
+    static IntStream seeds() {
+        String[] ends = System.getProperty("seeds", "1-12").split("-", -1);
+        return IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void noLeaderLacksWhatWasAcknowledged(int seed, @TempDir Path folder) throws IOException {
+        random = new Random(seed);
+        for (int id = 0; id < 3; id++) {
+            nodes.add(new ModelReplica(id, folder.resolve("mark-" + id)));
+            nodes.getLast().start();
+            behind.add(nodes.getLast());
+        }
+        for (int event = 0; event < EVENTS; event++) {
+            happen(nodes.get(random.nextInt(3)), true);
+        }
+
+        int before = acknowledged.size();
+        for (int event = 0; event < 20 * EVENTS && (acknowledged.size() == before || !isMended()); event++) {
+            happen(nodes.get(random.nextInt(3)), false);
+        }
+        assertThat(acknowledged).as("results, once the faults have ended").hasSizeGreaterThan(before);
+        assertThat(isMended()).as("the last loss has been made good").isTrue();
+        for (ModelReplica node : nodes) {
+            node.crash();
+        }
+    }
+
+    private void happen(ModelReplica node, boolean withFaults) throws IOException {
+        int draw = random.nextInt(100);
+        if (draw < 50) {
+            deliver(withFaults);
+        } else if (!node.isUp()) {
+            if (draw < 60) {
+                node.start();
+            }
+        } else if (draw < 62) {
+            visitPeers(node);
+        } else if (draw < 66 && node.stand()) {
+            canvass(node);
+        } else if (draw < 92 && node.leading) {
+            replicate(node);
+        } else if (draw >= 94 && withFaults) {
+            harm(node);
+        }
+    }
+
+    private void deliver(boolean withFaults) throws IOException {
+        if (!inFlight.isEmpty()) {
+            int index = random.nextInt(inFlight.size());
+            int fate = withFaults ? random.nextInt(10) : 2;
+            Message message = fate == 0 ? inFlight.get(index) : inFlight.remove(index);
+            if (fate != 1) {
+                message.arrive();
+            }
+        }
+    }
+
+    private void visitPeers(ModelReplica node) throws IOException {
+        List<Word> words = new ArrayList<>();
+        for (ModelReplica peer : peersOf(node)) {
+            if (peer.isUp() && random.nextInt(4) > 0) {
+                words.add(peer.probation.word(peer.witnessed[node.id]));
+                node.witnessed[peer.id] =
+                        Math.max(node.witnessed[peer.id], words.getLast().edition());
+            }
+        }
+        try {
+            if (!node.probation.hasFloor()) {
+                node.probation.hear(words, 2);
+            }
+        } catch (IOException tooFew) {
+            assertThat(words).hasSizeLessThan(2);
+        }
+    }
+
+    private void canvass(ModelReplica node) {
+        Position position = node.disk.position();
+        for (ModelReplica peer : peersOf(node)) {
+            send(peer, () -> {
+                boolean granted = peer.vote(node.id, position);
+                long term = peer.termToTell();
+                reply(node, () -> {
+                    node.learn(term);
+                    if (granted && node.standing && node.disk.term() == position.raftTerm()) {
+                        elect(node);
+                    }
+                });
+            });
+        }
+    }
+
+    private void elect(ModelReplica node) {
+        long term = node.disk.term();
+        assertThat(leaders.put(term, node))
+                .as("another leader of term %d", term)
+                .isNull();
+        assertThat(node.disk.log())
+                .as("the log of the leader of term %d", term)
+                .containsAll(acknowledged.keySet().stream()
+                        .filter(entry -> acknowledged.get(entry) < term)
+                        .toList());
+        node.standing = false;
+        node.leading = true;
+    }
+
+    private void replicate(ModelReplica node) throws IOException {
+        if (random.nextInt(3) == 0) {
+            node.propose(proposals++);
+        }
+        long term = node.disk.term();
+        List<Logged> entries =
+                node.disk.log().subList(0, Math.max(0, node.disk.log().size() - random.nextInt(3)));
+        ModelReplica peer = peersOf(node).get(random.nextInt(2));
+        send(peer, () -> {
+            boolean stored = peer.append(term, entries);
+            long told = peer.termToTell();
+            reply(node, () -> {
+                node.learn(told);
+                if (stored
+                        && node.leading
+                        && node.disk.term() == term
+                        && !entries.isEmpty()
+                        && entries.getLast().term() == term) {
+                    entries.forEach(entry -> acknowledged.putIfAbsent(entry, term));
+                }
+            });
+        });
+    }
+
+    /** One loses its disk only when all have caught up. A whole machine goes back only to a day that both peers know to be past. */
+    private void harm(ModelReplica node) throws IOException {
+        Path mark = node.markFolder.resolve("ledger.mark");
+        Backup backup = backups.get(node);
+        int harm = random.nextInt(6);
+        if (harm == 0 || backup == null) {
+            backups.put(node, new Backup(node.disk, Files.readAllBytes(mark), node.mark.edition()));
+            return;
+        }
+        boolean mayLose = isMended();
+        node.crash();
+        if (harm == 1 || !mayLose) {
+            return;
+        }
+        behind.add(node);
+        node.disk = harm == 2 ? Disk.EMPTY : backup.disk();
+        if (harm == 4) {
+            Files.delete(mark);
+        } else if (harm == 5 && peersOf(node).stream().allMatch(peer -> peer.witnessed[node.id] > backup.edition())) {
+            Files.write(mark, backup.mark());
+        }
+    }
+
+    private boolean isMended() {
+        behind.removeIf(node -> node.isUp() && node.probation.isOver());
+        return behind.isEmpty();
+    }
+
+    private void send(ModelReplica to, Message message) {
+        inFlight.add(() -> {
+            if (to.isUp()) {
+                message.arrive();
+            }
+        });
+    }
+
+    /** It comes on the caller's connection, which does not outlive the caller. */
+    private void reply(ModelReplica to, Message message) {
+        Probation life = to.probation;
+        send(to, () -> {
+            if (to.probation == life && life.hasFloor()) {
+                message.arrive();
+            }
+        });
+    }
+
+    private List<ModelReplica> peersOf(ModelReplica node) {
+        return nodes.stream().filter(peer -> peer != node).toList();
+    }
+}
