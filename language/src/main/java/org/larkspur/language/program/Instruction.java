@@ -52,7 +52,7 @@ public sealed interface Instruction {
      *
      * @param id among all the program's branches
      * @param end where the statement ends
-     * @param loop the innermost {@code while} that it tests or lies in
+     * @param loop the loop that it tests or guards, or else the innermost {@code while} that it lies in
      */
     record Branch(int id, int otherwise, int end, Role role, Optional<Loop> loop) implements Instruction {}
 

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.larkspur.language.syntax.Expr;
 import org.larkspur.language.syntax.Statement;
@@ -24,6 +25,23 @@ final class Roles {
             return Instruction.Role.ENDS_LOOP_IF_TRUE;
         }
         return endsLoop(choice.otherwise(), tested) ? Instruction.Role.ENDS_LOOP_IF_FALSE : Instruction.Role.CHOOSES;
+    }
+
+    /**
+     * The {@code if} that is all of a {@code for}, and tests what its own arm changes. Once false it stays false, so the
+     * loop is a {@code while} with a limit, and will hardly run as long as its range.
+     */
+    static Optional<Statement.If> guardOf(Statement.For loop) {
+        if (loop.body().size() != 1 || !(loop.body().getFirst() instanceof Statement.If guard)) {
+            return Optional.empty();
+        }
+        Set<String> tested = variablesIn(guard.condition());
+        boolean changed = guard.then().stream()
+                .anyMatch(statement -> statement instanceof Statement.Assignment assignment
+                        && assignment.targets().stream().anyMatch(tested::contains));
+        return changed && guard.otherwise().isEmpty() && !stops(guard.then()) && !tested.contains(loop.variable())
+                ? Optional.of(guard)
+                : Optional.empty();
     }
 
     /** Whether the body has something like {@code step = step / 2}. */

@@ -82,6 +82,10 @@ final class RoutineCompiler {
     }
 
     private void choice(Statement.If choice) {
+        choice(choice, Roles.of(choice, testedByWhile), innermostWhile);
+    }
+
+    private void choice(Statement.If choice, Instruction.Role role, Optional<Instruction.Loop> loop) {
         int line = choice.condition().line();
         expression(choice.condition());
         int branch = assembly.reserve(line);
@@ -89,9 +93,7 @@ final class RoutineCompiler {
         int skip = assembly.reserve(line);
         block(choice.otherwise());
         assembly.fill(skip, new Instruction.Jump(assembly.here()));
-        Instruction.Role role = Roles.of(choice, testedByWhile);
-        assembly.fill(
-                branch, new Instruction.Branch(scope.newBranch(), skip + 1, assembly.here(), role, innermostWhile));
+        assembly.fill(branch, new Instruction.Branch(scope.newBranch(), skip + 1, assembly.here(), role, loop));
     }
 
     private void whileLoop(Statement.While loop) {
@@ -125,7 +127,10 @@ final class RoutineCompiler {
             assign(done.name(), Expr.Application.of("+", line, done, new Expr.Literal(1L, line)));
             boolean outer = inParfor;
             inParfor |= loop.parallel();
-            block(loop.body());
+            Roles.guardOf(loop)
+                    .ifPresentOrElse(
+                            guard -> choice(guard, Instruction.Role.ENDS_LOOP_IF_FALSE, Optional.of(self)),
+                            () -> block(loop.body()));
             inParfor = outer;
         });
     }
