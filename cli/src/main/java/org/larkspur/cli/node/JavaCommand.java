@@ -69,6 +69,10 @@ public final class JavaCommand {
         flags.add("-XX:CICompilerCount=2");
         flags.addAll(heap <= SMALL_HEAP ? List.of("-XX:+UseSerialGC", "-Xms192m", "-Xmn96m") : List.of("-XX:+UseG1GC"));
         flags.addAll(INLINE_SLICES);
+        // A scan empties the address cache, which all that runs beside it must then refill page by page.
+        if (Files.isReadable(HUGE_PAGES) && !Files.readString(HUGE_PAGES).contains("[never]")) {
+            flags.add("-XX:+UseTransparentHugePages");
+        }
         flags.addAll(operatorFlags("LARKSPUR_SITE_JAVA_OPTIONS"));
         return flags;
     }
@@ -79,6 +83,8 @@ public final class JavaCommand {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         List<String> flags = nodeFlags();
         flags.addAll(List.of("-XX:+UseG1GC", "-Xms512m", "-Xmx" + Math.clamp(memory / 4 / MIB, 1024, 16_384) + "m"));
+        // Left alone, the young space grows to gigabytes in a burst, and every new page must be fetched and cleared.
+        flags.add("-XX:MaxNewSize=384m");
         flags.addAll(operatorFlags("LARKSPUR_COORDINATOR_JAVA_OPTIONS"));
         return command(flags, "coordinator", "org.larkspur.coordinator.CoordinatorMain", file);
     }
@@ -98,13 +104,9 @@ public final class JavaCommand {
                 file);
     }
 
-    private static List<String> nodeFlags() throws IOException {
+    private static List<String> nodeFlags() {
         List<String> flags = new ArrayList<>(NODE);
         flags.addAll(INLINE_LESS);
-        // A scan empties the address cache, which all that runs beside it must then refill page by page.
-        if (Files.isReadable(HUGE_PAGES) && !Files.readString(HUGE_PAGES).contains("[never]")) {
-            flags.add("-XX:+UseTransparentHugePages");
-        }
         return flags;
     }
 
