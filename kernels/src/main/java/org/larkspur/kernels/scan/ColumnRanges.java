@@ -43,15 +43,18 @@ public final class ColumnRanges {
         DoubleVector high = DoubleVector.fromArray(SPECIES, greatest, col);
         DoubleVector none = DoubleVector.fromArray(SPECIES, zeros, col);
         DoubleVector small = DoubleVector.fromArray(SPECIES, faint, col);
+        // Comparing takes a third of the instructions of min and max, but passes over NaN, which is therefore noted apart.
+        DoubleVector missing = zero;
         for (int i = 0; i < count; i++) {
             DoubleVector x = Lanes.load(panel.cells(), panel.offsetOf(rows[i]), col);
-            low = low.min(x);
-            high = high.max(x);
+            low = low.blend(x, x.lt(low));
+            high = high.blend(x, high.lt(x));
+            missing = x.blend(missing, x.eq(x));
             none = none.add(zero.blend(one, x.eq(zero)));
             small = small.add(zero.blend(one, x.abs().lt(floor)));
         }
-        low.intoArray(least, col);
-        high.intoArray(greatest, col);
+        low.add(missing).intoArray(least, col);
+        high.add(missing).intoArray(greatest, col);
         none.intoArray(zeros, col);
         small.intoArray(faint, col);
     }
