@@ -30,7 +30,7 @@ public final class SourceFiles {
             }
         }
         if (datasets.isEmpty()) {
-            throw new ImportException("there is no .parquet or .csv file in it").in(folder);
+            throw new ImportException("there is no .parquet or .csv file in it, such as <dataset>.parquet").in(folder);
         }
         return datasets;
     }
