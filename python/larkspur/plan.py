@@ -11,11 +11,12 @@ class Plan:
     estimate: dict[str, float]
     operators: list[dict[str, Any]]
     choices: list[dict[str, Any]]
+    warnings: list[str]
     text: str
 
     @staticmethod
     def from_reply(reply: dict[str, Any]) -> "Plan":
-        return Plan(reply["estimate"], reply["operators"], reply["choices"], reply["text"])
+        return Plan(reply["estimate"], reply["operators"], reply["choices"], reply["warnings"], reply["text"])
 
     def __repr__(self) -> str:
         return self.text

@@ -384,7 +384,7 @@ components:
 
     Plan:
       type: object
-      required: [estimate, operators, choices, text]
+      required: [estimate, operators, choices, warnings, text]
       additionalProperties: false
       properties:
         estimate: {$ref: "#/components/schemas/Estimate"}
@@ -420,6 +420,10 @@ components:
                     name: {type: string}
                     chosen: {type: boolean}
                     estimate: {$ref: "#/components/schemas/Estimate"}
+        warnings:
+          type: array
+          description: One for each forced alternative that cannot apply.
+          items: {type: string}
         text: {type: string, description: The same plan for a terminal.}
 
     Estimate:
