@@ -1,17 +1,14 @@
 """Times the planner's choice against every forced alternative. The choice should be within 1.25 times the best."""
 
-import argparse
 import math
 import statistics
 import sys
-import tempfile
 from collections import deque
 from itertools import count
-from pathlib import Path
 
 from ..harness.api import Api
 from ..harness.cluster import running_cluster
-from ..harness.data import LoanData
+from ..harness.measurement import loans_and_scratch, measurement_parser
 from .pairs import PAIRS, Pair
 
 TARGET = 1.25
@@ -59,19 +56,15 @@ def choices(api: Api, pair: Pair) -> str:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python3 -m verification.plans", description=__doc__)
-    parser.add_argument("--rows", type=int, default=2_100_000)
-    parser.add_argument("--seed", type=int, default=1)
+    parser = measurement_parser("plans", __doc__)
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--data", type=Path, metavar="FOLDER", help="keep the data there, and reuse it")
     options = parser.parse_args()
 
     ratios, leads = [], {}
     print("| Links | Script | Explained | Chosen, s | Forced, s | Chosen / best |\n|---|---|---|---|---|---|")
-    with tempfile.TemporaryDirectory(prefix="larkspur-plans-") as scratch:
-        data = LoanData.generate(options.data or Path(scratch, "data"), options.rows, options.seed)
+    with loans_and_scratch(options) as (data, scratch):
         for links, pairs in PAIRS.items():
-            with running_cluster(Path(scratch, "run"), data.sites, **vars(links)) as cluster, cluster.analyst() as api:
+            with running_cluster(scratch / "run", data.sites, **vars(links)) as cluster, cluster.analyst() as api:
                 for pair in pairs:
                     forced = median_seconds(api, pair, options.repeats)
                     chosen = forced.pop(CHOSEN)
