@@ -87,6 +87,9 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0040](0040-what-ratis-needed.md) Ratis keeps the log and the elections, but not the wire
 - [0041](0041-what-the-ledger-keeps.md) What the ledger keeps, and whom to believe
 - [0074](0074-a-disk-that-was-once-full.md) A disk that was once full
+- [0106](0106-rot-under-a-running-site.md) No result rests on a block that has rotted
+- [0107](0107-witnesses-and-mending.md) A machine that is restored whole, and a result that rots
+- [0109](0109-checkpoints.md) Long chains are replayed in stages
 
 ## Checking the promises
 

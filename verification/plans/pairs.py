@@ -10,7 +10,6 @@ y = removeEmpty(target = read($Y), margin = "rows", select = inside)
 n = nrow(X); w = matrix(0.01, rows = ncol(X), cols = 1)
 """
 _LINEAR = "for (i in 1:$iterations) { w = w - $step * t(X) %*% (X %*% w - y) / n }"
-_LOGISTIC = "for (i in 1:$iterations) { w = w - $step * t(X) %*% (1 / (1 + exp(-(X %*% w))) - y) / n }"
 _CARRIED = """memory = y
 for (i in 1:$iterations) { memory = 0.9 * memory + tanh(X %*% w - memory); w = w - $step * t(X) %*% memory / n }"""
 _SCORED = """score = X %*% w
