@@ -43,7 +43,8 @@ public final class ColumnRanges {
         DoubleVector high = DoubleVector.fromArray(SPECIES, greatest, col);
         DoubleVector none = DoubleVector.fromArray(SPECIES, zeros, col);
         DoubleVector small = DoubleVector.fromArray(SPECIES, faint, col);
-        // Comparing takes a third of the instructions of min and max, but passes over NaN, which is therefore noted apart.
+        // Comparing takes a third of the instructions of min and max, but passes over NaN, which is therefore noted
+        // apart.
         DoubleVector missing = zero;
         for (int i = 0; i < count; i++) {
             DoubleVector x = Lanes.load(panel.cells(), panel.offsetOf(rows[i]), col);
