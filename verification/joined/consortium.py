@@ -55,6 +55,7 @@ def joined_cluster(folder: Path, **options):
     write_csv(data / "phones" / "strangers.csv", np.append(keys[:-1], keys[-1] + 1), U)
     write_csv(data / "phones" / "short.csv", keys[1:], U[1:])
     write_csv(data / "phones" / "long.csv", np.append(keys, keys[-1] + 1), np.vstack([U, U[:1]]))
+    write_csv(data / "phones" / "twice.csv", np.append(keys[:-1], keys[0]), U)
     # As many rows as the partners have, but two lenders hold the same key and none the last.
     write_csv(data / "north" / "doubled.csv", keys[:2000], DENSE[:2000])
     write_csv(data / "south" / "doubled.csv", keys[1999:-1], DENSE[2000:])

@@ -118,6 +118,8 @@ def test_a_rare_pair_among_the_lenders_columns_does_not_stop_cg(joined):
         ('t(X[, 1:6]) %*% read("strangers")', "KEY_MISMATCH"),
         ('t(X[, 1:6]) %*% read("short")', "KEY_MISMATCH"),
         ('t(X[, 1:6]) %*% read("long")', "KEY_MISMATCH"),
+        ('t(X[, 1:6]) %*% read("twice")', "KEY_MISMATCH"),
+        ('colSums(read("twice"))', "KEY_MISMATCH"),
         ('t(read("doubled")) %*% Z', "KEY_MISMATCH"),
         ('t(read("shuffled")) %*% Z', "KEY_MISMATCH"),
         ("t(X[, 1:2]) %*% log(U)", "NUMERICALLY_UNSTABLE"),

@@ -7,6 +7,9 @@ package org.larkspur.algebra.catalog;
 public record KeyDigest(long high, long low) {
     public static final KeyDigest EMPTY = new KeyDigest(0, 0);
 
+    /** Stands for keys of which two are the same. Rows with such keys have no one order. */
+    public static final KeyDigest AMBIGUOUS = new KeyDigest(-1, -1);
+
     public KeyDigest plus(KeyDigest other) {
         long sum = low + other.low;
         return new KeyDigest(high + other.high + (Long.compareUnsigned(sum, low) < 0 ? 1 : 0), sum);

@@ -51,6 +51,10 @@ public enum Refusal implements Answer {
             ErrorCode.KEY_MISMATCH,
             "the datasets do not have the same keys",
             "Ask the site's owner to publish them for the same borrowers."),
+    DUPLICATE_KEY(
+            ErrorCode.KEY_MISMATCH,
+            "two rows of a dataset have the same key",
+            "Ask the site's owner to publish it with one row for each borrower."),
     NOT_ADMITTED(
             ErrorCode.POLICY_DENIED,
             "the site's policy does not admit this analyst, dataset or script",

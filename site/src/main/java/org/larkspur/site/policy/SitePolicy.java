@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DatasetName;
@@ -55,8 +56,10 @@ public record SitePolicy(
     public Optional<Refusal> objectionTo(Holding holding) {
         if (!admits(holding.dataset())) {
             return Optional.of(Refusal.NOT_ADMITTED);
+        } else if (holding.rows() < threshold) {
+            return Optional.of(Refusal.SMALL_DATASET);
         }
-        return holding.rows() < threshold ? Optional.of(Refusal.SMALL_DATASET) : Optional.empty();
+        return holding.keys().equals(KeyDigest.AMBIGUOUS) ? Optional.of(Refusal.DUPLICATE_KEY) : Optional.empty();
     }
 
     public boolean exchangesWith(SiteId peer) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.disk.Durable;
 import org.larkspur.site.source.ImportException;
@@ -27,7 +28,7 @@ final class Intake {
         this.keySecret = keySecret;
     }
 
-    /** For a folder that stays where it is. */
+    /** For a folder that stays where it is. A dataset with a duplicate key is taken in, so that the site can start. */
     List<Part> inPlace(Path folder) throws IOException, ImportException {
         return read(SourceFiles.in(folder).entrySet().stream()
                 .map(file -> new Origin(file.getKey(), file.getValue().toString(), file.getValue()))
@@ -40,7 +41,13 @@ final class Intake {
         for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
             origins.add(new Origin(file.getKey(), archive.retain(file.getValue()), file.getValue()));
         }
-        return read(origins);
+        List<Part> parts = read(origins);
+        for (int i = 0; i < parts.size(); i++) {
+            if (hasDuplicateKey(parts.get(i))) {
+                throw duplicateKey().in(origins.get(i).shownAs());
+            }
+        }
+        return parts;
     }
 
     List<Part> fromMemory(Map<DatasetName, RowSource> datasets) throws IOException, ImportException {
@@ -51,6 +58,9 @@ final class Intake {
                 parts.add(shelve(
                         draft,
                         new Part(dataset.getKey(), TableWriter.write(dataset.getValue(), draft, keySecret), "")));
+                if (hasDuplicateKey(parts.getLast())) {
+                    throw duplicateKey();
+                }
             } catch (ImportException e) {
                 throw e.in(dataset.getKey());
             }
@@ -94,6 +104,14 @@ final class Intake {
         Durable.copy(draft.fingerprints(), archive.fingerprints(part.table()));
         shelf.shelve(draft, part.table());
         return part;
+    }
+
+    private boolean hasDuplicateKey(Part part) {
+        return shelf.find(part.table()).orElseThrow().footer().keys().equals(KeyDigest.AMBIGUOUS);
+    }
+
+    private static ImportException duplicateKey() {
+        return new ImportException("column 'key' has a duplicate: two rows have the same key (KEY_MISMATCH)");
     }
 
     private Draft draftOf(DatasetName dataset) throws IOException {

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SortedRows;
@@ -41,6 +42,7 @@ final class TableWriter implements RowSource.Sink {
     private int filled;
     private long rows;
     private long lastKey;
+    private boolean duplicate;
 
     private static final class OutOfOrder extends RuntimeException {
         OutOfOrder() {
@@ -85,9 +87,7 @@ final class TableWriter implements RowSource.Sink {
 
     @Override
     public void accept(long key, double[] row, int from) throws IOException, ImportException {
-        if (rows > 0 && key == lastKey) {
-            throw new ImportException("column 'key' has a duplicate: two rows have the same key");
-        }
+        duplicate |= rows > 0 && key == lastKey;
         if (rows > 0 && key < lastKey) {
             throw new OutOfOrder();
         }
@@ -135,8 +135,15 @@ final class TableWriter implements RowSource.Sink {
         List<ColumnStatistics> statistics =
                 tallies.stream().map(ColumnTally::statistics).toList();
         int[] blocks = checksums.build().toArray();
-        Footer footer =
-                new Footer(id, columns, rows, keyTally.mean(), keyTally.digest(), secretMark, statistics, blocks);
+        Footer footer = new Footer(
+                id,
+                columns,
+                rows,
+                keyTally.mean(),
+                duplicate ? KeyDigest.AMBIGUOUS : keyTally.digest(),
+                secretMark,
+                statistics,
+                blocks);
         writeFully(table, footer.encode());
         return id;
     }
