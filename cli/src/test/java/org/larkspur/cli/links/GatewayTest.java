@@ -179,6 +179,22 @@ class GatewayTest {
     }
 
     @Test
+    void aKeptValueDoesNotOutliveTheAdmissionOfItsDataset() throws Exception {
+        DatasetName twin = new DatasetName("twin");
+        site.publish(twin, 1);
+        world.lender2.publish(twin, 1);
+        Federation job = world.open("job", LOANS);
+        Cohort sameRows = Cohort.allOf(twin);
+        Work keep = new Work(List.of(new Fragment.Sums(sameRows, CARRIED.kept())), Set.of(CARRIED.lineage()));
+        Work recall = new Work(List.of(new Fragment.Sums(sameRows, CARRIED.recalled())), Set.of(CARRIED.lineage()));
+        world.ask(job, keep);
+        assertThat(world.ask(job, recall)).containsExactly(SUM, SUM);
+
+        new SitePolicy(50, Set.of("*"), Set.of("twin"), Set.of("*"), Set.of()).write(site.policyFile());
+        assertThat(world.ask(job, recall)).containsExactly(Refusal.NOT_ADMITTED, SUM);
+    }
+
+    @Test
     void forgedStepsGetACodeAndNothingElse() throws Exception {
         Wire.Step step = Wire.Step.newBuilder()
                 .setTerm(1)

@@ -160,13 +160,16 @@ final class Attempts {
         if (!lease.subject().map(policy.approvals()::admit).orElse(true)) {
             return new Refused<>(Refusal.NOT_ADMITTED);
         }
-        for (DatasetName dataset : request.datasets()) {
+        for (DatasetName dataset : lease.reading(request.datasets())) {
             Table table = lease.snapshot().tables().get(dataset);
             Optional<Refusal> objection = table == null ? Optional.empty() : terms.objectionTo(table.holding());
             if (objection.isPresent()) {
                 return new Refused<>(objection.get());
             }
         }
+        lease.noteRead(request.datasets().stream()
+                .filter(lease.snapshot().tables()::containsKey)
+                .toList());
         lease.renew(clock.nanos());
         Lease.Question question = new Lease.Question(purpose.stamp().step(), terms.threshold(), request.lineages());
         Optional<CompletableFuture<List<Verdict>>> known = lease.verdictsOn(question);

@@ -1,10 +1,13 @@
 package org.larkspur.site.gateway;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.store.Pin;
@@ -22,6 +25,7 @@ final class Lease {
     private final Pin pin;
     private final Quota memory;
     private Optional<Evaluation> last = Optional.empty();
+    private final Set<DatasetName> read = new HashSet<>();
     private long renewedAt;
     private boolean lapsed;
     private volatile boolean unverified;
@@ -62,6 +66,17 @@ final class Lease {
 
     boolean hasEnded() {
         return ended;
+    }
+
+    /** All that the attempt has read, with these. A value that it recalls names no dataset, yet came from one of them. */
+    Set<DatasetName> reading(Set<DatasetName> datasets) {
+        Set<DatasetName> all = new HashSet<>(read);
+        all.addAll(datasets);
+        return all;
+    }
+
+    void noteRead(List<DatasetName> datasets) {
+        read.addAll(datasets);
     }
 
     void renew(long now) {
