@@ -6,6 +6,7 @@ import java.util.Map;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.site.gate.FilterEvidence;
 import org.larkspur.site.gate.Rules;
@@ -28,6 +29,9 @@ record InnerFilter(RowExpr vector, boolean condition) {
             when function == BinaryOp.MULTIPLY || function == BinaryOp.DIVIDE -> node.inputs();
             case RowOp.Binary(BinaryOp function)
             when function == BinaryOp.POWER && logical(node.input(1)) -> List.of(node.input(1));
+            case RowOp.Fold(RowFold function)
+            when function == RowFold.PRODUCT && node.input(0).op() instanceof RowOp.Concat ->
+                node.input(0).inputs();
             case RowOp.Product _ when logical(node.input(0)) -> node.inputs();
             default -> List.of();
         };
@@ -52,6 +56,9 @@ record InnerFilter(RowExpr vector, boolean condition) {
 
     /** A computed matrix that multiplies another matrix may be a mask for each of its columns. */
     private static boolean cellByCell(RowExpr node, RowExpr vector, Map<RowExpr, ColumnView> views) {
+        if (node.op() instanceof RowOp.Fold) {
+            return false;
+        }
         RowExpr other = node.input(0) == vector ? node.input(1) : node.input(0);
         return !views.containsKey(vector)
                 && other.cols() > 1
