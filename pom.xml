@@ -222,5 +222,17 @@
         </plugins>
       </build>
     </profile>
+    <!-- Only bin/fuzz needs the fuzzer. The tests replay what it found without it. -->
+    <profile>
+      <id>fuzz</id>
+      <dependencies>
+        <dependency>
+          <groupId>com.code-intelligence</groupId>
+          <artifactId>jazzer</artifactId>
+          <version>0.30.0</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
   </profiles>
 </project>

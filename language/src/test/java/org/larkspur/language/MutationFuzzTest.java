@@ -22,7 +22,7 @@ import org.larkspur.language.machine.Script;
 class MutationFuzzTest {
     private static final int MUTANTS = Integer.getInteger("mutants", 6000);
     private static final Pattern TOKEN = Pattern.compile("\"[^\"\n]*\"|%\\*%|\\$?[\\w.]+|\\S");
-    private static final List<String> ODDITIES = List.of(
+    static final List<String> ODDITIES = List.of(
             "0",
             "1",
             "2",
@@ -41,11 +41,7 @@ class MutationFuzzTest {
 
     @Test
     void mutantsFailByNameOrAgreeWithThePooledRun() {
-        List<String> seeds = ScriptCase.all().stream()
-                .filter(each -> !each.title().startsWith("round-trips")
-                        && !each.script().contains("LIMIT_EXCEEDED"))
-                .map(each -> each.script().replaceAll("#.*", ""))
-                .toList();
+        List<String> seeds = seeds();
         List<String> words = Library.STANDARD.names().stream().sorted().toList();
         List<String> findings = new ArrayList<>();
         int completed = 0;
@@ -76,8 +72,16 @@ class MutationFuzzTest {
         }
     }
 
+    static List<String> seeds() {
+        return ScriptCase.all().stream()
+                .filter(each -> !each.title().startsWith("round-trips")
+                        && !each.script().contains("LIMIT_EXCEEDED"))
+                .map(each -> each.script().replaceAll("#.*", ""))
+                .toList();
+    }
+
     /** A mutant that the rehearsal gives up on may loop for seconds, so only the others are run. */
-    private static boolean completes(String text) {
+    static boolean completes(String text) {
         Script script;
         Progress.Finished result;
         try {
