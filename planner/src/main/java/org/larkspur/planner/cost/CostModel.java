@@ -80,6 +80,8 @@ public final class CostModel {
         private long mostRows;
         private double latency;
         private double seconds;
+        private boolean scans;
+        private boolean takesPlainAnswers;
 
         Bill(int columnsKept) {
             this.columnsKept = columnsKept;
@@ -88,7 +90,11 @@ public final class CostModel {
         void charge(Ask ask, GramDecision decision, List<Load> scan) {
             GramPlace place = ask.allows(decision.place()) ? decision.place() : GramPlace.SCAN;
             switch (ask.allows(place) ? place : GramPlace.CENTRE) {
-                case SCAN -> round.addAll(scan);
+                case SCAN -> {
+                    round.addAll(scan);
+                    scans = true;
+                    takesPlainAnswers = true;
+                }
                 case SITES -> keep(ask.atSites().orElseThrow());
                 case CENTRE -> {
                     for (Coverage need : ask.needs()) {
@@ -114,6 +120,7 @@ public final class CostModel {
             }
             tables.combined().stream().filter(need -> atCentre.add(need.key())).forEach(need -> build(need.rounded()));
             round.addAll(tables.traffic());
+            takesPlainAnswers = true;
         }
 
         private void build(Coverage table) {
@@ -156,16 +163,17 @@ public final class CostModel {
             round.clear();
         }
 
-        /** Adds the round trip that pins the versions. */
+        /** Adds the round trip that pins the versions, and the one in which sites vouch for what they read. */
         Estimate total() {
+            int formalities = takesPlainAnswers ? 2 : 1;
             double wireTime = masked.seconds(conditions::rates);
             return new Estimate(
-                    roundTrips + 1,
+                    roundTrips + formalities,
                     bytesFromSites,
                     bytesToSites,
                     passes,
-                    mostRows * columnsKept * Double.BYTES,
-                    seconds + latency + wireTime,
+                    scans ? mostRows * columnsKept * Double.BYTES : 0,
+                    seconds + formalities * latency + wireTime,
                     masked.bytes(),
                     wireTime);
         }

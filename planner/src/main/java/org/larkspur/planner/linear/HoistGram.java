@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
@@ -61,6 +62,18 @@ public final class HoistGram {
                 || forms.of(factor).filter(LinearForm::combinesColumns).isPresent();
     }
 
+    /** A loop over a dataset's columns multiplies each with some other. All such sums are cells of one table. */
+    private List<RowExpr> twoColumnsAmong(List<RowExpr> factors) {
+        ToIntFunction<RowExpr> width =
+                factor -> forms.of(factor).map(LinearForm::widthOfDataset).orElse(0);
+        List<RowExpr> columns = factors.stream()
+                .filter(factor -> width.applyAsInt(factor) > 0)
+                .sorted(Comparator.comparingInt(width).reversed())
+                .limit(2)
+                .toList();
+        return columns.size() == 2 && width.applyAsInt(columns.getFirst()) > 1 ? columns : List.of();
+    }
+
     /** A factor that is one of the columns from which the side is made. As a weight it would need a table of its own. */
     private Optional<RowExpr> columnMetBy(RowExpr side, List<RowExpr> factors) {
         LinearForm form = forms.of(side).orElseThrow();
@@ -80,7 +93,9 @@ public final class HoistGram {
                         .thenComparing(this::changes)
                         .reversed())
                 .collect(Collectors.toCollection(ArrayList::new));
-        if (sides.size() == 1 && summed.cols() == 1) {
+        if (sides.isEmpty()) {
+            sides.addAll(twoColumnsAmong(factors));
+        } else if (sides.size() == 1 && summed.cols() == 1) {
             columnMetBy(sides.getFirst(), factors).ifPresent(sides::add);
         }
         int cols = summed.cols();

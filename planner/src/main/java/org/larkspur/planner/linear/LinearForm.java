@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 
 /** A row expression as a sum of terms, with a {@link Line} for each of its columns in each. */
 record LinearForm(Map<Term, Line[]> terms, int cols) {
@@ -55,6 +56,14 @@ record LinearForm(Map<Term, Line[]> terms, int cols) {
                                 .mapToInt(lines -> lines[col].index().length)
                                 .sum()
                         > 1);
+    }
+
+    /** Zero unless it is made of one dataset's columns and nothing else. */
+    int widthOfDataset() {
+        Term term = terms.keySet().iterator().next();
+        return terms.size() == 1 && term.weights().isEmpty() && term.atom().op() instanceof RowOp.Source
+                ? term.atom().cols()
+                : 0;
     }
 
     boolean hasAtomsOf(LinearForm other) {
