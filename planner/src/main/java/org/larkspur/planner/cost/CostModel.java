@@ -22,6 +22,12 @@ public final class CostModel {
     private static final double CENTRAL_FLOPS_PER_SECOND = 3e9;
     private static final int FRAMING_BYTES = 120;
 
+    /** What any round trip costs beside the wire: the gate, the boundary log's sync, and waking each node's threads. */
+    private static final double SECONDS_OF_A_TRIP = 0.01;
+
+    /** The twins ask again, of the smallest sites at least, whatever rests on broadcast values. */
+    private static final double TRAFFIC_WITH_TWINS = 1.5;
+
     private final SiteGroups groups;
     private final Conditions conditions;
     private final Map<FederationMap, Pace> paces = new IdentityHashMap<>();
@@ -151,14 +157,15 @@ public final class CostModel {
                             reading,
                             load.columnsRead() * pace.secondsPerColumn() + columnsKept * pace.secondsPerKeptColumn());
                 }
-                seconds += load.flopsPerRow() * pace.secondsPerFlop() + (out + in) * pace.secondsPerByte();
+                double onTheWire = (out + in) * (load.cellsIn() > 0 ? TRAFFIC_WITH_TWINS : 1);
+                seconds += load.flopsPerRow() * pace.secondsPerFlop() + onTheWire * pace.secondsPerByte();
                 bytesFromSites += out;
                 bytesToSites += in;
                 mostRows = Math.max(mostRows, pace.mostRows());
             }
             roundTrips++;
             passes += reading > 0 ? 1 : 0;
-            seconds += trip + reading;
+            seconds += trip + SECONDS_OF_A_TRIP + reading;
             latency = Math.max(latency, trip);
             round.clear();
         }
