@@ -10,7 +10,7 @@
 - **Non-finite terms.** An infinite sum is the work of its infinite terms alone. Each of NaN, +Inf and -Inf occurs in no
   row or in 50. A line search that overflows in a few rows is refused for it.
 - **A filter inside an operand** is any single column that multiplies, divides or chooses, and turns out to hold only
-  zeros and ones. Going by values and not by spelling catches `max(0, 1 - abs(id - 7))`, and masks that were kept in an
+  zeros and ones, or since `0102` any two values. Going by values and not by spelling catches `max(0, 1 - abs(id - 7))`, and masks that were kept in an
   earlier step. A wide comparison is judged column by column. It is counted on the cohort's rows, but a dataset's own
   0/1 column on the site's. So `z * (z > 0)` can be refused where `max(z, 0)` is not.
 - **Filling in missing cells** is no filter, when the test for NaN is made on the dataset's own columns.

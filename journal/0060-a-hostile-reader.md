@@ -39,7 +39,7 @@ labels, 100 defaults and 90 cures would look like ten changes. The mean key is n
 as its distance from the least key, so it still orders the sites, and two versions no longer give away a key.
 
 **Stricter than the rule.** `0004` allows a slice that is a site's whole range. Larkspur refuses it, since a fragment has
-no notion of a site.
+no notion of a site. (Since allowed, and `prod` too: `0103`. One clamp and the three versions are now refused: `0102`.)
 
 **Not closed.** Everything in `docs/security.md` under "What exact answers cannot prevent". The surprise was that one
 aggregate is enough: a spike, four known decoys and some dust pass rules 3 to 5 together. A stricter rule 4, on the 49

@@ -34,3 +34,5 @@ A test that is changed must stay as strict, in the judgement of someone who did 
 | `prod` over rows may fail as unsupported | **As strict** for privacy: it must still fail. It no longer tests the gate |
 | The lawful slice of a whole site was deleted | **Weaker.** `0004` allows that slice, and the engine refuses it. `0060` says so |
 | `size-of-tiny-dataset` is new in `beyond/` | **It does not obey rule 3.** A count of 20 rows is a cell with 20 contributors. The federation map needs it, and `docs/security.md` lists it |
+
+Since then the first clamp, the three versions, `prod`, the slice and the tiny dataset have all been mended (`0101` to `0103`).
