@@ -152,7 +152,9 @@ final class Yard implements Cluster {
     }
 
     static void assertSame(Answer actual, Answer expected) {
-        if (expected instanceof Cells(Matrix values) && actual instanceof Cells(Matrix found)) {
+        if (expected instanceof Cells wanted && actual instanceof Cells given) {
+            Matrix values = wanted.values();
+            Matrix found = given.values();
             assertClose(found, values);
         } else if (expected instanceof MomentTable table && actual instanceof MomentTable found) {
             assertClose(found.leftPivot(), table.leftPivot());

@@ -1,6 +1,22 @@
 package org.larkspur.algebra.fragment;
 
+import java.util.Optional;
 import org.larkspur.algebra.Matrix;
 
-/** The answer to every fragment but {@link Fragment.Moments}. */
-public record Cells(Matrix values) implements Partial {}
+/**
+ * The answer to every fragment but {@link Fragment.Moments}.
+ *
+ * @param cancelled present if some sum is far smaller than its terms make likely, and so has fewer digits than it shows.
+ *     For each such cell it holds the likely size as a power of two, and for the others zero.
+ */
+public record Cells(Matrix values, Optional<Matrix> cancelled) implements Partial {
+    public Cells {
+        if (cancelled.isPresent() && cancelled.get().values().length != values.values().length) {
+            throw new IllegalArgumentException("the sizes do not fit the cells");
+        }
+    }
+
+    public Cells(Matrix values) {
+        this(values, Optional.empty());
+    }
+}

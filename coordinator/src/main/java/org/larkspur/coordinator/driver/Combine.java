@@ -14,6 +14,8 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.planner.Reply;
 
 /** Merges the sites' partials. It is the only edge from the sites to the centre. */
@@ -42,11 +44,11 @@ final class Combine {
         }
         return switch (partials.fragment()) {
             case Fragment.Sums _, Fragment.Cross _, Fragment.KeptGramProduct _ ->
-                new Combined.Summed(Total.of(partials.cells()));
+                new Combined.Summed(Total.of(partials.cells(), partials.cancelled()));
             case Fragment.Extremes extremes ->
                 new Combined.Exact(
                         new Reply.Value(extreme(partials.cells(), extremes.greatest() ? BinaryOp.MAX : BinaryOp.MIN)));
-            case Fragment.Moments _ -> table(partials.tables());
+            case Fragment.Moments moments -> table(moments, partials.tables());
         };
     }
 
@@ -56,25 +58,37 @@ final class Combine {
         return Matrix.row(cells);
     }
 
-    private Combined table(List<MomentTable> parts) {
+    private Combined table(Fragment.Moments moments, List<MomentTable> parts) {
         return merged.asMap()
                 .compute(
                         parts.getFirst(),
                         (_, known) -> known != null && known.isOf(parts)
                                 ? known
                                 : new Merged(
-                                        parts.stream().map(WeakReference::new).toList(), merge(parts)))
+                                        parts.stream().map(WeakReference::new).toList(), merge(moments, parts)))
                 .table();
     }
 
     /** Each site chose its own pivots. All are moved to those of the site with the most weight. */
-    private static Combined.Tabled merge(List<MomentTable> parts) {
+    private static Combined.Tabled merge(Fragment.Moments moments, List<MomentTable> parts) {
         MomentTable heaviest = parts.stream()
                 .max(Comparator.comparingDouble(part -> Math.abs(weightOf(part))))
                 .orElseThrow();
         Total total = Total.of(
-                parts.stream().map(part -> aboutPivotsOf(heaviest, part)).toList());
+                parts.stream().map(part -> aboutPivotsOf(heaviest, part)).toList(),
+                moments.symmetric() && moments.weight().equals(RowExpr.ONE)
+                        ? List.of(likelySizes(heaviest.cells()))
+                        : List.of());
         return new Combined.Tabled(heaviest.leftPivot(), heaviest.rightPivot(), total, new ConcurrentHashMap<>());
+    }
+
+    /** What each cell of an unweighted X'X would be if the signs of its terms were random. The diagonal tells. */
+    private static Matrix likelySizes(Matrix gram) {
+        double rows = Math.max(1, gram.get(gram.rows() - 1, gram.cols() - 1));
+        double[] norms = new double[gram.rows()];
+        Arrays.setAll(norms, i -> Double.isFinite(gram.get(i, i)) ? Math.sqrt(Math.abs(gram.get(i, i))) : 0);
+        double perRow = 1 / Math.sqrt(rows);
+        return Cellwise.tabulate(gram.rows(), gram.cols(), (i, j) -> norms[i] * norms[j] * perRow);
     }
 
     private static double weightOf(MomentTable table) {

@@ -27,6 +27,13 @@ record Partials(Fragment fragment, List<SiteId> sites, List<Answer> answers) {
         return answers.stream().map(answer -> ((Cells) answer).values()).toList();
     }
 
+    /** The likely sizes of the sums that cancelled within a site, from the sites that had any. */
+    List<Matrix> cancelled() {
+        return answers.stream()
+                .flatMap(answer -> ((Cells) answer).cancelled().stream())
+                .toList();
+    }
+
     List<MomentTable> tables() {
         return answers.stream().map(MomentTable.class::cast).toList();
     }

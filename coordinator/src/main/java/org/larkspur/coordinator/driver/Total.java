@@ -13,7 +13,8 @@ import org.larkspur.language.Rounding;
 record Total(Matrix sum, double[] magnitudes) {
     private static final double LARGEST_SURE_INTEGER = 0x1p44;
 
-    static Total of(List<Matrix> parts) {
+    /** @param cancelled the sizes of terms that cancelled before they got into the parts */
+    static Total of(List<Matrix> parts, List<Matrix> cancelled) {
         Matrix first = parts.getFirst();
         double[] sums = new double[first.values().length];
         double[] errors = new double[sums.length];
@@ -29,6 +30,9 @@ record Total(Matrix sum, double[] magnitudes) {
                 magnitudes[i] += Math.abs(cells[i]);
                 fractions[i] += Math.abs(cells[i] - Math.rint(cells[i]));
             }
+        }
+        for (Matrix sizes : cancelled) {
+            Arrays.setAll(magnitudes, i -> magnitudes[i] + sizes.values()[i]);
         }
         for (int i = 0; i < sums.length; i++) {
             sums[i] += Double.isFinite(sums[i]) ? errors[i] : 0;

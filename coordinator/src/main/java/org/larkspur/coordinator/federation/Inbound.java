@@ -89,7 +89,12 @@ final class Inbound implements Link.Listener {
         List<Answer> answers = new ArrayList<>(reply.getAnswers().getEachCount());
         for (Wire.Answer answer : reply.getAnswers().getEachList()) {
             switch (answer.getKindCase()) {
-                case CELLS -> answers.add(new Cells(Matrices.decode(answer.getCells())));
+                case CELLS ->
+                    answers.add(new Cells(
+                            Matrices.decode(answer.getCells()),
+                            answer.hasCancelled()
+                                    ? Optional.of(Matrices.decode(answer.getCancelled()))
+                                    : Optional.empty()));
                 case MOMENTS -> answers.add(copies.keep(member.site(), answer.getMoments()));
                 case CONFIRMED ->
                     copies.confirmed(member.site(), answer.getConfirmed()).ifPresent(answers::add);

@@ -98,6 +98,11 @@ public final class CellEvidence {
         return undefined + aboveAll + belowAll == 0;
     }
 
+    /** How large the sum would be if its terms' signs were random. Its rounding errors are in proportion to that. */
+    double likelySize() {
+        return contributing == 0 ? 0 : mass / Math.sqrt((double) contributing);
+    }
+
     double sum() {
         return sum.value();
     }

@@ -63,6 +63,16 @@ public final class Certificate {
         return scale * stack.sums().sum(col);
     }
 
+    /** As {@link CellEvidence#likelySize}, but from the batches' sums, which makes it several times too small. */
+    double likelySize(int column) {
+        int col = columns.positions()[column];
+        double scale = Math.abs(columns.scales()[column]);
+        if (rows == 0 || col < 0) {
+            return scale * weights.likelySize();
+        }
+        return scale * stack.sums().mass(col) / Math.sqrt((double) rows);
+    }
+
     private long contributing(int column, double margin) {
         int col = columns.positions()[column];
         double scale = columns.scales()[column];

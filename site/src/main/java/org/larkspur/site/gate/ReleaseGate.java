@@ -12,11 +12,15 @@ import org.larkspur.algebra.fragment.Refusal;
  * every cell has both and no rule was broken.
  */
 public final class ReleaseGate {
+    /** A sum this far under its likely size has lost five digits, which happens by chance to one in 80,000. */
+    private static final double CANCELLED = 0x1p-16;
+
     private final Rules rules;
     private final int rows;
     private final int cols;
     private final double[] values;
     private final BitSet judged = new BitSet();
+    private double[] cancelled;
     private long minRows = Long.MAX_VALUE;
     private Optional<Refusal> refusal;
 
@@ -40,6 +44,7 @@ public final class ReleaseGate {
     public void sum(int cell, CellEvidence evidence) {
         refuse(rules.judge(evidence));
         admit(cell, evidence.sum(), evidence.contributing());
+        noteCancellation(cell, evidence.likelySize());
     }
 
     /** Judges a cell that does not leave, but follows from one that does: the same sum without the operands' shifts. */
@@ -52,6 +57,7 @@ public final class ReleaseGate {
         long contributing = certificate.contributing(column);
         if (contributing != Certificate.IN_DOUBT) {
             admit(cell, certificate.value(column), contributing);
+            noteCancellation(cell, certificate.likelySize(column));
         }
         return contributing != Certificate.IN_DOUBT;
     }
@@ -83,7 +89,9 @@ public final class ReleaseGate {
             throw new IllegalStateException("a cell has not been judged");
         }
         return new Cleared(
-                new Cells(new Matrix(rows, cols, values)),
+                new Cells(
+                        new Matrix(rows, cols, values),
+                        Optional.ofNullable(cancelled).map(sizes -> new Matrix(rows, cols, sizes))),
                 minRows == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(minRows));
     }
 
@@ -93,6 +101,14 @@ public final class ReleaseGate {
         judged.set(cell);
         if (contributing > 0) {
             minRows = Math.min(minRows, contributing);
+        }
+    }
+
+    /** The sum of the terms' magnitudes passes rules 3 and 4 whenever their sum does, and only its exponent is told. */
+    private void noteCancellation(int cell, double likelySize) {
+        if (Math.abs(values[cell]) < CANCELLED * likelySize && Double.isFinite(likelySize)) {
+            cancelled = cancelled == null ? new double[values.length] : cancelled;
+            cancelled[cell] = Math.scalb(1.0, Math.getExponent(likelySize));
         }
     }
 

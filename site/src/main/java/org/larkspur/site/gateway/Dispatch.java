@@ -177,7 +177,7 @@ final class Dispatch {
     static boolean isBulky(Verdict verdict) {
         return switch (verdict.answer()) {
             case MomentTable _ -> true;
-            case Cells(Matrix values) -> values.values().length > BULK_BYTES / Double.BYTES;
+            case Cells cells -> cells.values().values().length > BULK_BYTES / Double.BYTES;
             case Refusal _, Answer.Forgotten _ -> false;
         };
     }
@@ -188,7 +188,7 @@ final class Dispatch {
                 * verdicts.stream()
                         .mapToLong(verdict -> switch (verdict.answer()) {
                             case MomentTable table -> table.cells().values().length;
-                            case Cells(Matrix values) -> values.values().length;
+                            case Cells cells -> cells.values().values().length;
                             case Refusal _, Answer.Forgotten _ -> 0;
                         })
                         .sum();
@@ -207,9 +207,10 @@ final class Dispatch {
         Release aggregate(Cleared cleared, SentTables sent, boolean inFull) {
             Wire.Answer.Builder answer = Wire.Answer.newBuilder();
             switch (cleared.partial()) {
-                case Cells(Matrix values) -> {
-                    Wire.Matrix cells = Matrices.aggregate(values);
-                    return aggregate(cleared, answer.setCells(cells), cells);
+                case Cells(Matrix values, Optional<Matrix> cancelled) -> {
+                    answer.setCells(Matrices.aggregate(values));
+                    cancelled.map(Matrices::aggregate).ifPresent(answer::setCancelled);
+                    return aggregate(cleared, answer, answer.getCells(), answer.getCancelled());
                 }
                 case MomentTable table -> {
                     Optional<ByteString> digest = sent.digestOf(table);

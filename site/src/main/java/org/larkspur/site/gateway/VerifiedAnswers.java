@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.larkspur.algebra.Lineage;
-import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -25,7 +24,7 @@ final class VerifiedAnswers {
             Lineage.Builder name = Lineage.of("answer").add(version.name()).add(fragments.get(i));
             names.add((switch (verdicts.get(i).answer()) {
                         case MomentTable table -> name.add(SentTables.contentOf(table));
-                        case Cells(Matrix values) -> name.add(values.lineage());
+                        case Cells cells -> name.add(cells.values().lineage());
                         case Refusal refusal -> name.add(refusal.name());
                         case Answer.Forgotten _ -> name;
                     })

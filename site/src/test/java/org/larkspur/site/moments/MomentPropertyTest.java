@@ -88,7 +88,8 @@ class MomentPropertyTest {
 
                 Answer kept = site.answer(product);
                 Answer literal = site.answer(product.asCross());
-                if (literal instanceof Cells(Matrix expected)) {
+                if (literal instanceof Cells cells) {
+                    Matrix expected = cells.values();
                     double size = Arrays.stream(expected.values())
                             .filter(Double::isFinite)
                             .map(Math::abs)

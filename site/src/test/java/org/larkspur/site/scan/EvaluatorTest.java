@@ -93,6 +93,19 @@ class EvaluatorTest {
     }
 
     @Test
+    void onlyASumThatCancelsComesWithTheSizeOfItsTerms() {
+        RowExpr spread = complete.select(2, 3);
+        Matrix sums = ((Cells) lender.answer(new Fragment.Sums(EVERYONE, spread))).values();
+        RowExpr firstCentred =
+                spread.zip(BinaryOp.SUBTRACT, RowExpr.constant(Matrix.row(new double[] {sums.get(0, 0) / ROWS, 0})));
+
+        assertThat(((Cells) lender.answer(new Fragment.Sums(EVERYONE, complete))).cancelled())
+                .isEmpty();
+        assertThat(((Cells) lender.answer(new Fragment.Sums(EVERYONE, firstCentred))).cancelled())
+                .hasValue(Matrix.row(new double[] {32, 0}));
+    }
+
+    @Test
     void aBoundThatFollowsFromTheColumnsRangesNeedsNoPass() {
         RowExpr odds = complete.times(weights(complete.cols(), 1)).map(UnaryOp.EXP);
         lender.assertAnswers(new Bound(odds.zip(BinaryOp.MULTIPLY, labels), Double.MAX_VALUE).count(LOANS));
