@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from ..accuracy.case import Verdict, bands, write_tables
+from ..accuracy.edges import edges
 from ..accuracy.programs import generated
 from ..accuracy.sweep import sweep
 from ..harness.cluster import running_cluster
@@ -56,6 +57,12 @@ def run_scripts(request, tmp_path_factory, seed):
 
 
 @pytest.fixture(scope="module")
+def run_edges(request, tmp_path_factory, seed):
+    with suite(request, tmp_path_factory.mktemp("edges"), edges(seed)) as run:
+        yield run
+
+
+@pytest.fixture(scope="module")
 def swept(run_sweep):
     return run_sweep()
 
@@ -87,6 +94,22 @@ def test_no_forced_plan_gives_the_sweep_a_wrong_result(run_sweep, plan):
     verdicts = run_sweep(slice(plan % 2, None, 2), force=FORCED[plan])
     print(*(verdict for verdict in verdicts if verdict.refused_though_stable), sep="\n")
     assert_none([verdict for verdict in verdicts if verdict.wrong or verdict.broken])
+
+
+def test_the_full_twin_keeps_the_same_promises_on_the_sweep(run_sweep, swept):
+    verdicts = run_sweep(force={"twin": "full"})
+    differing = [(full, own) for full, own in zip(verdicts, swept) if full.outcome.completed != own.outcome.completed]
+    print(*(f"full twin: {full}\n  sampled: {own}" for full, own in differing), sep="\n")
+    assert_none([verdict for verdict in verdicts if verdict.wrong or verdict.broken or verdict.refused_though_stable])
+
+
+@pytest.mark.parametrize("force", [{}, *FORCED[:2]], ids=lambda force: "-".join(force.values()) or "chosen")
+def test_scripts_at_the_edges_of_arithmetic_are_right_or_refused(run_edges, force):
+    verdicts = run_edges(force=force)
+    assert_none([verdict for verdict in verdicts if verdict.wrong or verdict.broken])
+    # What vanishes has no answer in doubles, and a large offset leaves just about nine digits.
+    plain = [verdict for verdict in verdicts if verdict.case.family not in ("vanishing", "offsets")]
+    assert_none([verdict for verdict in plain if verdict.refused_though_stable])
 
 
 def test_random_scripts_agree_with_numpy_or_are_refused_by_name(scripts):
