@@ -43,7 +43,7 @@ def java_17() -> Path | None:
     return next((java for home in homes if home and (java := Path(home, "bin", "java")).exists()), None)
 
 
-def run_pooled(script: str, args: dict, datasets: dict[str, np.ndarray]) -> dict[str, np.ndarray]:
+def run_pooled(script: str, args: dict, datasets: dict[str, np.ndarray], rewrites=True) -> dict[str, np.ndarray]:
     """The outputs that it wrote."""
     with tempfile.TemporaryDirectory() as scratch:
         folder = Path(scratch)
@@ -53,7 +53,11 @@ def run_pooled(script: str, args: dict, datasets: dict[str, np.ndarray]) -> dict
             (folder / f"{name}.mtd").write_text(json.dumps(layout))
         (folder / "script.dml").write_text(script)
         command = [java_17(), "-Xmx2g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", classpath()]
-        command += ["org.apache.sysds.api.DMLScript", "-exec", "singlenode", "-f", "script.dml", "-nvargs"]
+        command += ["org.apache.sysds.api.DMLScript", "-exec", "singlenode", "-f", "script.dml"]
+        if not rewrites:
+            (folder / "config.xml").write_text("<root><sysds.optlevel>0</sysds.optlevel></root>")
+            command += ["-config", "config.xml"]
+        command += ["-nvargs"]
         command += [f"{name}={value}" for name, value in args.items()]
         done = subprocess.run(
             command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=600

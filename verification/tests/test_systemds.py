@@ -56,22 +56,25 @@ write(cbind(counts, shares), "both")"""
     assert outcome.outputs["both"][:, :2].sum() == len(POINTS)
 
 
-def disagreements(runs: dict, may_crash: int = 0) -> dict:
-    """Of runs given as name: (script, arguments, datasets, reference outputs). A crash is not an answer to compare."""
+def disagreements(runs: dict) -> dict:
+    """Of runs given as name: (script, arguments, datasets, reference outputs). SystemDS must answer every one."""
 
-    def error_of(run) -> float | None:
+    def error_of(name: str) -> float:
+        *job, reference = runs[name]
         try:
-            return worst_error(systemds.run_pooled(*run[:3]), run[3])
-        except systemds.ScriptFailed:
-            return None
+            return worst_error(systemds.run_pooled(*job), reference)
+        except systemds.ScriptFailed as failure:
+            # Its optimizer throws this on some valid scripts. Any other failure is a script that it does not accept.
+            if "IndexOutOfBoundsException" not in str(failure):
+                raise
+            print(f"SystemDS runs {name} without its rewrites")
+            return worst_error(systemds.run_pooled(*job, rewrites=False), reference)
 
     systemds.classpath()
     with ThreadPoolExecutor(8) as threads:
-        errors = dict(zip(runs, threads.map(error_of, runs.values())))
-    crashed = [name for name, error in errors.items() if error is None]
-    print(f"SystemDS crashed on {len(crashed)} of {len(runs)}: {crashed}")
-    assert len(crashed) <= may_crash
-    return {name: error for name, error in errors.items() if error is not None and error > TOLERANCE}
+        errors = dict(zip(runs, threads.map(error_of, runs)))
+    print(f"SystemDS answered {len(errors)} scripts, the worst {max(errors.values()):.1e} from NumPy")
+    return {name: error for name, error in errors.items() if error > TOLERANCE}
 
 
 @needs_java_17
@@ -98,5 +101,4 @@ def test_it_gives_a_sample_of_the_random_scripts_the_same_answers_as_numpy(reque
         for case in generated(request.config.getoption("--scripts"), seed)[::20]
         if case.sensitivity < TOLERANCE / 100
     }
-    # Its optimizer throws IndexOutOfBoundsException on some valid scripts.
-    assert runs and disagreements(runs, may_crash=len(runs) // 20) == {}
+    assert runs and disagreements(runs) == {}
