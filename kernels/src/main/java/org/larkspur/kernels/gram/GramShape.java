@@ -1,13 +1,13 @@
 package org.larkspur.kernels.gram;
 
 /**
- * How a table of cross products is cut into register blocks of 4 columns of one side by 3 vectors of the other. The
+ * How a table of cross products is cut into register blocks of 4 columns of one side by 2 or 3 vectors of the other. The
  * narrower side takes the 4, since padding it costs less, and a symmetric table has only the blocks that touch its upper
  * triangle.
  */
 public record GramShape(int leftCols, int rightCols, boolean symmetric) {
     static final int BLOCK_HEIGHT = 4;
-    static final int BLOCK_WIDTH = 3 * Panel.LANES;
+    static final int BLOCK_WIDTH = Panel.VECTORS * Panel.LANES;
     static final int BLOCK_CELLS = BLOCK_HEIGHT * BLOCK_WIDTH;
 
     public GramShape {

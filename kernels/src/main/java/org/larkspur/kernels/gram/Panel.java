@@ -5,11 +5,11 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Up to {@link #ROWS} rows, packed so that a strip of adjacent columns, one vector wide, is contiguous, row after row. Columns past the
+ * Up to {@link #ROWS} rows, packed so that a strip of adjacent columns, as wide as a register block, is contiguous, row after row. Columns past the
  * last are zero.
  */
 public final class Panel {
-    /** Three strips of this many rows fill half of a first-level cache. */
+    /** A strip of this many rows fills half of a first-level cache. */
     public static final int ROWS = 128;
 
     static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
@@ -17,11 +17,14 @@ public final class Panel {
     /** The number of doubles in a vector. */
     public static final int LANES = SPECIES.length();
 
-    /** A spare row keeps the strips from falling on the same cache sets. */
-    static final int STRIP_LENGTH = (ROWS + 1) * LANES;
+    /** The vectors across a register block. With only sixteen registers, the sums of a third would spill. */
+    static final int VECTORS = LANES == 8 ? 3 : 2;
 
-    /** Both the height and the width of a register block divide it. */
-    private static final int PADDING = 3 * Math.max(LANES, 4);
+    /** The columns of a strip. Both the height and the width of a register block divide it. */
+    static final int STRIP_WIDTH = VECTORS * Math.max(LANES, 4);
+
+    /** A spare row keeps the strips from falling on the same cache sets. */
+    private static final int STRIP_LENGTH = (ROWS + 1) * STRIP_WIDTH;
 
     final double[] cells;
     private final int cols;
@@ -31,18 +34,18 @@ public final class Panel {
     public Panel(int cols) {
         this.cols = cols;
         this.width = widthFor(cols);
-        this.cells = new double[width / LANES * STRIP_LENGTH];
+        this.cells = new double[width / STRIP_WIDTH * STRIP_LENGTH];
     }
 
     /** The length of the arrays that {@link #add} takes: the columns, padded to whole register blocks. */
     public static int widthFor(int cols) {
-        return Math.ceilDiv(cols, PADDING) * PADDING;
+        return Math.ceilDiv(cols, STRIP_WIDTH) * STRIP_WIDTH;
     }
 
     /** Appends {@code scale * (row - pivot)}. */
     public void add(double[] row, double[] pivot, double scale) {
         Objects.checkIndex(rows, ROWS);
-        int to = rows++ * LANES;
+        int to = rows++ * STRIP_WIDTH;
         for (int col = 0; col < width; col += LANES) {
             DoubleVector.fromArray(SPECIES, row, col)
                     .sub(DoubleVector.fromArray(SPECIES, pivot, col))
@@ -52,7 +55,7 @@ public final class Panel {
     }
 
     public double get(int row, int col) {
-        return cells[start(col) + row * LANES];
+        return cells[start(col) + row * STRIP_WIDTH];
     }
 
     public int rows() {
@@ -73,6 +76,6 @@ public final class Panel {
 
     /** Where a column's first row lies. */
     static int start(int col) {
-        return col / LANES * STRIP_LENGTH + col % LANES;
+        return col / STRIP_WIDTH * STRIP_LENGTH + col % STRIP_WIDTH;
     }
 }

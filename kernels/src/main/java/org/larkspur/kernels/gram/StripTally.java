@@ -33,7 +33,7 @@ public final class StripTally {
         DoubleVector leader = DoubleVector.fromArray(SPECIES, state, LEADER);
         DoubleVector lead = DoubleVector.fromArray(SPECIES, state, LEAD);
         for (int k = 0; k < count; k++) {
-            DoubleVector term = DoubleVector.fromArray(SPECIES, cells, start + rows[k] * LANES)
+            DoubleVector term = DoubleVector.fromArray(SPECIES, cells, start + rows[k] * Panel.STRIP_WIDTH)
                     .sub(pivot)
                     .mul(factors[k]);
             DoubleVector magnitude = term.abs();
