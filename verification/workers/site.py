@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import signal
 from pathlib import Path
 
@@ -43,7 +42,8 @@ class SparkSite:
         os.kill(self.pid(node), number)
 
     def empty_disk(self, worker: str) -> None:
-        shutil.rmtree(Path(self.cluster.nodes[worker]["dir"]) / "tables")
+        for copy in self.copies(worker):
+            copy.unlink()
 
     def copies(self, worker: str) -> list[Path]:
         return list(Path(self.cluster.nodes[worker]["dir"]).glob("tables/*"))
