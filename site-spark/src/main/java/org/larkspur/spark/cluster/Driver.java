@@ -57,7 +57,7 @@ public final class Driver implements Cluster {
         byte[][] results = new byte[seats.size()][];
         SimpleFutureAction<List<byte[]>> job = spark.submitJob(
                 shards,
-                new ShardTask(seats.size()),
+                new ShardTask(seats),
                 seq(IntStream.range(0, seats.size())
                         .<Object>mapToObj(shard -> shard)
                         .toList()),

@@ -3,8 +3,13 @@ package org.larkspur.spark.cluster;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
 import org.larkspur.site.memory.Shard;
+import org.larkspur.spark.gateway.Cluster;
+import org.larkspur.spark.wire.Post;
+import org.larkspur.spark.worker.Station;
 import scala.collection.Iterator;
 import scala.runtime.AbstractFunction1;
 
@@ -12,17 +17,31 @@ import scala.runtime.AbstractFunction1;
 final class ShardTask extends AbstractFunction1<Iterator<byte[]>, byte[]> implements Serializable {
     private static final long serialVersionUID = 1;
 
-    private final int shards;
+    /** From this attempt on, a worker takes a shard that it was not meant for. */
+    private static final int LAST_RESORT = 4;
 
-    ShardTask(int shards) {
-        this.shards = shards;
+    /** For each shard, the names of the workers in its seat. */
+    private final List<List<String>> meantFor;
+
+    ShardTask(List<Cluster.Seat> seats) {
+        meantFor = seats.stream()
+                .map(seat -> Stream.concat(Stream.of(seat.first()), seat.second().stream())
+                        .map(Post::worker)
+                        .toList())
+                .toList();
     }
 
     @Override
     public byte[] apply(Iterator<byte[]> batch) {
         TaskContext task = TaskContext.get();
+        Station station = ScanPlugin.station();
+        // To Spark a location is only a preference. Asking it again is far quicker than fetching a shard.
+        if (task.attemptNumber() < LAST_RESORT
+                && !meantFor.get(task.partitionId()).contains(station.name())) {
+            throw new IllegalStateException("another worker holds this shard");
+        }
         try {
-            return ScanPlugin.station().scan(new Shard(task.partitionId(), shards), batch.next(), task::isInterrupted);
+            return station.scan(new Shard(task.partitionId(), meantFor.size()), batch.next(), task::isInterrupted);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -94,17 +94,30 @@ public final class SparkSettings {
                 "spark.network.crypto.saslFallback", "false"));
     }
 
-    /** A task prefers one executor and then one other host, so that is where a retry or a speculative copy goes. */
+    /**
+     * A task prefers one executor and then one other host, so that is where a retry or a speculative copy goes. Without the
+     * wait, any executor that has just finished a task is given all that are pending ({@code journal/0114}).
+     */
     private static Map<String, String> scheduling() {
         return Map.of(
-                "spark.locality.wait", "0",
-                "spark.speculation", "true",
-                "spark.speculation.quantile", "0.5",
-                "spark.speculation.multiplier", "4",
-                "spark.speculation.minTaskRuntime", "2s",
-                "spark.speculation.efficiency.enabled", "false",
-                "spark.excludeOnFailure.taskAndStage.enabled", "true",
-                "spark.scheduler.excludeOnFailure.unschedulableTaskSetTimeout", "5s");
+                "spark.locality.wait",
+                "1s",
+                "spark.task.maxFailures",
+                "8",
+                "spark.speculation",
+                "true",
+                "spark.speculation.quantile",
+                "0.5",
+                "spark.speculation.multiplier",
+                "4",
+                "spark.speculation.minTaskRuntime",
+                "2s",
+                "spark.speculation.efficiency.enabled",
+                "false",
+                "spark.excludeOnFailure.taskAndStage.enabled",
+                "true",
+                "spark.scheduler.excludeOnFailure.unschedulableTaskSetTimeout",
+                "5s");
     }
 
     /** Findings come back in the task's own reply. The driver lives for months, so it remembers few jobs. */

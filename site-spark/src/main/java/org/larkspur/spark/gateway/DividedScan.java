@@ -102,40 +102,43 @@ public final class DividedScan implements Scan {
                 cluster.isUp() ? roster.ready() : 0, lapsAtWorkers.get(), lapsInGateway.get(), depot.fetchedBytes());
     }
 
+    /** The workers stand idle from their last block to their next, so what lies between is spread over the cores. */
     private void travel(List<Passenger<?>> batch) {
-        List<Outcome.Report> reports = List.of();
+        List<Outcome.Report> reports = reportsOrNone(batch);
+        IntStream.range(0, batch.size())
+                .parallel()
+                .forEach(i -> land(
+                        batch.get(i),
+                        reports.stream().map(report -> report.outcomes().get(i)).toList()));
+    }
+
+    private void land(Passenger<?> passenger, List<Outcome> outcomes) {
+        if (closed || passenger.request().cancelled()) {
+            passenger.done().completeExceptionally(new CancellationException());
+        } else if (outcomes.isEmpty() || outcomes.contains(new Outcome.Unfinished())) {
+            passenger.follow(rideInGateway(passenger.request(), passenger.cohort(), passenger.rider()));
+        } else {
+            lapsAtWorkers.incrementAndGet();
+            passenger.arrive(outcomes);
+        }
+    }
+
+    /** Only the type and the place of a failure are logged, since its message might hold a value. */
+    private List<Outcome.Report> reportsOrNone(List<Passenger<?>> batch) {
         try {
-            reports = reportsOn(batch);
+            return reportsOn(batch);
         } catch (InterruptedException | RuntimeException | OutOfMemoryError e) {
             LOG.error(
                     "A batch could not be sent or read: {} at {}", e.getClass().getName(), List.of(e.getStackTrace()));
-        }
-        for (int i = 0; i < batch.size(); i++) {
-            int index = i;
-            List<Outcome> outcomes =
-                    reports.stream().map(report -> report.outcomes().get(index)).toList();
-            Passenger<?> passenger = batch.get(i);
-            if (closed || passenger.request().cancelled()) {
-                passenger.done().completeExceptionally(new CancellationException());
-            } else if (!outcomes.isEmpty() && passenger.arrive(outcomes)) {
-                lapsAtWorkers.incrementAndGet();
-            } else {
-                rideInGateway(passenger.request(), passenger.cohort(), passenger.rider())
-                        .whenComplete((lap, failure) -> {
-                            if (failure == null) {
-                                passenger.done().complete(lap);
-                            } else {
-                                passenger.done().completeExceptionally(failure);
-                            }
-                        });
-            }
+            return List.of();
         }
     }
 
     /** One report for each shard, or none. */
     private List<Outcome.Report> reportsOn(List<Passenger<?>> batch) throws InterruptedException {
         byte[] parcel = Parcels.packTight(new Ticket.Batch(
-                Panel.LANES, batch.stream().map(one -> one.ticket(guests)).toList()));
+                Panel.LANES,
+                batch.parallelStream().map(one -> one.ticket(guests)).toList()));
         for (int jobs = 0; jobs < MOST_JOBS_PER_BATCH && isWanted(batch) && cluster.isUp(); jobs++) {
             List<Cluster.Seat> seats = roster.seats();
             Optional<List<byte[]>> results =

@@ -1,6 +1,5 @@
 package org.larkspur.spark.gateway;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.fragment.Refusal;
@@ -30,34 +29,33 @@ record Passenger<F>(Request request, Cohort cohort, Divisible<F> rider, Completa
                 Parcels.pack(new Ticket.Trip(cohort, rider.errand())));
     }
 
-    /**
-     * Ends the lap with one outcome from each shard. The rider is given all of them or none.
-     *
-     * @return false if the lap is still to be taken
-     */
-    boolean arrive(List<Outcome> outcomes) {
-        List<Outcome.Found> found = new ArrayList<>();
-        for (Outcome outcome : outcomes) {
-            switch (outcome) {
-                case Outcome.Found one -> found.add(one);
-                case Outcome.Stopped(Verdict verdict) -> {
-                    done.completeExceptionally(
-                            verdict instanceof Verdict.Refused(Refusal refusal)
-                                    ? Declined.because(refusal)
-                                    : Declined.forgotten());
-                    return true;
-                }
-                case Outcome.Unfinished _ -> {
-                    return false;
-                }
-            }
-        }
+    /** Ends the lap with one outcome from each shard, none of them unfinished. The rider is given all or none. */
+    void arrive(List<Outcome> outcomes) {
         try {
-            done.complete(addUp(found));
-        } catch (RuntimeException e) {
+            done.complete(addUp(outcomes.stream().map(Passenger::found).toList()));
+        } catch (RuntimeException | OutOfMemoryError e) {
             done.completeExceptionally(e);
         }
-        return true;
+    }
+
+    /** Ends the lap as one that the rider takes itself. */
+    void follow(CompletableFuture<Lap> lap) {
+        lap.whenComplete((whole, failure) -> {
+            if (failure == null) {
+                done.complete(whole);
+            } else {
+                done.completeExceptionally(failure);
+            }
+        });
+    }
+
+    private static Outcome.Found found(Outcome outcome) {
+        return switch (outcome) {
+            case Outcome.Found found -> found;
+            case Outcome.Stopped(Verdict.Refused(Refusal refusal)) -> throw Declined.because(refusal);
+            case Outcome.Stopped _ -> throw Declined.forgotten();
+            case Outcome.Unfinished _ -> throw new IllegalArgumentException("a shard is missing");
+        };
     }
 
     @SuppressWarnings("unchecked")

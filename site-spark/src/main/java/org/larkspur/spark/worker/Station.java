@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +70,10 @@ public final class Station implements AutoCloseable {
         this.copies = new Copies(stateDir.resolve("tables"), gateway);
     }
 
+    public String name() {
+        return post.worker();
+    }
+
     /** Warms up, and calls {@link #pulse} and {@link #restock} from now on, on two threads: a restock may take hours. */
     public void keepInTouch(Path warmUpFolder) {
         warming = true;
@@ -122,14 +125,18 @@ public final class Station implements AutoCloseable {
             throw new IOException("this worker's vectors are narrower than the gateway's");
         }
         Map<DataVersion, Snapshot> snapshots = new HashMap<>();
-        List<Twin> twins = new ArrayList<>();
         for (Ticket ticket : batch.tickets()) {
             if (!snapshots.containsKey(ticket.version())) {
                 snapshots.put(ticket.version(), copies.stock(ticket.version(), shard, abandoned));
             }
-            KeptValues kept = guests.computeIfAbsent(ticket.guest(), _ -> new KeptValues(memory));
-            twins.add(new Twin(ticket, shard, snapshots.get(ticket.version()), kept));
         }
+        List<Twin> twins = batch.tickets().parallelStream()
+                .map(ticket -> new Twin(
+                        ticket,
+                        shard,
+                        snapshots.get(ticket.version()),
+                        guests.computeIfAbsent(ticket.guest(), _ -> new KeptValues(memory))))
+                .toList();
         if (abandoned.getAsBoolean()) {
             twins.forEach(Twin::abandon);
         }

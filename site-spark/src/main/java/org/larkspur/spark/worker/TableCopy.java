@@ -14,8 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.site.memory.Shard;
@@ -36,6 +40,9 @@ import org.slf4j.LoggerFactory;
  */
 final class TableCopy implements Table {
     private static final Logger LOG = LoggerFactory.getLogger(TableCopy.class);
+
+    /** One fetch at a time leaves the link idle while a block is encrypted, checked and written. */
+    private static final int AT_ONCE = 4;
 
     private final TableCard card;
     private final Path file;
@@ -75,11 +82,7 @@ final class TableCopy implements Table {
                     "Block {} of {} is damaged, and is fetched again",
                     index,
                     holding().dataset());
-            try {
-                fetch(index);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            fetch(index);
         }
         return slice(index);
     }
@@ -101,11 +104,10 @@ final class TableCopy implements Table {
     /** Fetches what is missing of a shard ahead of a lap, so that the scan's threads do not wait for the network. */
     void stock(Shard shard, BooleanSupplier abandoned) throws IOException {
         int end = shard.endBlock(rows());
-        for (int block = firstMissing(shard.firstBlock(rows())); block < end; block = firstMissing(block)) {
-            if (abandoned.getAsBoolean()) {
-                return;
-            }
-            stock(block);
+        for (int first = firstMissing(shard.firstBlock(rows()));
+                first < end && !abandoned.getAsBoolean();
+                first = firstMissing(first)) {
+            stock(first, Math.min(end, first + AT_ONCE));
         }
     }
 
@@ -115,18 +117,37 @@ final class TableCopy implements Table {
         }
     }
 
-    /** One at a time, so that two tasks do not both fetch it. A task whose blocks are all here does not wait for that. */
-    private synchronized void stock(int block) throws IOException {
-        if (firstMissing(block) == block && !(foundOnDisk && sound(block))) {
-            fetch(block);
+    /** One run at a time, so that two tasks do not both fetch it. A task whose blocks are all here does not wait for that. */
+    private synchronized void stock(int first, int end) throws IOException {
+        List<CompletableFuture<Void>> fetches = IntStream.range(first, end)
+                .filter(block -> firstMissing(block) == block)
+                .mapToObj(block -> CompletableFuture.runAsync(
+                        () -> {
+                            if (!foundOnDisk || !sound(block)) {
+                                fetch(block);
+                            }
+                        },
+                        Thread::startVirtualThread))
+                .toList();
+        try {
+            CompletableFuture.allOf(fetches.toArray(CompletableFuture[]::new)).join();
+        } catch (CompletionException e) {
+            throw new IOException("blocks of " + holding().dataset() + " could not be fetched", e.getCause());
         }
         synchronized (stocked) {
-            stocked.set(block);
+            stocked.set(first, end);
         }
     }
 
-    private void fetch(int block) throws IOException {
-        ByteBuffer bytes = ByteBuffer.wrap(gateway.answer(Parcels.pack(new Call.Fetch(card.digest(), block))));
+    private void fetch(int block) {
+        try {
+            write(block, ByteBuffer.wrap(gateway.answer(Parcels.pack(new Call.Fetch(card.digest(), block)))));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void write(int block, ByteBuffer bytes) throws IOException {
         if (bytes.remaining() != slice(block).byteSize() || !matches(bytes.duplicate(), block)) {
             throw new IOException(
                     "the gateway's block " + block + " of " + holding().dataset() + " is damaged");
