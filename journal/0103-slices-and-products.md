@@ -13,7 +13,7 @@ It was refused, since a fragment has no notion of position. `prod` over rows was
 of a site from another, and the planner treats it as any other filter. The language turns positions into names, and refuses
 a range that is off by one row. The price is that the other sites still make a pass, and that the slice's X'X is its own.
 
-Positions hold for one version, so such a script cannot be approved. A partner's dataset has one range, and cannot be sliced
+A script's positions hold for one version only. A partner's dataset has one range, and cannot be sliced
 by a lender's, except as part of a `cbind` that starts with the lender's columns.
 
 **The product** is `exp` of the sum of `log(abs(x))`, with the sign from a count of negative rows. The gate needs nothing new:
