@@ -9,11 +9,13 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AttemptId;
@@ -71,6 +73,9 @@ final class MadeUpConsortium implements Consortium {
     }
 
     private Answer answer(Fragment fragment) {
+        if (Bound.countedBy(fragment).isPresent()) {
+            return new Cells(Matrix.scalar(ROWS_CLAIMED));
+        }
         boolean recalls =
                 RowExpr.inputsFirst(fragment.roots()).stream().anyMatch(node -> node.op() instanceof RowOp.Recall);
         return recalls ? new Answer.Forgotten() : PlainEvaluator.evaluate(fragment, data);
