@@ -50,5 +50,6 @@ The sweep was too thin there, so `test_cancellation.py` runs 300 one-pass varian
 
 The same 1,749 jobs then had no wrong result (worst 4.3e-10), and none of the 927 stable ones was refused.
 
-**Still open.** A difference that cancels to exactly zero in both runs is taken for an exact zero. A difference of
-literals that cancels six digits or more is treated as uncertain, though every engine would compute the same.
+**Since closed** (`0097`): a difference that cancelled to exactly zero in both runs was taken for an exact zero.
+
+**Still open.** A difference of literals that cancels six digits or more is treated as uncertain, though every engine would compute the same.

@@ -21,7 +21,7 @@ Lenders differ, so the sample is used only while both of these hold, and the ful
   it did overall. `DriverTest` has a loop that is chaotic at one large lender only, and it is refused.
 
 **What it could miss:** a mode that only the large lenders have, which grows from 1e-16 to 1e-9 without ever moving the
-script's own aggregate more than the others do.
+script's own aggregate more than the others do. It did miss one; `0098` has the scripts and the repair.
 
 **Measured** on a quiet machine (32 cores, AMD EPYC), three runs of each in turn. This is a reduced burst, not the stand-in:
 `bin/larkspur bench --rows 1050000 --iterations 60`. Its pooled batch took 41.6 s. Every answer was right in all six runs.
@@ -36,7 +36,7 @@ script's own aggregate more than the others do.
 | MB to the sites | 414, 414, 414 | 267, 267, 267 | 0.65 |
 | GB read at the sites | 527, 551, 530 | 619, 597, 696 | 1.17 |
 
-The sweep of `0050` ran with sampling on. It was not repeated with the full twin. No run was made with no twin at all, so
+The sweep of `0050` ran with sampling on. `0100` repeats it with the full twin. No run was made with no twin at all, so
 the check's whole cost is an estimate: 5% more products, three full iterations at the start, and the central work thrice.
 
 **A failed check is not yet a refusal.** If X'X or a fused product had changed the order of operations, the script runs

@@ -59,7 +59,7 @@ every sum of columns an atom was dropped unbuilt: coordinate descent would then 
 
 **Left open.**
 - `t(X * m) %*% r` skips a NaN outside the mask, where a pooled run gives NaN. To refuse it, the planner would have to know
-  which columns have gaps. `docs/language.md` said "always", and now tells the truth.
+  which columns have gaps. `docs/language.md` said "always", and now tells the truth. (Since closed: `0096`.)
 - A difference of a lender's and a partner's large columns can only come from their sums, so it may still lose digits
   unseen. So may one of columns that were scaled first. (Since closed: a twin now disturbs the coefficients too.)
 - `SeparateSites` remembers an owner for each column of each step, with no bound but the language's limits. (Since
@@ -67,3 +67,4 @@ every sum of columns an atom was dropped unbuilt: coordinate descent would then 
 
 No fault was found in the swapped and mirrored blocks, the moving of pivots, the replays of kept values, or the twins'
 samples. A sample's trust is kept by call site, so a function that is called for two cohorts in turn mixes their records.
+(That did give a wrong answer, and is closed: `0098`.)
