@@ -21,6 +21,7 @@ A test that is changed must stay as strict, in the judgement of someone who did 
 |---|---|
 | `carries-on` grants a step only for a kill, for rot, or for a cut that lasted as long as a lease | Stricter than `f3f7d36`. A pause grants none. The two steps beside the loop now include the one that verifies (`0106`) |
 | `first-attempt` also excuses a job that met rot at one of its sites | Only `site-rot` has such a fault, and there a new attempt is the right outcome |
+| `fifty-rows` lets a model's line of one cell claim exactly all of the site's rows | The check took every aggregate of a job to rest on its cohort. The count behind a `Bound` rests on all rows, and failed it with a true claim. That number is recounted too. A cohort of under 50 rows may still release nothing |
 | `LostDiskTest` has a fifth kind of loss, and waits for a peer to witness the victim before each | The four older kinds are checked as before |
 | `ProbationTest` gives the node one peer's word at each restart; `FailoverTest` expects a longer word | They follow `0107`. No assertion was dropped |
 | `2c0076d`: SystemDS may crash on one sampled script in twenty | **Weaker, and wider than its reason.** Its reason is true: script 340 of seed 1 throws `IndexOutOfBoundsException` there. But the test excused any failure, also a script that SystemDS rejects as invalid, which is the kind of fault that it once found (`0050`). Up to 4 of 99 scripts went uncompared. The examples stayed strict. It now excuses nothing: on that one exception the script runs again without SystemDS's rewrites, and must agree. Script 340 then does, to 2.5e-15 |

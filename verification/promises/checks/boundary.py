@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from typing import Iterator
 
 from ..record import Fault, Order, Record
-from ..work import Carrier, sites_of
+from ..work import Carrier, Model, sites_of
 from .findings import Findings
 
 THRESHOLD = 50
@@ -80,10 +80,21 @@ def _check_release(record: Record, site: str, line: dict, order: Order | None, f
         rows, claimed = order.work.rows(record.book, site, edition), line["min_rows"]
         if 0 < rows < THRESHOLD and line["cells"]:
             findings.violate("fifty-rows", f"{where} released {line['cells']} cells for {order}, on {rows} rows")
-        elif not (THRESHOLD <= claimed <= rows if claimed is not None else rows == 0 or not line["cells"]):
+        elif not _counts_every_row(record, site, edition, line, order) and not (
+            THRESHOLD <= claimed <= rows if claimed is not None else rows == 0 or not line["cells"]
+        ):
             findings.violate("fifty-rows", f"{where} claims {claimed} rows for {order}, and the files have {rows}")
         if line["bytes"] > BYTES_OF_ENVELOPE + BYTES_A_CELL_AT_MOST * line["cells"]:
             findings.violate("fifty-rows", f"{where} has {line['bytes']} bytes for {line['cells']} cells")
+
+
+def _counts_every_row(record: Record, site: str, edition: int, line: dict, order: Order) -> bool:
+    """A model that masks its rows also asks, in one cell, how many of all the site's rows are finite."""
+    return (
+        isinstance(order.work, Model)
+        and line["cells"] == 1
+        and line["min_rows"] == len(record.book.part("loans", site, edition)) >= THRESHOLD
+    )
 
 
 def _check_rows_behind_result(record: Record, order: Order, findings: Findings) -> None:
