@@ -1,6 +1,5 @@
 package org.larkspur.coordinator.ledger;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -14,9 +13,9 @@ import org.slf4j.LoggerFactory;
  * Reads documents' extents, and mends a damaged one from another coordinator's copy. It also reads them all in turn,
  * so that one which nobody asks for is mended before the other copies rot too.
  */
-final class Mender implements Closeable {
+final class Mender {
     private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
-    private static final Duration BETWEEN_ROUNDS = Duration.ofMinutes(10);
+    static final Duration BETWEEN_ROUNDS = Duration.ofMinutes(10);
 
     /** Goes round the 64 GiB that are retained in little more than an hour. */
     private static final long SCRUB_BYTES_PER_MILLI = 16 << 10;
@@ -26,16 +25,10 @@ final class Mender implements Closeable {
 
     private final LedgerMachine machine;
     private final Collection<PeerLine> peers;
-    private final Thread scrubber =
-            Thread.ofPlatform().name("ledger-scrub").daemon().unstarted(this::keepScrubbing);
 
     Mender(LedgerMachine machine, Collection<PeerLine> peers) {
         this.machine = machine;
         this.peers = peers;
-    }
-
-    void start() {
-        scrubber.start();
     }
 
     byte[] read(Piece piece, Extent extent) throws IOException {
@@ -76,27 +69,6 @@ final class Mender implements Closeable {
                     .ifPresent(row -> row.documents()
                             .forEach((document, extents) -> scrub(row.job().id(), document, extents)));
             Thread.sleep(1 + listed.bytes() / SCRUB_BYTES_PER_MILLI);
-        }
-    }
-
-    @Override
-    public void close() {
-        scrubber.interrupt();
-        try {
-            scrubber.join();
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    private void keepScrubbing() {
-        try {
-            while (true) {
-                Thread.sleep(BETWEEN_ROUNDS);
-                scrub();
-            }
-        } catch (InterruptedException closed) {
-            Thread.currentThread().interrupt();
         }
     }
 

@@ -61,8 +61,8 @@ final class Replica implements Closeable {
             } else {
                 startAmongPeers();
             }
-            mender = own(new Mender(machine, lines.values()));
-            mender.start();
+            mender = new Mender(machine, lines.values());
+            own(new Chore("ledger-scrub", Mender.BETWEEN_ROUNDS, mender::scrub));
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -164,8 +164,8 @@ final class Replica implements Closeable {
         // The port comes first, so that a second process with the same settings stops before it touches the disk.
         PeerPort port = own(new PeerPort(config.address(), tls, config.peers().keySet()));
         config.peers().forEach((name, address) -> lines.put(name, own(new PeerLine(name, address, tls))));
-        lines.forEach((name, line) -> witnesses.put(
-                name, own(new Witness(config.markDir().resolve(name + ".witnessed"), line, config.name()))));
+        lines.forEach((name, line) ->
+                witnesses.put(name, new Witness(config.markDir().resolve(name + ".witnessed"), line, config.name())));
         try {
             startRatis();
         } catch (IOException | CompletionException e) {
@@ -175,7 +175,7 @@ final class Replica implements Closeable {
             startRatis();
         }
         port.serve(rpc()::respond);
-        witnesses.values().forEach(Witness::start);
+        witnesses.values().forEach(witness -> own(new Chore("ledger-witness", Witness.BETWEEN_VISITS, witness::visit)));
     }
 
     private void startRatis() throws IOException {

@@ -1,6 +1,5 @@
 package org.larkspur.coordinator.ledger;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -15,15 +14,13 @@ import org.slf4j.LoggerFactory;
  * Remembers how far one other coordinator's mark has come. A machine that is restored whole brings back a mark that
  * agrees with its disk, so only a witness can tell it that both are old.
  */
-final class Witness implements Closeable {
+final class Witness {
     private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
-    private static final Duration PERIOD = Duration.ofMillis(500);
+    static final Duration BETWEEN_VISITS = Duration.ofMillis(500);
 
     private final Path file;
     private final PeerLine line;
     private final byte[] ownName;
-    private final Thread visitor =
-            Thread.ofPlatform().name("ledger-witness").daemon().unstarted(this::visit);
     private volatile long edition;
 
     Witness(Path file, PeerLine line, String ownName) {
@@ -35,10 +32,6 @@ final class Witness implements Closeable {
         } catch (IOException | NumberFormatException _) {
             edition = 0;
         }
-    }
-
-    void start() {
-        visitor.start();
     }
 
     long edition() {
@@ -54,25 +47,8 @@ final class Witness implements Closeable {
         }
     }
 
-    @Override
-    public void close() {
-        visitor.interrupt();
-        try {
-            visitor.join();
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    private void visit() {
-        try {
-            while (true) {
-                ask().filter(word -> word.edition() > edition).ifPresent(word -> remember(word.edition()));
-                Thread.sleep(PERIOD);
-            }
-        } catch (InterruptedException closed) {
-            Thread.currentThread().interrupt();
-        }
+    void visit() {
+        ask().filter(word -> word.edition() > edition).ifPresent(word -> remember(word.edition()));
     }
 
     private void remember(long heard) {
