@@ -24,7 +24,7 @@ Rot stays where it is. So a block that is sound now was sound when it was read.
 **Decision.** A step can ask for its datasets to be verified, and the reply then waits for a check that began after the
 step's reads (`Verifier`).
 
-- A step with a table of moments always asks. So does a masked share, since later jobs use the product. The site
+- A short job's steps with tables of moments ask. So does a masked share, since later jobs use the product. The site
   remembers verified answers by their content, so a cached table takes no second check. CG and PCA gain no round trip.
 - A job that took any other answer ends with one more step, which only verifies. So does one that is about to fail with
   `TOO_FEW_ROWS` or `NUMERICALLY_UNSTABLE`: one flipped exponent makes a row dominate a cell.
@@ -33,6 +33,10 @@ step's reads (`Verifier`).
 - A table over 8 GiB is likely to come off the disk in each pass, where a check afterwards would be a pass of its own and
   would see other bytes. Its blocks are checked each time that they are fetched. That path has not been timed.
 - A spilled page of a kept value has a checksum too. One that fails is missing, and is recomputed (`0020`).
+
+**A wrong guess.** A burst was expected to need a handful of checks. Its tables are finished one after another, and a
+profile found 50 checks in the first 10 s. A loop that builds a table in each iteration also paid for one each time. Now
+only a job's first three such steps ask, and none once it is bound to verify at its end.
 
 **Shown by** `RotTest`, and by the scenario `site-rot`, which flips cells under two running lenders. The break `rot`
 lets the attempts carry on.

@@ -33,3 +33,5 @@ spend an attempt of every job on each try.
 
 **Shown by** `LostDiskTest`, on real Ratis servers, and by `SeededElectionsTest`. Ratis keeps its own threads and clocks,
 so no seed can replay it. That test therefore puts the real `Probation` and `Mark` over a plain model of Raft.
+On the way it failed twice through faults of the model: a node that is refused its own vote must learn the term, as in
+Ratis, and a node that has never caught up counts as a lost disk. `docs/simulation.md` has its figures.

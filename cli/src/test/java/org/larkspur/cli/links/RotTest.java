@@ -21,7 +21,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Spoiled;
 
@@ -97,6 +100,23 @@ class RotTest {
         world.ask(job, firstColumnOf(LOANS));
         world.finish(verifying(job));
         assertThat(job.traffic().roundTrips()).isEqualTo(4);
+    }
+
+    @Test
+    void aLoopOverTablesIsVerifiedAtItsEnd() throws Exception {
+        Federation job = world.open("job", LOANS);
+        for (int trip = 0; trip < 3; trip++) {
+            world.ask(job, MOMENTS);
+        }
+        rot(world.lender1);
+        RowExpr first = Questions.X.select(0);
+        world.ask(
+                job, new Work(List.of(new Fragment.Moments(Cohort.allOf(LOANS), first, first, RowExpr.ONE)), Set.of()));
+
+        Future<?> verifying = verifying(job);
+        rebuildOnceFound(world.lender1);
+
+        assertThatThrownBy(() -> world.finish(verifying)).isInstanceOf(Spoiled.class);
     }
 
     private Future<?> verifying(Federation job) {

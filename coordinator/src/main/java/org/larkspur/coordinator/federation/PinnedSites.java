@@ -31,6 +31,7 @@ import org.larkspur.protocol.codec.WorkEncoder;
 
 /** An open attempt. It believes a site's answers only at the pinned version, and only in the shapes that were asked. */
 final class PinnedSites implements Federation {
+    private static final int MOST_VERIFIED_TRIPS = 3;
     private static final int CELLS_WORTH_COUNTING = 1 << 16;
 
     private final RoundTrips trips;
@@ -42,6 +43,7 @@ final class PinnedSites implements Federation {
     private final WorkEncoder encoder = new WorkEncoder();
     private final List<String> datasets;
     private final Set<SiteId> unverified = new HashSet<>();
+    private int verifiedTrips;
 
     /** @param datasets the catalog has no others, since their maps might need sites that are not pinned */
     PinnedSites(
@@ -85,15 +87,18 @@ final class PinnedSites implements Federation {
     /** @param reuses masked products, which the job may use only if this returns */
     Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work, Map<SiteId, List<Wire.Reuse>> reuses)
             throws InterruptedException {
-        // Tables of moments are few and dear, so a check costs them little, and spares most short jobs a round trip.
+        // A check that goes with a table of moments spares a short job the round trip at its end. A job that will make
+        // that trip anyway, or that asks for table after table, has its one check there.
+        boolean isShort = unverified.isEmpty() && verifiedTrips < MOST_VERIFIED_TRIPS;
         Set<SiteId> verifying = new HashSet<>();
         work.forEach((site, own) -> {
-            if (own.fragments().stream().anyMatch(Fragment.Moments.class::isInstance)) {
+            if (isShort && own.fragments().stream().anyMatch(Fragment.Moments.class::isInstance)) {
                 verifying.add(site);
             } else if (!own.fragments().isEmpty()) {
                 unverified.add(site);
             }
         });
+        verifiedTrips += verifying.isEmpty() ? 0 : 1;
         return exchange(work, reuses, verifying);
     }
 
