@@ -10,14 +10,14 @@ import java.util.List;
  * rows two thirds as long as a stack of four, so the products that are thrown away cost less than another sweep would.
  */
 public final class Carpool {
-    /** What sharing saves on a row, net of moving values from the union, in products with one vector. */
+    /** What sharing saves on a row, net of moving values to and from the union, in products with one vector. */
     private static final int ROW_COST = 3;
 
     private final List<VectorStack> sharing = new ArrayList<>();
     private final long[] union;
     private int height;
 
-    /** Null while one stack has the pool to itself. */
+    /** Made on first use, and never while one stack has the pool to itself. */
     private VectorStack merged;
 
     private int[] placeInUnion;
@@ -38,7 +38,6 @@ public final class Carpool {
                     .findFirst()
                     .ifPresentOrElse(pool -> pool.join(stack), () -> pools.add(new Carpool(stack)));
         }
-        pools.forEach(Carpool::merge);
         return pools;
     }
 
@@ -63,35 +62,14 @@ public final class Carpool {
         stack.rows().addTo(union);
     }
 
-    private void merge() {
-        if (sharing.size() > 1) {
-            int rows = union.length * Long.SIZE;
-            placeInUnion = new int[rows];
-            merged = new VectorStack(new PanelRows(rows));
-            for (VectorStack own : sharing) {
-                for (int j = 0; j < own.height(); j++) {
-                    merged.push(own.weights[j], new double[rows], own.firstCol(), own.endCol());
-                }
-            }
-        }
-    }
-
-    /** As {@link RowProducts#multiply} for each of the stacks. */
+    /** As {@link RowProducts#multiply} for each of the stacks. A pool is for this or for {@link #accumulate}. */
     public void multiply(RowPanel panel) {
-        if (merged == null) {
+        if (sharing.size() == 1) {
             RowProducts.multiply(panel, sharing.getFirst());
             return;
         }
-        Arrays.fill(union, 0);
-        for (VectorStack own : sharing) {
-            own.rows().addTo(union);
-        }
-        merged.rows().select(union);
+        unite(true);
         RowProducts.multiply(panel, merged);
-        int[] rows = merged.rows().list();
-        for (int i = 0, count = merged.rows().count(); i < count; i++) {
-            placeInUnion[rows[i]] = i;
-        }
         int seat = 0;
         for (VectorStack own : sharing) {
             for (int j = 0; j < own.height(); j++) {
@@ -100,10 +78,68 @@ public final class Carpool {
         }
     }
 
+    /** As {@link ColumnProducts#accumulate} for each of the stacks. */
+    public void accumulate(RowPanel panel) {
+        if (sharing.size() == 1) {
+            ColumnProducts.accumulate(panel, sharing.getFirst());
+            return;
+        }
+        unite(false);
+        int seat = 0;
+        for (VectorStack own : sharing) {
+            for (int j = 0; j < own.height(); j++) {
+                widen(own.weights[j], own.rows(), merged.weights[seat++]);
+            }
+        }
+        ColumnProducts.accumulate(panel, merged);
+    }
+
+    /** Gives the merged stack the rows that any of the others has now. */
+    private void unite(boolean resultsByRow) {
+        if (merged == null) {
+            merge(resultsByRow);
+        }
+        Arrays.fill(union, 0);
+        for (VectorStack own : sharing) {
+            own.rows().addTo(union);
+        }
+        merged.rows().select(union);
+        int[] rows = merged.rows().list();
+        for (int i = 0, count = merged.rows().count(); i < count; i++) {
+            placeInUnion[rows[i]] = i;
+        }
+    }
+
+    /** The side that has a value for each row needs arrays of its own. */
+    private void merge(boolean resultsByRow) {
+        int rows = union.length * Long.SIZE;
+        placeInUnion = new int[rows];
+        merged = new VectorStack(new PanelRows(rows));
+        for (VectorStack own : sharing) {
+            for (int j = 0; j < own.height(); j++) {
+                double[] byRow = new double[rows];
+                merged.push(
+                        resultsByRow ? own.weights[j] : byRow,
+                        resultsByRow ? byRow : own.results[j],
+                        own.firstCol(),
+                        own.endCol());
+            }
+        }
+    }
+
     private void narrow(double[] ofUnion, PanelRows rows, double[] own) {
         int[] list = rows.list();
         for (int i = 0, count = rows.count(); i < count; i++) {
             own[i] = ofUnion[placeInUnion[list[i]]];
+        }
+    }
+
+    /** A panel's cells are finite, so a row with a weight of zero adds exactly nothing. */
+    private void widen(double[] own, PanelRows rows, double[] ofUnion) {
+        int[] list = rows.list();
+        Arrays.fill(ofUnion, 0);
+        for (int i = 0, count = rows.count(); i < count; i++) {
+            ofUnion[placeInUnion[list[i]]] = own[i];
         }
     }
 }

@@ -5,57 +5,38 @@ import static org.larkspur.kernels.scan.Lanes.SPECIES;
 import static org.larkspur.kernels.scan.Lanes.load;
 
 import java.lang.foreign.MemorySegment;
-import java.util.List;
 import jdk.incubator.vector.DoubleVector;
 
 /**
- * {@code t(X) %*% r} for stacks of vectors, each on its own rows of a panel. A strip of sums stays in registers while the
+ * {@code t(X) %*% r} for a stack of vectors, on some of a panel's rows. A strip of sums stays in registers while the
  * rows go by. The blocks are unrolled by hand, since the compiler keeps only named vectors in registers.
  */
 public final class ColumnProducts {
     /** The columns in a strip, unless registers are few. */
     static final int STRIP = 5 * LANES;
 
-    /** All the stacks go over so many columns before any goes on. It is whole strips of either width. */
-    static final int BAND = Lanes.FEW_REGISTERS ? 2 * STRIP : STRIP;
-
-    /** And over so many rows, so that all but the first find them in the nearest cache. */
-    private static final int BATCH_ROWS = 128;
+    /** A tall stack goes over a strip several times, so it takes only as many rows as stay in the first cache. */
+    private static final int ROWS_IN_FIRST_CACHE = 64;
 
     private ColumnProducts() {}
 
-    /** Adds a stack's i-th row, times the i-th of each vector's weights, to its results, which are one a column. */
-    public static void accumulate(RowPanel panel, List<VectorStack> stacks) {
-        int batchRows = Math.min(BATCH_ROWS, RowPanel.STRIPS_CELLS / panel.stride());
-        int[] done = new int[stacks.size()];
-        int[] next = new int[stacks.size()];
-        for (int top = 0; top < panel.rows(); top += batchRows) {
-            for (int s = 0; s < next.length; s++) {
-                done[s] = next[s];
-                next[s] = stacks.get(s).rows().before(top + batchRows);
-            }
-            for (int col = 0; col < panel.cols(); col += BAND) {
-                for (int s = 0; s < next.length; s++) {
-                    if (done[s] < next[s]) {
-                        band(panel, stacks.get(s), done[s], next[s], col);
-                    }
-                }
-            }
-        }
-    }
-
-    private static void band(RowPanel panel, VectorStack stack, int from, int to, int firstCol) {
+    /** Adds the stack's i-th row, times the i-th of each vector's weights, to its results, which are one a column. */
+    public static void accumulate(RowPanel panel, VectorStack stack) {
         int[] rows = stack.rows().list();
+        int count = stack.rows().count();
         boolean narrow = Lanes.FEW_REGISTERS && stack.height() > 2;
         int strip = narrow ? NarrowStrips.STRIP : STRIP;
-        for (int col = firstCol; col < Math.min(firstCol + BAND, stack.endCol()); col += strip) {
-            if (col + strip <= stack.firstCol()) {
-                continue;
-            }
-            if (narrow) {
-                NarrowStrips.accumulate(panel, rows, from, to, col, stack);
-            } else {
-                strip(panel, rows, from, to, col, stack);
+        int end = stack.endCol();
+        int start = Math.max(0, end - Math.ceilDiv(end - stack.firstCol(), strip) * strip);
+        int batch = stack.height() > VectorStack.TALLEST_BLOCK && !narrow ? ROWS_IN_FIRST_CACHE : count;
+        for (int from = 0, to; from < count; from = to) {
+            to = Math.min(from + batch, stack.rows().before(rows[from] + RowPanel.STRIPS_CELLS / panel.stride()));
+            for (int col = start; col < end; col += strip) {
+                if (narrow) {
+                    NarrowStrips.accumulate(panel, rows, from, to, col, stack);
+                } else {
+                    strip(panel, rows, from, to, col, stack);
+                }
             }
         }
     }

@@ -22,7 +22,7 @@ public final class RowPanel implements AutoCloseable {
     private static final long PACKED_BYTES = VectorStack.TALLEST_BLOCK * WINDOW_BYTES;
 
     /** The rows of one batch of strips start within so many cells of each other. A power of two. */
-    static final int STRIPS_CELLS = 1 << 16;
+    static final int STRIPS_CELLS = 1 << 17;
 
     static final long STRIPS_BYTES = (long) (STRIPS_CELLS + ColumnProducts.STRIP) * Double.BYTES;
 
@@ -41,7 +41,9 @@ public final class RowPanel implements AutoCloseable {
 
     /** The length of the vectors that go with a panel of so many columns. */
     public static int strideFor(int cols) {
-        return Math.ceilDiv(cols, ColumnProducts.BAND) * ColumnProducts.BAND;
+        // Two strips of short vectors are whole narrow strips too, and whole cache lines.
+        int whole = Lanes.FEW_REGISTERS ? 2 * ColumnProducts.STRIP : ColumnProducts.STRIP;
+        return Math.ceilDiv(cols, whole) * whole;
     }
 
     /** Makes ready for rows of another width. What the panel held is lost. */
@@ -130,10 +132,6 @@ public final class RowPanel implements AutoCloseable {
 
     MemorySegment cells() {
         return cells;
-    }
-
-    int rows() {
-        return rows;
     }
 
     int stride() {

@@ -13,6 +13,7 @@ import jdk.incubator.vector.DoubleVector;
  * {@code X %*% w} for a stack of vectors, on some of a panel's rows. The vectors run along the columns, so a stack of
  * any height fills them. The blocks are unrolled by hand, since the compiler keeps only named vectors in registers.
  * They call no helper after their loops: the compiler has no room left to inline one, and a call spills every sum.
+ * Their loops end on {@code !=}, which the compiler does not unroll. Unrolled, they have spilled sums too.
  */
 public final class RowProducts {
     /** Rows are taken so many at a time: {@code rows} and each {@code out} need room for a multiple of it. */
@@ -61,7 +62,7 @@ public final class RowProducts {
         DoubleVector b0 = zero, b1 = zero, b2 = zero, b3 = zero;
         DoubleVector c0 = zero, c1 = zero, c2 = zero, c3 = zero;
         DoubleVector d0 = zero, d1 = zero, d2 = zero, d3 = zero;
-        for (int col = 0; col < width; col += LANES) {
+        for (int col = 0; col != width; col += LANES) {
             DoubleVector x0 = load(row0, col), x1 = load(row1, col), x2 = load(row2, col), x3 = load(row3, col);
             DoubleVector w = loadPacked(weights, col, 0);
             a0 = x0.fma(w, a0);
@@ -102,7 +103,7 @@ public final class RowProducts {
         out[j + 3][i + 3] = d3.reduceLanes(ADD);
     }
 
-    /** Fits sixteen registers, for as long as it is not unrolled: the compiler leaves a loop that ends on != alone. */
+    /** Fits sixteen registers. */
     private static void twoByFour(
             RowPanel panel, int[] rows, int i, int from, int width, double[][] out, int j, int last) {
         MemorySegment row0 = panel.window(rows[i], from);
@@ -148,7 +149,7 @@ public final class RowProducts {
         DoubleVector a0 = zero, a1 = zero, a2 = zero, a3 = zero;
         DoubleVector b0 = zero, b1 = zero, b2 = zero, b3 = zero;
         DoubleVector c0 = zero, c1 = zero, c2 = zero, c3 = zero;
-        for (int col = 0; col < width; col += LANES) {
+        for (int col = 0; col != width; col += LANES) {
             DoubleVector a = loadPacked(weights, col, 0);
             DoubleVector b = loadPacked(weights, col, 1);
             DoubleVector c = loadPacked(weights, col, 2);
@@ -223,7 +224,7 @@ public final class RowProducts {
         MemorySegment weights = panel.packedWeights();
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector a0 = zero, a1 = zero, a2 = zero, a3 = zero;
-        for (int col = 0; col < width; col += LANES) {
+        for (int col = 0; col != width; col += LANES) {
             DoubleVector x0 = load(row0, col), x1 = load(row1, col), x2 = load(row2, col), x3 = load(row3, col);
             DoubleVector w = loadPacked(weights, col, 0);
             a0 = x0.fma(w, a0);

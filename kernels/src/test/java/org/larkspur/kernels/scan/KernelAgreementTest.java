@@ -96,11 +96,12 @@ class KernelAgreementTest {
                 }
             }
             List<Carpool> pools = Carpool.of(forward);
+            List<Carpool> backPools = Carpool.of(back);
             forward.get(1).rows().select(someRows(0.5).bits());
 
             pools.forEach(pool -> pool.multiply(panel));
-            ColumnProducts.accumulate(panel, back);
-            ColumnProducts.accumulate(panel, back);
+            backPools.forEach(pool -> pool.accumulate(panel));
+            backPools.forEach(pool -> pool.accumulate(panel));
 
             jobs.forEach(this::assertProducts);
         }

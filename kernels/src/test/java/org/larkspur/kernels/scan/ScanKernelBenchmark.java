@@ -1,7 +1,6 @@
 package org.larkspur.kernels.scan;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -64,7 +63,7 @@ public class ScanKernelBenchmark {
 
     @Benchmark
     public void columnProducts(Stack stack) {
-        ColumnProducts.accumulate(panel, List.of(VectorStack.of(all, Arrays.copyOf(scores, stack.height), sums, COLS)));
+        ColumnProducts.accumulate(panel, VectorStack.of(all, Arrays.copyOf(scores, stack.height), sums, COLS));
     }
 
     @Benchmark

@@ -236,7 +236,7 @@ final class StackedSum implements Summation {
                 }
                 stacks[k].expect(weights[k], rows.count());
             }
-            ColumnProducts.accumulate(panel, List.of(VectorStack.of(rows, weights, batches, panel.cols())));
+            ColumnProducts.accumulate(panel, VectorStack.of(rows, weights, batches, panel.cols()));
         }
 
         /** Makes a vector of each narrow column. */

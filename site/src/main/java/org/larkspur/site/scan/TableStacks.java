@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.larkspur.kernels.scan.Carpool;
-import org.larkspur.kernels.scan.ColumnProducts;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.VectorStack;
 import org.larkspur.site.store.Table;
@@ -16,7 +15,8 @@ final class TableStacks {
     private final List<VectorStack> products = new ArrayList<>();
     private final List<VectorStack> sums = new ArrayList<>();
     private final long[] wanted = new long[Tile.WORDS];
-    private List<Carpool> pools;
+    private List<Carpool> productPools;
+    private List<Carpool> sumPools;
     private VectorStack[] all;
     private int firstCol;
     private int endCol;
@@ -44,7 +44,7 @@ final class TableStacks {
 
     /** Every cohort's tile has its rows by now. */
     void multiply(TileCache cache) {
-        if (pools == null) {
+        if (all == null) {
             arrange();
         }
         Arrays.fill(wanted, 0);
@@ -52,17 +52,20 @@ final class TableStacks {
             stack.rows().addTo(wanted);
         }
         panel = cache.panel(table, wanted, firstCol, endCol);
-        for (Carpool pool : pools) {
+        for (Carpool pool : productPools) {
             pool.multiply(panel);
         }
     }
 
     void accumulate() {
-        ColumnProducts.accumulate(panel, sums);
+        for (Carpool pool : sumPools) {
+            pool.accumulate(panel);
+        }
     }
 
     private void arrange() {
-        pools = Carpool.of(products);
+        productPools = Carpool.of(products);
+        sumPools = Carpool.of(sums);
         all = Stream.concat(products.stream(), sums.stream()).toArray(VectorStack[]::new);
         firstCol = table.cols();
         for (VectorStack stack : all) {
