@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.LarkspurException;
@@ -152,9 +153,10 @@ final class OperatorListing {
 
     private List<Integer> listRows(List<RowExpr> roots, int usedAt, long times) {
         Map<RowExpr, Integer> ids = new HashMap<>();
+        Set<RowExpr> unnamed = usedOnTheirOwnLine(roots, usedAt);
         for (RowExpr node : RowExpr.inputsFirst(roots, node -> node.op() instanceof RowOp.Constant)) {
             int line = lineOf(node, usedAt);
-            boolean kept = dryRun.keepsValueOf(line, plan.residence()) && isLastOnItsLine(node, line, roots);
+            boolean kept = dryRun.keepsValueOf(line, plan.residence()) && !unnamed.contains(node);
             Key key = new Key(line, nameOf(node.op()), "n x " + node.cols(), kept ? KEEP_REMOTE : PUSH_DOWN);
             int id = add(key, idsOf(node.inputs(), ids), node.datasets(), times);
             ids.put(node, id);
@@ -165,12 +167,13 @@ final class OperatorListing {
     }
 
     /** Of a statement's operators only the last has a name in the script, so only that can be kept. */
-    private boolean isLastOnItsLine(RowExpr node, int line, List<RowExpr> roots) {
+    private Set<RowExpr> usedOnTheirOwnLine(List<RowExpr> roots, int usedAt) {
         return RowExpr.inputsFirst(roots).stream()
                 .limit(MOST_OPERATORS)
-                .noneMatch(user -> user.inputs().contains(node)
-                        && lineOf(user, 0) == line
-                        && !user.op().equals(node.op()));
+                .flatMap(user -> user.inputs().stream()
+                        .filter(node -> lineOf(user, 0) == lineOf(node, usedAt)
+                                && !user.op().equals(node.op())))
+                .collect(Collectors.toSet());
     }
 
     private int lineOf(RowExpr node, int otherwise) {
