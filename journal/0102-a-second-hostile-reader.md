@@ -15,6 +15,8 @@ had read the gate, and run on a cluster.
 Four of the seven had a filter in disguise: a weight of 2 in one row and 3 in the rest, a stored mask doubled by a matrix
 product, or a mask inside `rowProds`. **A weight of any two values is now a filter,** and so is a part of a row's product.
 
+That also refused `spike-among-decoys` as it stood. With dust in its weights it works again, so both are kept.
+
 Refusing every weight that is constant on all but a few rows would have caught two more. It was dropped unbuilt: Huber's
 weights are 1 in all but a few rows of a small lender, and the rules allow them. The last, `min(x, 1e9 * (id - 1))`, has no
 filter at all. It is kept in `beyond/`.
