@@ -50,6 +50,24 @@ def test_with_rare_categories_cg_completes_from_a_product_kept_at_the_sites(cons
     assert scanned() - before <= 5 * one_pass
 
 
+def test_with_rare_categories_descent_on_the_residual_makes_no_pass_in_each_iteration(consortium, book):
+    script = """
+        X = read("loans"); X = X[, 341:400]; X = X / sqrt(colMeans(X ^ 2)); y = read("margins"); w = matrix(0, 60, 1)
+        for (i in 1:30) { r = X %*% w - y; loss = mean(r ^ 2); w = w - 0.02 * t(X) %*% r / nrow(X); print(loss) }
+        write(w, "w"); write(loss, "loss")"""
+    before = consortium.metric("lender-01", "larkspur_site_scanned_bytes_total")
+    outcome = consortium.run(script, {})
+    scanned = consortium.metric("lender-01", "larkspur_site_scanned_bytes_total") - before
+
+    x, w = book["loans"][:, 340:] / np.sqrt(np.mean(book["loans"][:, 340:] ** 2, axis=0)), np.zeros((60, 1))
+    for _ in range(30):
+        r = x @ w - book["margins"]
+        w = w - 0.02 * x.T @ r / len(x)
+    expect.matches(outcome, w=w, loss=np.mean(r**2))
+    assert 30 < outcome.stats["round_trips"] <= 30 + 5
+    assert scanned <= 10 * book["loans"][book["lender"][:, 0] == 1].nbytes
+
+
 def test_with_rare_categories_pca_is_refused(consortium):
     expect.fails(consortium.run(example("pca"), PCA | WITH_RARE_CATEGORIES), "TOO_FEW_ROWS")
 
