@@ -61,7 +61,7 @@ final class MadeUpJob {
         Cohort all = Cohort.allOf(x.datasets().iterator().next());
         RowExpr above = x.select(which).zip(BinaryOp.GREATER, RowExpr.constant(-0.7));
         RowExpr below = x.select(which).zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(0.9 - 0.1 * which));
-        RowExpr code = x.select(MadeUpTable.RUN - 3);
+        RowExpr code = x.select(MadeUpRows.RUN - 3);
         return all.and(
                 switch (which) {
                     case 0 -> List.of();
@@ -74,8 +74,8 @@ final class MadeUpJob {
 
     private RowExpr design() {
         List<RowExpr> ranges = new ArrayList<>();
-        for (int first = 0; first < x.cols(); first += MadeUpTable.RUN) {
-            ranges.add(x.select(IntStream.range(first + number % 6, first + MadeUpTable.RUN - 4)
+        for (int first = 0; first < x.cols(); first += MadeUpRows.RUN) {
+            ranges.add(x.select(IntStream.range(first + number % 6, first + MadeUpRows.RUN - 4)
                     .toArray()));
         }
         RowExpr design = RowExpr.concat(ranges);

@@ -14,14 +14,15 @@ import org.larkspur.site.scan.Evaluator;
 class WarmUpTest {
     /** A refusal would cut the work short, and leave the code cold. */
     @Test
-    void everyFragmentRunsToItsEnd(@TempDir Path folder) throws InterruptedException {
+    void everyFragmentRunsToItsEnd(@TempDir Path folder) throws Exception {
         List<Verdict> verdicts = new ArrayList<>();
         try (Evaluator evaluator = new Evaluator(2, 1 << 20, folder)) {
-            WarmUp warmUp = new WarmUp(evaluator, () -> false);
+            WarmUp warmUp = new WarmUp(evaluator, folder, () -> false);
             for (WarmUp.Plan plan : WarmUp.PLANS) {
                 warmUp.follow(new WarmUp.Plan(1, 3, plan.rows(), plan.cols()), verdicts::add);
             }
         }
         assertThat(verdicts).isNotEmpty().hasOnlyElementsOfType(Cleared.class);
+        assertThat(folder).isEmptyDirectory();
     }
 }
