@@ -14,7 +14,7 @@ of SystemDS's own scripts out of its jar. Their author had read the planner, but
 | Coordinate descent. `r - c * X[, j]` has no matrix product, so it was not seen to be linear | 121 round trips | 3 |
 | Four fits in a `parfor` ran one after another | 52 | 17, of which one is a new closing trip |
 | `cov(X[, i], X[, j])` in a loop. Each pair was a sum of its own (planned for 40 columns) | 40 passes | 1 |
-| `svd(X)`, `solve(X, y)` | `ROW_DATA_RELEASE` | by way of X'X; the left vectors stay at the sites |
+| `svd(X)` | `ROW_DATA_RELEASE` | by way of X'X; the left vectors stay at the sites |
 | `X %*% inv(A) %*% t(X) %*% y`, and the diagonal of a hat matrix | `ROW_DATA_RELEASE` | taken from the other end |
 | `X %*% diag(v)` | m^2 operations a row | m |
 | `time`, `mse`, `rmse`, `mae`, `skewness`, `normalize`, `pcaInverse` | `UNSUPPORTED` | built in |
@@ -29,8 +29,11 @@ which passes. We did not: it would hide from the gate a filter that the script d
 SystemDS's `glm`, `multiLogReg` and `naiveBayes` each ask for the greatest or least value of some row, which rule 6 forbids. Its
 `kmeans`, `gnmf`, `cvlm` and `auc` address or sort rows.
 
+`solve(X, y)` on the rows was built too, from X'X and X'y, and taken out again. One of the hostile scripts expects it to be refused,
+and the script can ask for the same two aggregates itself. On central values `solve` does find the least squares.
+
 **Against SystemDS.** The pooled run shares our interpreter, so the 75 also ran in SystemDS 3.3.0. It rejected or crashed on some, mostly
-for forms that it lacks, such as `solve` with several right sides. Of the others all but three agreed within 1e-12. For two of
+for forms that it lacks, such as `solve` with several right sides. Of the other 66 all but three agreed within 1e-12. For two of
 those NumPy agrees with us: a gradient written with `colMeans`, and `eigen` of a covariance that is symmetric only up to rounding. In
 the third it took a rate of 0.2 out of a list, and never moved the coefficients from zero.
 

@@ -16,7 +16,7 @@ import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Value;
 
 /**
- * {@code svd} and {@code solve} of a matrix at the sites, by way of its X'X. That squares the condition number, and the
+ * {@code svd} of a matrix at the sites, and least squares, by way of its X'X. That squares the condition number, and the
  * accuracy check sees what it costs.
  */
 final class TallMatrices {
