@@ -63,7 +63,7 @@ loses the long carried loop. `keep`, `fuse` and `naive` cannot be told apart, an
 **`sites` never ran.** It is level with `scan` everywhere, so we counted passes: forced to `sites`, 60 iterations made 60.
 `KeepGramAtSites` knows `t(X) %*% (X %*% p)`, as CG writes it, but not these scripts' `t(X) %*% (X %*% w - y)`. The force is
 then ignored without a word. It is also a gap in the planner: where the gate withholds X'X, such a loop makes a pass for
-each iteration. The cure is to split the residual, as the central rewrite does. That is not built.
+each iteration. The cure is to split the residual, as the central rewrite does. (Since built: `0118`.)
 
 So that `sites` would run, we rewrote four pairs by hand as `t(X) %*% (X %*% w) - b`. Forced to `sites`, 60 iterations then
 made 2.3 passes, but sent 2.4 times the bytes. These are at 525,000 rows, each the first pair on a cold cluster.

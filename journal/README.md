@@ -25,6 +25,9 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0051](0051-plan-by-rehearsal.md) The planner rehearses the script
 - [0052](0052-carried-vectors.md) A carried vector is fused away if it can be, and kept if not
 - [0055](0055-the-chosen-plan-against-the-forced.md) The chosen plan against the forced ones
+- [0118](0118-a-residual-around-a-kept-gram.md) A residual around an X'X that stays at the sites
+- [0119](0119-scripts-in-other-styles.md) Scripts in other modellers' styles
+- [0120](0120-the-forced-plans-again.md) The chosen plan against the forced ones, again
 
 ## Accuracy
 
