@@ -66,7 +66,8 @@ def test_results_are_arrays_without_pandas(client, monkeypatch):
 def test_a_file_is_explained(client, tmp_path):
     (tmp_path / "loop.dml").write_text(LOOP)
     plan = client.explain(str(tmp_path / "loop.dml"), {"iterations": 7})
-    assert plan.estimate["round_trips"] in (7, 8)
+    # One more pins the versions, and in the last the sites vouch for what they read.
+    assert plan.estimate["round_trips"] == 7 + 2
     assert "push-down" in repr(plan)
 
 
