@@ -6,6 +6,8 @@ API, the jobs, the federation and parts of the language beside the style guide.
 ## The trial
 
 No step was missing. The demo peaked at 6.7 GB (the proportional set size of all its processes, sampled each second).
+With huge pages and the other changes of the same day it reached 7.4 GB, too near its limit of 8. The launcher now gives the
+demo's JVMs smaller young heaps and no huge pages, and the next run peaked at 6.7 GB.
 Three sites' own Parquet and CSV files loaded as they were, with decimal, float, boolean and 8-bit columns in shuffled
 order. These were the stumbles:
 

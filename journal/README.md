@@ -34,6 +34,10 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0025](0025-pivots.md) Pivots that tell nothing
 - [0050](0050-testing-nine-digits.md) How promise 1 is tested
 - [0053](0053-the-twin-at-the-smallest-sites.md) The twin of a loop that scans runs at the smallest sites
+- [0096](0096-the-rows-outside-a-mask.md) The rows outside a mask must be finite
+- [0097](0097-a-difference-of-exactly-zero.md) A difference of exactly zero
+- [0098](0098-what-the-sample-hid.md) What the smallest sites hid from the twin
+- [0099](0099-the-edges-of-arithmetic.md) The edges of arithmetic
 
 ## The shared scan and its kernels
 
@@ -62,6 +66,10 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0031](0031-changes-and-keys.md) Counting changed rows, and speaking of keys
 - [0060](0060-a-hostile-reader.md) A hostile reader
 - [0061](0061-approving-shapes.md) Approving a script without reading it at the site
+- [0101](0101-what-a-site-tells-unasked.md) What a site tells unasked
+- [0102](0102-a-second-hostile-reader.md) Closing what the readers left open
+- [0103](0103-slices-and-products.md) A site's whole range, and a product over rows
+- [0104](0104-fuzzing-with-coverage.md) Fuzzing with coverage
 
 ## Partners' columns
 
@@ -92,6 +100,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0074](0074-a-disk-that-was-once-full.md) A disk that was once full
 - [0106](0106-rot-under-a-running-site.md) No result rests on a block that has rotted
 - [0107](0107-witnesses-and-mending.md) A machine that is restored whole, and a result that rots
+- [0108](0108-one-account-for-the-heap.md) One account for the heap
 - [0109](0109-checkpoints.md) Long chains are replayed in stages
 
 ## Checking the promises
@@ -117,3 +126,4 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0072](0072-drawing-a-plan.md) Drawing a plan
 - [0123](0123-a-page-that-follows-the-leader.md) A page that follows the leader
 - [0124](0124-a-newcomers-reading.md) A newcomer's trial, and a newcomer's reading
+- [0125](0125-lanes-for-the-tests.md) Lanes for the tests
