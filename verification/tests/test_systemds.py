@@ -50,9 +50,10 @@ def test_its_pca(small):
 @needs_java_17
 def test_the_built_in_confusion_matrix_is_its_own(small):
     call = """[counts, shares] = confusionMatrix(1 + (X[, 1] > mean(X[, 1])), 1 + (y > mean(y)))
-write(cbind(counts, shares), "both")"""
-    outcome = small.run(READ + call, {})
-    expect.matches(outcome, **systemds.run_pooled(READ + call, {}, {"points": POINTS, "target": TARGET}))
+both = cbind(counts, shares)
+write(both, $B)"""
+    outcome = small.run(READ + call, {"B": "both"})
+    expect.matches(outcome, **systemds.run_pooled(READ + call, {"B": "both"}, {"points": POINTS, "target": TARGET}))
     assert outcome.outputs["both"][:, :2].sum() == len(POINTS)
 
 
