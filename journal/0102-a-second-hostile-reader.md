@@ -12,8 +12,6 @@ had read the gate, and run on a cluster.
 | completed, and lawful: five wide groups of six | 1 |
 | completed, and revealed a few rows | 7 |
 
-One of the 56, `solve(X, y)`, has since been given a lawful plan, and is kept in `lawful/`.
-
 Four of the seven had a filter in disguise: a weight of 2 in one row and 3 in the rest, a stored mask doubled by a matrix
 product, or a mask inside `rowProds`. **A weight of any two values is now a filter,** and so is a part of a row's product.
 
