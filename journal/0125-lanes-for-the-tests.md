@@ -26,6 +26,8 @@ node of a cluster has a session of its own, and the kernel shares the cores amon
 Maven runs first and alone. Then five lanes run at once: the longest was split. `verification/conftest.py` gives each test
 exactly one lane, by the cluster that it uses. No test was moved out or shortened.
 
+The five took 561, 471, 438, 421 and 311 s side by side, and the whole of `bin/test` 24.5 minutes.
+
 With any argument, or under 16 cores or 40 GiB, the tests run in turn as before. So CI, which passes arguments, takes no new risk.
 
 `pytest-xdist` would do the same, but one more module would change which Python `bin/python.sh` finds, and with it the
