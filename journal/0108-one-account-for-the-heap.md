@@ -37,6 +37,10 @@ threads and masked products to fill together. `WorkMemoryTest` draws 100,000 tur
 **A wrong guess.** The scenario first asked for products of 700 to 1,500 columns. Those are refused whatever the load, since
 with their twins they pass the limit on one rider.
 
+**A fault that it found.** An attempt's last verdicts were a cache like any other, and a full site went without. When
+another site was busy and the step came again, the values that it recalled were gone. In a later run 109 jobs took extra
+steps to replay them, and failed `carries-on`. Those verdicts now have a floor.
+
 **Limits.** The charges are estimates. A reply that is on its way is counted even if there is no room, and a rider's
 memory is given back just before its lanes are merged. The heap's other 160 MiB must cover that, the young generation
 and what never grows. A run's first 2 MiB at the coordinator are not counted.

@@ -26,7 +26,11 @@ public final class WorkMemory {
     /** Enough for a burst's gradients, whatever else goes on. */
     private static final long STEPS_FLOOR = 16 * MIB;
 
-    private static final long FLOORS = STEPS_FLOOR + LARGEST_LIGHT_RIDER + LARGEST_RIDER + LARGEST_BUILD;
+    /** A step that another site was too busy for is asked again, after this one has freed what the step recalls. */
+    private static final long LAST_VERDICTS_FLOOR = 8 * MIB;
+
+    private static final long FLOORS =
+            LAST_VERDICTS_FLOOR + STEPS_FLOOR + LARGEST_LIGHT_RIDER + LARGEST_RIDER + LARGEST_BUILD;
 
     private final Allowance common = new Allowance(BYTES - FLOORS);
 
@@ -47,7 +51,7 @@ public final class WorkMemory {
     // The caches, which make room or go without.
     public final Quota tables = new Quota(0, 128 * MIB, common, 32 * MIB);
     public final Quota witnesses = new Quota(0, 16 * MIB, common, 32 * MIB);
-    public final Quota lastVerdicts = new Quota(0, 16 * MIB, common, 32 * MIB);
+    public final Quota lastVerdicts = new Quota(LAST_VERDICTS_FLOOR, 16 * MIB, common, 32 * MIB);
 
     public long used() {
         return Stream.of(

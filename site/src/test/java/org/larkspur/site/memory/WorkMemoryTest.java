@@ -64,6 +64,13 @@ class WorkMemoryTest {
         assertThat(memory.lightRiders.tryTake(20 << 20)).isTrue();
     }
 
+    @Test
+    void aSiteThatIsFullStillRemembersEachAttemptsLastVerdicts() {
+        while (memory.steps.tryTake(1 << 20) || memory.unsent.tryTake(1 << 20)) {}
+
+        assertThat(memory.lastVerdicts.tryTake(1000 * 400 * Double.BYTES)).isTrue();
+    }
+
     private static boolean fits(Quota quota, long bytes) {
         boolean fits = quota.tryTake(bytes);
         if (fits) {
