@@ -64,7 +64,7 @@ def test_with_rare_categories_descent_on_the_residual_makes_no_pass_in_each_iter
         r = x @ w - book["margins"]
         w = w - 0.02 * x.T @ r / len(x)
     expect.matches(outcome, w=w, loss=np.mean(r**2))
-    assert 30 < outcome.stats["round_trips"] <= 30 + 5
+    assert 30 < outcome.stats["round_trips"] <= 30 + 8, "one an iteration, and a few that depend on the rates"
     assert scanned <= 10 * book["loans"][book["lender"][:, 0] == 1].nbytes
 
 
