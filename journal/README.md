@@ -38,6 +38,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0097](0097-a-difference-of-exactly-zero.md) A difference of exactly zero
 - [0098](0098-what-the-sample-hid.md) What the smallest sites hid from the twin
 - [0099](0099-the-edges-of-arithmetic.md) The edges of arithmetic
+- [0100](0100-the-suites-again.md) The suites again, and the sweep with the full twin
 
 ## The shared scan and its kernels
 
