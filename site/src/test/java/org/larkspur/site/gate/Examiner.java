@@ -148,9 +148,9 @@ final class Examiner implements AutoCloseable {
                 fragment.operands().stream().map(side -> columns(side, members)).toList();
         double[][] ones = columns(RowExpr.ONE, members);
         switch (cleared.partial()) {
-            case Cells(Matrix values, _)
+            case Cells(Matrix values, var _)
             when fragment instanceof Fragment.Extremes -> checkExtremes(sides.getFirst(), values);
-            case Cells(Matrix values, _) -> {
+            case Cells(Matrix values, var _) -> {
                 double[][] left = sides.size() == 1 ? ones : sides.getFirst();
                 checkProduct(left, sides.getLast(), values);
             }
