@@ -1,4 +1,4 @@
-"""The tests run in order, and each leaves all three workers ready."""
+"""The last test leaves the workers cut off, since it closes the tap through which they reach their gateway."""
 
 import json
 import os
@@ -28,7 +28,7 @@ def test_a_worker_is_a_process_of_its_own_that_scans(spark):
         assert spark.copies(worker)
 
 
-def test_the_models_match_numpy_and_the_gateway_scans_for_none(spark, book):
+def test_the_models_match_numpy_and_the_workers_take_the_laps(spark, book):
     outcomes = spark.cluster.run_all([(example(name), EXAMPLES[name][0]) for name in MODELS])
 
     for name, outcome in zip(MODELS, outcomes):
@@ -90,7 +90,7 @@ def test_only_the_secret_lets_a_machine_join(spark, tmp_path):
     assert joins("127.0.2.9", spark.config["secret"])
 
 
-def test_after_losing_its_master_and_gateway_the_site_says_nothing_readable(spark, book, monkeypatch):
+def test_a_restarted_master_and_gateway_say_nothing_readable(spark, book, monkeypatch):
     """The new gateway tells the workers to reach it through a tap. One of them has all its blocks to fetch again."""
     config = spark.config
     spark.config_file.write_text(json.dumps(config | {"gateway_host": "127.0.2.1"}))

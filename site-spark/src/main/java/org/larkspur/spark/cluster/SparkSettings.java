@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.WorkersConfig;
+import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.store.Secret;
 
 /** What Spark is told. An operator may override the driver's tuning with {@code -Dspark...}, but not its security. */
@@ -19,7 +20,7 @@ public final class SparkSettings {
     public static final int SLOTS = 128;
 
     /** What a site's process needs besides its budget, and room for Spark and for the parcels in hand. */
-    private static final long HEAP_BEYOND_BUDGET = 1280L << 20;
+    private static final long HEAP_BEYOND_BUDGET = WorkMemory.BYTES + (740L << 20);
 
     /** The gateway's flags, but for those that size it for its own machine or name its files. */
     private static final Pattern INHERITED =

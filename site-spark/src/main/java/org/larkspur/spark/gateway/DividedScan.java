@@ -6,8 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -27,6 +25,7 @@ import org.larkspur.spark.wire.Desk;
 import org.larkspur.spark.wire.Outcome;
 import org.larkspur.spark.wire.Parcels;
 import org.larkspur.spark.wire.Ticket;
+import org.larkspur.spark.wire.Vigil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +37,6 @@ import org.slf4j.LoggerFactory;
 public final class DividedScan implements Scan {
     private static final Logger LOG = LoggerFactory.getLogger(DividedScan.class);
     private static final int MOST_JOBS_PER_BATCH = 3;
-    private static final long LOOK_MILLIS = 200;
 
     private static final long LIGHT_FLOPS_PER_ROW = 1 << 14;
     private static final int MOST_RIDERS_IN_BATCH = 512;
@@ -153,17 +151,14 @@ public final class DividedScan implements Scan {
     private Optional<List<byte[]>> await(
             CompletableFuture<List<byte[]>> job, List<Passenger<?>> batch, List<Cluster.Seat> seats)
             throws InterruptedException {
-        while (isWanted(batch) && cluster.isUp() && !roster.lostAny(seats)) {
-            try {
-                return Optional.of(job.get(LOOK_MILLIS, TimeUnit.MILLISECONDS));
-            } catch (TimeoutException notYet) {
-                continue;
-            } catch (ExecutionException e) {
-                LOG.warn(
-                        "Spark gave a job up: {}",
-                        e.getCause().toString().lines().findFirst().orElse(""));
-                return Optional.empty();
+        try {
+            if (Vigil.keep(job, () -> isWanted(batch) && cluster.isUp() && !roster.lostAny(seats))) {
+                return Optional.of(job.join());
             }
+        } catch (ExecutionException e) {
+            LOG.warn(
+                    "Spark gave a job up: {}",
+                    e.getCause().toString().lines().findFirst().orElse(""));
         }
         job.cancel(false);
         return Optional.empty();

@@ -15,7 +15,7 @@ import org.larkspur.spark.wire.Outcome;
 import org.larkspur.spark.wire.Parcels;
 import org.larkspur.spark.wire.Ticket;
 
-/** A rider that waits in the gateway while its twins go round. */
+/** A rider that waits in the gateway while its deputies go round. */
 record Passenger<F>(Request request, Cohort cohort, Divisible<F> rider, CompletableFuture<Lap> done) {
     Ticket ticket(Guests guests) {
         return new Ticket(

@@ -14,8 +14,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.id.DataVersion;
@@ -33,6 +31,7 @@ import org.larkspur.spark.wire.Outcome;
 import org.larkspur.spark.wire.Parcels;
 import org.larkspur.spark.wire.Post;
 import org.larkspur.spark.wire.Ticket;
+import org.larkspur.spark.wire.Vigil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +42,6 @@ import org.slf4j.LoggerFactory;
 public final class Station implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Station.class);
     private static final Duration PULSE = Duration.ofMillis(250);
-    private static final long LOOK_MILLIS = 100;
 
     private final Post post;
     private final Desk gateway;
@@ -130,41 +128,36 @@ public final class Station implements AutoCloseable {
                 snapshots.put(ticket.version(), copies.stock(ticket.version(), shard, abandoned));
             }
         }
-        List<Twin> twins = batch.tickets().parallelStream()
-                .map(ticket -> new Twin(
+        List<Deputy> deputies = batch.tickets().parallelStream()
+                .map(ticket -> new Deputy(
                         ticket,
                         shard,
                         snapshots.get(ticket.version()),
                         guests.computeIfAbsent(ticket.guest(), _ -> new KeptValues(memory))))
                 .toList();
         if (abandoned.getAsBoolean()) {
-            twins.forEach(Twin::abandon);
+            deputies.forEach(Deputy::abandon);
         }
         // All are made before any boards, so that they go round together.
         List<CompletableFuture<Outcome>> laps =
-                twins.stream().map(twin -> twin.ride(scan)).toList();
-        await(CompletableFuture.allOf(laps.toArray(CompletableFuture[]::new)), twins, abandoned);
+                deputies.stream().map(deputy -> deputy.ride(scan)).toList();
+        await(CompletableFuture.allOf(laps.toArray(CompletableFuture[]::new)), deputies, abandoned);
         return Parcels.packTight(new Outcome.Report(
                 shard, laps.stream().map(CompletableFuture::join).toList()));
     }
 
-    private static void await(CompletableFuture<?> laps, List<Twin> twins, BooleanSupplier abandoned)
+    private static void await(CompletableFuture<?> laps, List<Deputy> deputies, BooleanSupplier abandoned)
             throws IOException {
         try {
-            while (!abandoned.getAsBoolean()) {
-                try {
-                    laps.get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
-                    return;
-                } catch (TimeoutException notYet) {
-                    continue;
-                }
+            if (Vigil.keep(laps, () -> !abandoned.getAsBoolean())) {
+                return;
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } catch (ExecutionException e) {
             throw new IOException("a block could not be read", e.getCause());
         }
-        twins.forEach(Twin::abandon);
+        deputies.forEach(Deputy::abandon);
         throw new CancellationException();
     }
 

@@ -17,12 +17,12 @@ import org.larkspur.spark.wire.Parcels;
 import org.larkspur.spark.wire.Ticket;
 
 /** The stand-in on one shard for a rider that waits in the gateway. */
-final class Twin {
+final class Deputy {
     private final Request request;
     private final Cohort cohort;
     private final CompletableFuture<Divisible<?>> rider = new CompletableFuture<>();
 
-    Twin(Ticket ticket, Shard shard, Snapshot snapshot, KeptValues kept) {
+    Deputy(Ticket ticket, Shard shard, Snapshot snapshot, KeptValues kept) {
         kept.follow(ticket.kept());
         request = new Request(
                 ticket.attempt(),
