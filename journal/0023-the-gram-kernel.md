@@ -34,3 +34,5 @@ carried along. A test adds 128 million rows and stays within 4e-15.
 **Not built: all rows minus the complement.** By arithmetic it would take the burst's 11 tables' worth of multiplying down
 to about 6.3, some 25 CPU seconds. But a cohort's table would have to wait for the table of all rows, its rounding would
 depend on rows outside it, and an empty cell would no longer be exactly zero, which the gate relies on.
+
+**Since.** `0092` widened the strips, and gave AVX2 a smaller block.

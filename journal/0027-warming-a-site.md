@@ -15,3 +15,5 @@ on a machine that was busy with other work.
 **Decision.** Whole fragments, on one background thread as the process starts. The guess that the kernels were all that
 needed warming was wrong: most of the time goes to compiling their callers, the scan and the gate. The site does not wait
 for it, and it touches no real row, so it precomputes nothing.
+
+**Since.** `0091` rewrote the warm-up, whose table had drifted from the stored ones.

@@ -22,3 +22,5 @@ client's OpenSSL offers first and Java's does not. The server could insist on X2
 trip and of clients whose policy is P-384. It does not. A client should keep its connection open.
 
 **Open.** The same measurement on a quiet machine.
+
+**Since.** `0091` warms whole jobs and P-384, and rehearses a script once.

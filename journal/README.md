@@ -57,6 +57,9 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0026](0026-kept-gram-products.md) A product with a kept table, judged without a pass
 - [0027](0027-warming-a-site.md) A site warms up on made-up rows
 - [0042](0042-a-cold-coordinator.md) A cold coordinator is slow to accept a burst
+- [0090](0090-the-compiler-was-a-quarter-of-the-start.md) The compiler was a quarter of the start
+- [0091](0091-warming-the-real-paths.md) Warm the real paths, and do less at the door
+- [0092](0092-wide-strips.md) Wide strips, and a block for sixteen registers
 
 ## Privacy and the boundary log
 
