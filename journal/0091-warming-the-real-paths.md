@@ -43,6 +43,8 @@ the p99 are not this entry's alone. The rest of the machine was heavily loaded.
 The last row is the price: the cluster went quiet about 5 s after `cluster up` had returned, against 1 or 2. A burst that comes
 sooner finds it less warm. The model overstates the coordinators' share, since it has all the jobs and a seventh of the rows.
 
+In the mix that shares nothing (10 iterations, one run each) the p99 went from 38.1 s to 27.0, and the lenders' CPU from 225 s to 176.
+
 **Jobs alone** (`verification.latency`, 17 sites, 525,000 rows, 8 cores, one run). CG with X'X built took 7.5 round trips' time at
 the median and **11.0** at worst, against a target of 10; it had been 17.0 before the guarded loops were rehearsed as `while`. In a
 trace the slowest was the first job to carry a residual, which must still build its cohort's X'y. A lone logistic job of 60 iterations took
