@@ -36,8 +36,8 @@ script's own aggregate more than the others do. It did miss one; `0098` has the 
 | MB to the sites | 414, 414, 414 | 267, 267, 267 | 0.65 |
 | GB read at the sites | 527, 551, 530 | 619, 597, 696 | 1.17 |
 
-The sweep of `0050` ran with sampling on. `0100` repeats it with the full twin. No run was made with no twin at all, so
-the check's whole cost is an estimate: 5% more products, three full iterations at the start, and the central work thrice.
+The sweep of `0050` ran with sampling on. `0100` repeats it with the full twin. The check's whole cost was estimated at
+5% more products, three full iterations at the start, and the central work thrice. `0126` measures it: 11% of the p99.
 
 **A failed check is not yet a refusal.** If X'X or a fused product had changed the order of operations, the script runs
 once more as written. An unstable job therefore takes longer to be refused than a stable one takes to complete.

@@ -121,6 +121,8 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0047](0047-the-baseline.md) The baseline
 - [0048](0048-the-mixes-and-the-yardstick.md) The frozen mixes, and how the yardstick is kept honest
 - [0049](0049-data-that-passes-the-gate.md) Synthetic loans that pass the gate at every size
+- [0126](0126-what-the-safeguards-cost.md) What the gate, the log and the twin cost
+- [0127](0127-systemds-on-the-stand-in.md) SystemDS on the stand-in
 
 ## Tools, and the code itself
 
