@@ -12,7 +12,6 @@ import jdk.incubator.vector.DoubleVector;
  * bound the magnitudes of the terms from below, at no cost for each row.
  */
 public final class RunningSums {
-    private final double[] batch;
     private final double[] sums;
     private final double[] carries;
     private final double[] mass;
@@ -20,7 +19,6 @@ public final class RunningSums {
     private final long[] hits;
 
     public RunningSums(int stride) {
-        batch = new double[stride];
         sums = new double[stride];
         carries = new double[stride];
         mass = new double[stride];
@@ -28,26 +26,22 @@ public final class RunningSums {
         hits = new long[stride];
     }
 
-    /** Where {@link ColumnProducts} adds the open batch's {@code cell * weight}. */
-    public double[] batch() {
-        return batch;
-    }
-
     /**
-     * Moves the open batch into the sums.
+     * Moves a batch into the sums, and leaves it empty.
      *
+     * @param batch where {@link ColumnProducts} has added some rows' {@code cell * weight}
      * @param weight the sum of the batch's weights
      * @param rawShifts a second set of shifts, for which only the mass is wanted
      */
-    public void closeBatch(double weight, double[] shifts, double[] rawShifts) {
+    public void closeBatch(double[] batch, double weight, double[] shifts, double[] rawShifts) {
         // Short loops: in one long one the compiler runs out of room to inline, and boxes the vectors.
-        addMass(weight, shifts, mass);
-        addMass(weight, rawShifts, rawMass);
-        addSums(weight, shifts);
-        countHitsAndClear();
+        addMass(batch, weight, shifts, mass);
+        addMass(batch, weight, rawShifts, rawMass);
+        addSums(batch, weight, shifts);
+        countHitsAndClear(batch);
     }
 
-    private void addMass(double weight, double[] shifts, double[] total) {
+    private void addMass(double[] batch, double weight, double[] shifts, double[] total) {
         DoubleVector less = DoubleVector.broadcast(SPECIES, -weight);
         for (int col = 0; col < batch.length; col += LANES) {
             DoubleVector term = at(shifts, col).fma(less, at(batch, col));
@@ -55,7 +49,7 @@ public final class RunningSums {
         }
     }
 
-    private void addSums(double weight, double[] shifts) {
+    private void addSums(double[] batch, double weight, double[] shifts) {
         DoubleVector less = DoubleVector.broadcast(SPECIES, -weight);
         for (int col = 0; col < batch.length; col += LANES) {
             DoubleVector carry = at(carries, col);
@@ -69,7 +63,7 @@ public final class RunningSums {
         }
     }
 
-    private void countHitsAndClear() {
+    private void countHitsAndClear(double[] batch) {
         for (int col = 0; col < batch.length; col++) {
             long magnitude = Double.doubleToRawLongBits(batch[col]) & Long.MAX_VALUE;
             hits[col] += -magnitude >>> (Long.SIZE - 1);

@@ -243,9 +243,10 @@ class KernelAgreementTest {
         double[] shifts = new double[stride];
         shifts[0] = 2;
         RunningSums sums = new RunningSums(stride);
+        double[] open = new double[stride];
         for (double batch : new double[] {10, 0, -3}) {
-            sums.batch()[0] = batch;
-            sums.closeBatch(1, shifts, new double[stride]);
+            open[0] = batch;
+            sums.closeBatch(open, 1, shifts, new double[stride]);
         }
         assertThat(sums.sum(0)).isEqualTo(8 - 2 - 5);
         assertThat(sums.mass(0)).isEqualTo(8 + 2 + 5);
@@ -259,11 +260,12 @@ class KernelAgreementTest {
         int stride = RowPanel.strideFor(1);
         double[] none = new double[stride];
         RunningSums sums = new RunningSums(stride);
+        double[] open = new double[stride];
         CarefulSum scalar = new CarefulSum();
         double plain = 0;
         for (int batch = 0; batch < batches; batch++) {
-            sums.batch()[0] = 0.1;
-            sums.closeBatch(1, none, none);
+            open[0] = 0.1;
+            sums.closeBatch(open, 1, none, none);
             scalar.add(0.1);
             plain += 0.1;
         }

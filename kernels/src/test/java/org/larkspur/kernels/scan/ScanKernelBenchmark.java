@@ -88,7 +88,7 @@ public class ScanKernelBenchmark {
 
     @Benchmark
     public void closeBatch() {
-        running.closeBatch(1, weights[0], weights[1]);
+        running.closeBatch(sums[0], 1, weights[0], weights[1]);
     }
 
     @Benchmark

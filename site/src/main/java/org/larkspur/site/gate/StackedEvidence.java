@@ -1,6 +1,5 @@
 package org.larkspur.site.gate;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.RunningSums;
@@ -17,67 +16,84 @@ public final class StackedEvidence {
     /** The most rows that are added up plainly, give or take a tile. */
     private static final int LONGEST_BATCH = 2048;
 
-    /** A lane's search for unequal pairs gives up after so many times the threshold in rows. */
+    /** A share's search for unequal pairs gives up after so many times the threshold in rows. */
     private static final int PATIENCE = 32;
 
     private final Rules rules;
     private final PanelColumns columns;
     private final long batchLength;
-    private final AtomicBoolean paired;
     private final RunningSums sums;
     private final CellEvidence weights;
     private final double[] pairs;
-    private boolean seeking = true;
+    private volatile boolean paired;
     private long rows;
-    private int batchRows;
-    private double batchWeight;
 
     /** @param expectedRows a guess at the cohort's size, on which only the tightness of the bounds depends */
     public StackedEvidence(Rules rules, PanelColumns columns, long expectedRows) {
-        this(rules, columns, Math.min(expectedRows / BATCHES_PER_LAP, LONGEST_BATCH), new AtomicBoolean());
-    }
-
-    private StackedEvidence(Rules rules, PanelColumns columns, long batchLength, AtomicBoolean paired) {
         this.rules = rules;
         this.columns = columns;
-        this.batchLength = batchLength;
-        this.paired = paired;
+        batchLength = Math.min(expectedRows / BATCHES_PER_LAP, LONGEST_BATCH);
         sums = new RunningSums(columns.shifts().length);
         weights = new CellEvidence(rules.threshold());
         pairs = new double[columns.shifts().length];
     }
 
-    /** Empty evidence for one thread's rows, to be merged into this. Once one lane has enough pairs, all stop looking. */
-    public StackedEvidence newLane() {
-        return new StackedEvidence(rules, columns, batchLength, paired);
-    }
+    /**
+     * One thread's rows. It holds only the open batch: a lap has a share for each job and thread, and whatever they hold
+     * the collector must copy while the whole site stands still.
+     */
+    public final class Share {
+        private final double[] batch = new double[pairs.length];
+        private final CellEvidence ownWeights = new CellEvidence(rules.threshold());
+        private final long length = batchLength;
+        private boolean seeking = true;
+        private long ownRows;
+        private int batchRows;
+        private double batchWeight;
 
-    /** Where a tile's products must be added, after {@link #expect}. */
-    public double[] batch() {
-        return sums.batch();
-    }
-
-    /** Whether the next tile should be shown to {@link #pair}. */
-    public boolean seeksPairs() {
-        seeking = seeking && !paired.get() && rows < (long) PATIENCE * rules.threshold();
-        return seeking;
-    }
-
-    public void pair(RowPanel panel, PanelRows tileRows, double[] tileWeights) {
-        UnequalPairs.count(panel, tileRows.list(), tileRows.count(), columns.shifts(), tileWeights, pairs);
-        if (hasEnoughPairs()) {
-            paired.set(true);
+        /** Where a tile's products must be added, after {@link #expect}. */
+        public double[] batch() {
+            return batch;
         }
-    }
 
-    /** Takes the weights of a tile whose products are about to be added. */
-    public void expect(double[] tileWeights, int count) {
-        if (batchRows > 0 && batchRows >= batchLength) {
+        /** Whether the next tile should be shown to {@link StackedEvidence#pair}. */
+        public boolean seeksPairs() {
+            seeking = seeking && !paired && ownRows < (long) PATIENCE * rules.threshold();
+            return seeking;
+        }
+
+        /** Takes the weights of a tile whose products are about to be added. */
+        public void expect(double[] tileWeights, int count) {
+            if (batchRows > 0 && batchRows >= length) {
+                closeBatch();
+            }
+            batchWeight += ownWeights.add(tileWeights, count);
+            ownRows += count;
+            batchRows += count;
+        }
+
+        /** Call it once, after the last tile. Shares finish one after another. */
+        public void finish() {
             closeBatch();
+            weights.merge(ownWeights);
+            rows += ownRows;
         }
-        batchWeight += weights.add(tileWeights, count);
-        rows += count;
-        batchRows += count;
+
+        private void closeBatch() {
+            synchronized (StackedEvidence.this) {
+                sums.closeBatch(batch, batchWeight, columns.shifts(), columns.rawShifts());
+            }
+            batchRows = 0;
+            batchWeight = 0;
+        }
+    }
+
+    /** Looks for unequal terms among rows that it has not been shown before, unless it has found enough. */
+    public synchronized void pair(RowPanel panel, PanelRows tileRows, double[] tileWeights) {
+        if (!paired) {
+            UnequalPairs.count(panel, tileRows.list(), tileRows.count(), columns.shifts(), tileWeights, pairs);
+            paired = hasEnoughPairs();
+        }
     }
 
     private boolean hasEnoughPairs() {
@@ -89,20 +105,13 @@ public final class StackedEvidence {
         return true;
     }
 
-    private void closeBatch() {
-        sums.closeBatch(batchWeight, columns.shifts(), columns.rawShifts());
-        batchRows = 0;
-        batchWeight = 0;
-    }
-
-    /** Adds a lane that has seen its last tile. */
-    public void merge(StackedEvidence lane) {
-        lane.closeBatch();
-        sums.merge(lane.sums);
-        weights.merge(lane.weights);
-        rows += lane.rows;
+    /** Adds the evidence of a lap over other rows. */
+    public void merge(StackedEvidence other) {
+        sums.merge(other.sums);
+        weights.merge(other.weights);
+        rows += other.rows;
         for (int col = 0; col < pairs.length; col++) {
-            pairs[col] += lane.pairs[col];
+            pairs[col] += other.pairs[col];
         }
     }
 

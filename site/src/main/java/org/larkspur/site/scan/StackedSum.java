@@ -22,8 +22,8 @@ import org.larkspur.site.store.Table;
 
 /** All the cells of {@code t(wide) %*% narrow}, at the speed of a matrix product, for the gate to clear by certificate. */
 final class StackedSum implements Summation {
-    /** A lane's eight, and as many for the total. */
-    private static final int ARRAYS_PER_EVIDENCE = 16;
+    /** A lane's batch, and the total's arrays as if each lane had its own. */
+    private static final int ARRAYS_PER_EVIDENCE = 8;
 
     /** A cohort of unknown size is taken to be one row in so many. */
     private static final int SMALL_COHORT = 8;
@@ -179,7 +179,7 @@ final class StackedSum implements Summation {
         private final Function<Tile, double[]> narrowValues;
         private final Function<Tile, double[]> wideValues;
         private final SideEvidence seen = gathersSide ? new SideEvidence(rules, wide.panelCols()) : null;
-        private final StackedEvidence[] stacks = new StackedEvidence[narrow.cols()];
+        private final StackedEvidence.Share[] shares = new StackedEvidence.Share[narrow.cols()];
         private final double[][] weights = new double[narrow.cols()][];
         private final double[][] batches = new double[narrow.cols()][];
 
@@ -190,8 +190,8 @@ final class StackedSum implements Summation {
             narrowValues = narrow.bind(frame);
             wideValues =
                     wide instanceof WideSide.Copied copied ? copied.operand().bind(frame) : null;
-            Arrays.setAll(stacks, k -> totals[k].newLane());
-            Arrays.setAll(batches, k -> stacks[k].batch());
+            Arrays.setAll(shares, k -> totals[k].new Share());
+            Arrays.setAll(batches, k -> shares[k].batch());
             Arrays.setAll(weights, _ -> inPlace ? frame.values(narrow.roots().getFirst()) : new double[Tile.ROWS]);
         }
 
@@ -213,14 +213,15 @@ final class StackedSum implements Summation {
                 routine.add(tile -> seen.add(
                         tile.panel(table, 0, table.cols()), tile.panelRows().list(), tile.count(), tile.ranges(table)));
             }
-            for (int k = 0; k < stacks.length; k++) {
-                StackedEvidence stack = stacks[k];
+            for (int k = 0; k < shares.length; k++) {
+                StackedEvidence total = totals[k];
+                StackedEvidence.Share share = shares[k];
                 double[] own = weights[k];
                 routine.add(tile -> {
-                    if (stack.seeksPairs()) {
-                        stack.pair(tile.panel(table, view.firstCol(), view.endCol()), tile.panelRows(), own);
+                    if (share.seeksPairs()) {
+                        total.pair(tile.panel(table, view.firstCol(), view.endCol()), tile.panelRows(), own);
                     }
-                    stack.expect(own, tile.count());
+                    share.expect(own, tile.count());
                 });
                 routine.accumulate(view, own, batches[k]);
             }
@@ -230,11 +231,11 @@ final class StackedSum implements Summation {
             RowPanel panel = tile.panel(wideValues.apply(tile), wide.panelCols());
             PanelRows rows = tile.firstRows();
             seen.add(panel, rows.list(), rows.count(), ColumnRanges.of(panel, rows.list(), rows.count()));
-            for (int k = 0; k < stacks.length; k++) {
-                if (stacks[k].seeksPairs()) {
-                    stacks[k].pair(panel, rows, weights[k]);
+            for (int k = 0; k < shares.length; k++) {
+                if (shares[k].seeksPairs()) {
+                    totals[k].pair(panel, rows, weights[k]);
                 }
-                stacks[k].expect(weights[k], rows.count());
+                shares[k].expect(weights[k], rows.count());
             }
             ColumnProducts.accumulate(panel, VectorStack.of(rows, weights, batches, panel.cols()));
         }
@@ -250,7 +251,12 @@ final class StackedSum implements Summation {
 
         @Override
         public void finish() {
-            absorb(new Found(Optional.ofNullable(seen), stacks));
+            if (seen != null) {
+                gathered.merge(seen);
+            }
+            for (StackedEvidence.Share share : shares) {
+                share.finish();
+            }
         }
     }
 }
