@@ -2,7 +2,7 @@
 
 **The first design** gave each task its worker's executor as first choice and its neighbour's host as second, and set
 `spark.locality.wait` to zero so that a retry would not wait. It passed every test on one machine, and ran well on 1, 2 and 4
-machines.
+machines, though the 4 fetched 0.9 GB that they should not have needed.
 
 **On 8 it collapsed.** The burst had not ended after six minutes, against 52 s on 4. The gateway had sent 130 GB of blocks for
 a table of 16 GB, and every worker's disk held all of it. The site had made 355 passes.

@@ -89,6 +89,13 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0029](0029-importing-files.md) Importing files larger than memory
 - [0075](0075-more-data-than-memory.md) More data than memory
 
+## A site on Spark
+
+- [0112](0112-a-lap-in-shards.md) A lap in shards
+- [0113](0113-a-workers-disk.md) A worker's disk is a cache
+- [0114](0114-a-preference-is-not-a-place.md) To Spark, a location is only a preference
+- [0115](0115-eight-workers-are-not-eight-times-one.md) Eight workers are not eight times one
+
 ## Links
 
 - [0033](0033-two-links-to-each-site.md) Two links to each site, with wide windows
