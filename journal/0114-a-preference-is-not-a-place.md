@@ -25,3 +25,6 @@ then took 31 s, and no block was fetched.
   and lose its compiled code.
 - The contract's `pid` for a worker is the process that scans, which Spark starts and restarts by itself. A local cluster with
   workers runs a small `Registrar` to keep `cluster.json` current.
+
+In a trial on one machine, a small job whose worker had just been paused took 2.3 s, which is the speculative copy. Once the worker
+had been silent for 3 s, the next took 0.2 s. With all three paused, the gateway answered after 7 s.
