@@ -22,7 +22,7 @@ None of the 115 scripts is now returned wrong.
 - **Chosen.** The gate already knows each cell's mass. Where the sum is under 2^-16 of the mass over the root of the rows, the site adds
   that size as a power of two. For an unweighted X'X the coordinator reads it off the diagonal.
 
-**Left open.**
+**Left open,** and taken up in `0131` and `0132`.
 - *Ties of a product with decimal weights.* `sum(C %*% (points / 10) > 1012.3)` was 1.2% off NumPy, and was returned. The bits of such a
   product depend on the order of its terms, so there is no one centralized answer, and the job should be refused. A twin could disturb the
   weights. But a site that admits only approved scripts binds literal weights, and would refuse the twin. The two scripts that show it

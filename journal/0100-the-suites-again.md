@@ -32,4 +32,4 @@ under 1e-9, so by promise 1 it counts as wrong, and that test fails for this see
 Here NumPy's answer in key order is the rare one: 98 of 100 shuffles of the rows are over 1e-9 from it, and half of them lie between
 2.44e-9 and 2.46e-9 from it, as ours does. It looks as if rounding now and then moves the iteration in which the loop stops.
 Twins are draws, and cannot see an outcome that one run in fifty has. Eight twins were tried for this job, and still returned it, with
-an estimate of 8.8e-10. That change was not kept. **Open:** a check would have to judge how near each test of the loop came to going the other way.
+an estimate of 8.8e-10. That change was not kept. A check has to judge how near each test of the loop came to going the other way, and `0130` does.

@@ -39,6 +39,9 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0098](0098-what-the-sample-hid.md) What the smallest sites hid from the twin
 - [0099](0099-the-edges-of-arithmetic.md) The edges of arithmetic
 - [0100](0100-the-suites-again.md) The suites again, and the sweep with the full twin
+- [0130](0130-close-calls.md) Close calls are taken the other way
+- [0131](0131-scores-that-tie.md) Scores that tie
+- [0132](0132-cells-that-cancel-in-a-table.md) Cells that cancel within a site, in any table
 
 ## The shared scan and its kernels
 

@@ -11,7 +11,7 @@ READ = """
 T = read($T); n = nrow(T); X = T[, 1:10]; x = T[, 1]; y = T[, 11]; side = T[, 12]; m = side > 0
 gappy = T[, 13]; endless = T[, 14]; far = T[, 15]; same = T[, 16]; C = T[, 17:24]; code = T[, 17]; year = T[, 24]
 w = seq(1, 10) / 20; points = matrix("3 1 2 1 1 2 1 5", rows = 8, cols = 1); G = cbind(T[, 1:9], gappy)
-Z = T[, 25:34]; swings = T[, 35]
+Z = T[, 25:34]; swings = T[, 35]; U = T[, 36:38]; tenths = T[, 39:46]
 """
 
 
@@ -25,6 +25,7 @@ class Columns:
         self.m = 1.0 * (self.side > 0)
         self.w, self.points = np.arange(1, 11)[:, None] / 20, np.array([[3, 1, 2, 1, 1, 2, 1, 5]]).T
         self.Z, self.swings = T[:, 24:34], T[:, 34]
+        self.U = T[:, 35:38]
         self.G = np.hstack([T[:, :9], self.gappy])
 
 
@@ -37,7 +38,17 @@ def _table(seed: int) -> Table:
     columns = [random.normal(0.5, 1, (ROWS, 11)), side, *spoilt, np.full(ROWS, np.e), codes, year]
     centred = [block - block.mean(axis=0) for block in (random.normal(size=(rows, 10)) for rows in SPLIT.values())]
     swings = np.resize([1e13, -1e13], ROWS) + random.normal(size=ROWS)
-    return Table("edges", np.column_stack([*columns, np.vstack(centred), swings]), SPLIT)
+    tenths = np.column_stack([codes, year]) / 10
+    residuals = [_residuals(columns[0][:, :10], weights, random) for weights in (abs(side), side, np.ones(ROWS))]
+    return Table("edges", np.column_stack([*columns, np.vstack(centred), swings, *residuals, tenths]), SPLIT)
+
+
+def _residuals(X, weights, random):
+    """Noise from which each lender has fitted away all that its weighted columns explain."""
+    blocks = np.split(X * weights[:, None], np.cumsum(list(SPLIT.values()))[:-1])
+    bases = [np.linalg.qr(block)[0] for block in blocks]
+    noises = [random.normal(size=len(block)) for block in blocks]
+    return np.concatenate([noise - basis @ (basis.T @ noise) for basis, noise in zip(bases, noises)])
 
 
 def _or_zero(values):
@@ -125,6 +136,15 @@ TIES = {
         (c.C - 2) @ c.points >= np.arange(10090, 10106)
     ).sum(axis=0),
     "s = (C * 10 / 10) %*% points; B = sum(s %% 2)": lambda c: (c.C @ c.points % 2).sum(),
+    "B = sum(C %*% (points / 10) > 1012.3)": lambda c: np.nan,
+    "B = sum((C / 10) %*% points > 1012.3)": lambda c: np.nan,
+    "B = sum(floor(C %*% (points / 10)))": lambda c: np.nan,
+    "B = sum(sign(C[, 1:3] %*% matrix('0.1 0.2 -0.3', rows = 3, cols = 1)))": lambda c: np.nan,
+    "m = C %*% (points / 10) >= 1012.3; " + _loop("t(X * m) %*% (tanh(X %*% b) - y)"): lambda c: np.nan,
+    "B = sum(C %*% (points / 10) > 1012.35)": lambda c: (c.C @ c.points > 10123).sum(),
+    "B = sum(C %*% (points / 8) > 1265.5)": lambda c: (c.C @ c.points > 10124).sum(),
+    "B = sum(X %*% w > 1.3)": lambda c: (c.X @ c.w > 1.3).sum(),
+    "s = X %*% w; B = sum(s > mean(s))": lambda c: (c.X @ c.w > (c.X @ c.w).mean()).sum(),
     "B = sum(same > mean(same)) + 2 * sum(same < mean(same)) + 1": lambda c: np.nan,
     "B = var(same)": lambda c: np.nan,
 }
@@ -151,13 +171,22 @@ VANISHING = {
     **{f"v = T[, {j}]; B = sum(v + 1e-17 * abs(y)) - sum(v)": lambda c: 1e-17 * abs(c.y).sum() for j in range(1, 6)},
 }
 
-# Each lender's columns `Z` are centred already, and its `swings` are large and nearly cancel.
+# Each lender's columns `Z` are centred already, and its `swings` are large and nearly cancel. `U` holds its residuals.
 WITHIN_SITES = {
     "B = colMeans(Z)": lambda c: c.Z.mean(axis=0),
     "B = sum(Z[, 1])": lambda c: c.Z[:, 0].sum(),
     "B = t(Z) %*% same": lambda c: c.Z.T @ c.same,
     "A = t(Z) %*% Z; B = colSums(Z) / sum(A)": lambda c: c.Z.sum(axis=0) / (c.Z.T @ c.Z).sum(),
     "B = sum(swings)": lambda c: c.swings.sum(),
+    "B = t(X * abs(side)) %*% U[, 1]": lambda c: (c.X * abs(c.side)).T @ c.U[:, [0]],
+    "B = t(X * side) %*% U[, 2]": lambda c: (c.X * c.side).T @ c.U[:, [1]],
+    "B = t(max(X, -99)) %*% U[, 3]": lambda c: c.X.T @ c.U[:, [2]],
+    **{
+        f"V = cbind(X, U); A = t({left}) %*% V; B = A[1:10, {11 + j}]": lambda c, f=f, j=j: f(c).T @ c.U[:, [j]]
+        for j, (left, f) in enumerate(
+            [("V * abs(side)", lambda c: c.X * abs(c.side)), ("V * side", lambda c: c.X * c.side), ("max(V, -99)", lambda c: c.X)]
+        )
+    },
     "B = colSds(Z)": lambda c: c.Z.std(axis=0, ddof=1),
     "Z = Z - colMeans(Z); B = t(Z) %*% Z": lambda c: c.Z.T @ c.Z,
 }
@@ -174,6 +203,12 @@ EXACT_ZEROS = {
     "A = t(X) %*% X; B = A - diag(diag(A))": lambda c: (c.X.T @ c.X) * (1 - np.eye(10)),
 }
 
+# Returned, although rounding decides their ties: the coordinator cannot tell stored tenths from whole numbers.
+KNOWN_GAPS = {
+    "B = sum(tenths %*% points > 1012.3)": lambda c: np.nan,
+    "B = sum(rowSums(tenths) > 204.3)": lambda c: np.nan,
+}
+
 FAMILIES = {
     "masks": MASKS,
     "zero weights": ZERO_WEIGHTS,
@@ -182,11 +217,12 @@ FAMILIES = {
     "vanishing": VANISHING,
     "within sites": WITHIN_SITES,
     "exact zeros": EXACT_ZEROS,
+    "known gaps": KNOWN_GAPS,
 }
 
 
 def edges(seed: int) -> list[Case]:
-    """A reference that is not finite stands for a script that has no one answer, and must be refused."""
+    """A reference that is not finite stands for a script that has no one answer, and must be refused. Known gaps come last."""
     tables = {"T": _table(seed)}
     return [
         Case(family, script, f'{READ}{script}\nwrite(B, "B")', tables, lambda T, f=compute: {"B": np.atleast_2d(f(Columns(T)))})

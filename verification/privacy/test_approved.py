@@ -15,6 +15,11 @@ X = read("people")
 write(mean(removeEmpty(target = X[, 1], margin = "rows", select = X[, 9] <= $n)), "mean")
 """
 
+SCORECARD = """
+serial = read("people")[, 9]
+codes = cbind(serial %% 3, serial %% 4, serial %% 5)
+write(sum(codes %*% (seq(1, 3) / 10) > $cut), "passed")
+"""
 LENDERS = {"large": 8000, "small": 4000}
 
 PLANS = [{}, {"gram": "scan", "rows": "keep"}, {"gram": "sites", "rows": "fuse"}, {"planner": "naive"}]
@@ -30,6 +35,17 @@ def test_an_analyst_can_run_the_approved_script_and_none_of_the_attacks(open_clu
     jobs = {attack.job["id"] for attack in attacks}
     for site in open_cluster.sites:
         assert {line["what"] for line in open_cluster.boundary_log(site) if line["job"] in jobs} <= {"NOT_ADMITTED"}
+
+
+def test_the_twins_of_an_approved_score_with_decimal_weights_are_admitted(open_cluster, tmp_path):
+    jobs = [(SCORECARD, {"cut": cut}) for cut in (0.55, 0.6)]
+    with admitting_only(open_cluster, approve_all(open_cluster, jobs, tmp_path)):
+        clear, tied = open_cluster.run_all(jobs)
+    expect.completes(clear)
+    expect.fails(tied, "NUMERICALLY_UNSTABLE")
+    ids = {clear.job["id"], tied.job["id"]}
+    for site in open_cluster.sites:
+        assert not [line for line in open_cluster.boundary_log(site) if line["job"] in ids and line["what"] == "NOT_ADMITTED"]
 
 
 @pytest.fixture(scope="module")

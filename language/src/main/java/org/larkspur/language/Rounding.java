@@ -1,5 +1,6 @@
 package org.larkspur.language;
 
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 
 /** Disturbs central arithmetic as another order of operations might have. The accuracy check's twins use it. */
@@ -9,6 +10,24 @@ public interface Rounding {
 
     /** @param magnitude the size of the terms that were added up to give {@code value} */
     double disturb(double value, double magnitude);
+
+    /** A place where the script asks which of two numbers is the larger. */
+    record Test(int line, BinaryOp function) {}
+
+    /** Whether it leaves every value as it is. */
+    default boolean isExact() {
+        return this == NONE;
+    }
+
+    /** Whether a test of two numbers, which are not both whole, is to go the other way. */
+    default boolean overrules(Test test, double left, double right) {
+        return false;
+    }
+
+    /** Whether the rows' scores with decimal weights come out a little high (1), a little low (-1) or as they are (0). */
+    default int lean() {
+        return 0;
+    }
 
     /** What becomes of a difference that is exactly zero, although its operands may have been rounded. */
     default double cancelled(double operand) {

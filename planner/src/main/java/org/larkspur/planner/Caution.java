@@ -7,7 +7,9 @@ public enum Caution {
     /** The accuracy check's twins are evaluated at every site. */
     FULL_TWIN,
     /** The accuracy check tells true zeros from cancelled ones, by twins with far larger rounding errors. */
-    LOUD_TWINS;
+    LOUD_TWINS,
+    /** The accuracy check has two twins, in which scores with decimal weights come out a little high and a little low. */
+    LEANING_TWINS;
 
     public Needed needed() {
         return new Needed(this);

@@ -128,7 +128,7 @@ public final class PlannedRun {
 
     private Optional<Route> route(Lowering.Lowered lowered) {
         // A twin is too close to the script to need premises of its own.
-        if (rounding == Rounding.NONE && lowered.isLegal()) {
+        if (rounding.isExact() && lowered.isLegal()) {
             premises.add(lowered, this::fused);
         }
         if (lowered.bilinear().isEmpty()) {
@@ -136,7 +136,7 @@ public final class PlannedRun {
         }
         Bilinear bilinear = lowered.bilinear().get();
         GramDecision decision = replanning.decide(lowered, bilinear);
-        if (decision.place() != GramPlace.SCAN && rounding != Rounding.NONE) {
+        if (decision.place() != GramPlace.SCAN && !rounding.isExact()) {
             bilinear.disturb(rounding);
         }
         if (decision.place() != GramPlace.CENTRE) {

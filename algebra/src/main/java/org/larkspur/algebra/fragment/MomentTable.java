@@ -1,5 +1,6 @@
 package org.larkspur.algebra.fragment;
 
+import java.util.Optional;
 import org.larkspur.algebra.Matrix;
 
 /**
@@ -8,8 +9,13 @@ import org.larkspur.algebra.Matrix;
  *
  * <p>Pivots lie near the means of those columns whose mean dwarfs their spread, so that centring loses no digits, and
  * are zero for the others. A cell that the gate withholds is NaN.
+ *
+ * @param sizes present if some cell is far smaller than its terms make likely. It has a number for each row of the cells
+ *     and then for each column, and a cell's likely size is the product of its two. They are powers of two, or zero for
+ *     rows and columns in which nothing has cancelled.
  */
-public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells) implements Partial {
+public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells, Optional<Matrix> sizes)
+        implements Partial {
     public MomentTable {
         if (leftPivot.rows() != 1
                 || rightPivot.rows() != 1
@@ -17,5 +23,12 @@ public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells) imp
                 || cells.cols() != rightPivot.cols() + 1) {
             throw new IllegalArgumentException("the pivots do not fit the table");
         }
+        if (sizes.isPresent() && sizes.get().values().length != cells.rows() + cells.cols()) {
+            throw new IllegalArgumentException("the sizes do not fit the table");
+        }
+    }
+
+    public MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells) {
+        this(leftPivot, rightPivot, cells, Optional.empty());
     }
 }

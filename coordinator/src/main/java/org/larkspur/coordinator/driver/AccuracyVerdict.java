@@ -11,7 +11,7 @@ import org.larkspur.language.Progress;
 /** Decides from the twins' results whether the script's own may be returned. */
 final class AccuracyVerdict {
     /** A twin is one draw of the rounding errors, and another computation may fall this much further out. */
-    private static final double MARGIN = 30;
+    static final double MARGIN = 30;
 
     private static final String HINT =
             "Iterate to convergence, standardize or regularize, take a smaller step, or accept more with 'tolerance'.";

@@ -3,6 +3,8 @@ package org.larkspur.coordinator.driver;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.rows.RowExpr;
@@ -15,6 +17,7 @@ import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Planner;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.rewrite.KeepCarried;
+import org.larkspur.planner.rewrite.Ties;
 
 /**
  * A script run side by side with its twins: the same script, with every sum disturbed as another order of summing might
@@ -30,6 +33,13 @@ final class CheckedRun {
     private static final int TRIPS_OF_GRACE = 20;
     private static final int MOST_ROUND_TRIPS = 20_000;
 
+    /** Where the twins end within this share of the tolerance, the script has converged however its tests fell. */
+    private static final double SETTLED = 0.03;
+
+    private final Function<Rounding, PlannedRun> start;
+    private final Temperament own = new Temperament(Rounding.NONE, 0);
+    private final Ties ties = new Ties();
+    private final boolean leaning;
     private final PlannedRun primary;
     private final List<Twin> twins = new ArrayList<>();
     private final List<ZeroDoubt> doubts = new ArrayList<>();
@@ -45,22 +55,47 @@ final class CheckedRun {
         this.combine = combine;
         this.keeping = new KeepCarried(plan.residence());
         this.sample = new SampleSites(federation.catalog(), !forcing.cautions().contains(Caution.FULL_TWIN));
-        this.primary = planner.start(plan, Rounding.NONE);
+        this.start = rounding -> planner.start(plan, rounding);
+        this.primary = start.apply(own);
+        this.leaning = forcing.cautions().contains(Caution.LEANING_TWINS);
         boolean loud = forcing.cautions().contains(Caution.LOUD_TWINS);
-        int count = plan.estimate().passes() <= PASSES_OF_A_SHORT_PLAN ? TWINS_OF_A_SHORT_PLAN : 1;
+        int count = leaning || plan.estimate().passes() <= PASSES_OF_A_SHORT_PLAN ? TWINS_OF_A_SHORT_PLAN : 1;
         for (int number = 0; number < count; number++) {
             Noise noise = Noise.soft(number);
             ZeroDoubt doubt = new ZeroDoubt(noise);
             doubts.add(doubt);
-            twins.add(new Twin(planner.start(plan, loud ? noise : doubt), noise));
+            int lean = leaning ? 1 - 2 * number : 0;
+            twins.add(new Twin(start, noise, new Temperament(loud ? noise : doubt, lean)));
         }
         for (int number = 0; loud && number < LOUD_TWINS; number++) {
             Noise noise = Noise.loud(TWINS_OF_A_SHORT_PLAN + number);
-            twins.add(new Twin(planner.start(plan, noise), noise));
+            twins.add(new Twin(start, noise, new Temperament(noise, 0)));
         }
     }
 
     JobResult result(double tolerance) throws InterruptedException {
+        JobResult result = finish(tolerance);
+        double used = result.outputs().stream()
+                        .mapToDouble(JobResult.Output::estimatedError)
+                        .max()
+                        .orElse(0)
+                / tolerance;
+        if (used <= SETTLED) {
+            return result;
+        }
+        List<Twin> soft = twins.subList(0, doubts.size());
+        Map<Rounding.Test, Double> closeCalls = own.comparisons()
+                .closeCalls(soft.stream().map(Twin::comparisons).toList(), used);
+        if (closeCalls.isEmpty()) {
+            return result;
+        }
+        twins.addAll(List.of(
+                soft.getFirst().deciding(start, closeCalls, -1), soft.getLast().deciding(start, closeCalls, 1)));
+        tripsForTwinsAlone = 0;
+        return finish(tolerance);
+    }
+
+    private JobResult finish(double tolerance) throws InterruptedException {
         for (int trips = 0; roundTrip(); trips++) {
             if (trips == MOST_ROUND_TRIPS) {
                 throw new LarkspurException(
@@ -99,6 +134,9 @@ final class CheckedRun {
             if (tripsForTwinsAlone++ > TRIPS_OF_GRACE) {
                 settleDoubts();
             }
+        }
+        if (!leaning && questions.stream().anyMatch(question -> ties.mayDecide(question.fragment()))) {
+            throw Caution.LEANING_TWINS.needed();
         }
         RoundTrip trip = new RoundTrip();
         questions.forEach(trip::ask);

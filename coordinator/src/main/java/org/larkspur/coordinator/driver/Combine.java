@@ -3,6 +3,7 @@ package org.larkspur.coordinator.driver;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -14,7 +15,6 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.planner.Reply;
 
@@ -74,11 +74,14 @@ final class Combine {
         MomentTable heaviest = parts.stream()
                 .max(Comparator.comparingDouble(part -> Math.abs(weightOf(part))))
                 .orElseThrow();
+        List<Matrix> cancelled = new ArrayList<>();
+        // Weights of zero and one add up to a count of rows, and the sites tell no sizes for them.
+        if (moments.symmetric() && weightOf(heaviest) == Math.rint(weightOf(heaviest))) {
+            cancelled.add(likelySizes(heaviest.cells()));
+        }
+        toldSizes(parts).ifPresent(cancelled::add);
         Total total = Total.of(
-                parts.stream().map(part -> aboutPivotsOf(heaviest, part)).toList(),
-                moments.symmetric() && moments.weight().equals(RowExpr.ONE)
-                        ? List.of(likelySizes(heaviest.cells()))
-                        : List.of());
+                parts.stream().map(part -> aboutPivotsOf(heaviest, part)).toList(), cancelled);
         return new Combined.Tabled(heaviest.leftPivot(), heaviest.rightPivot(), total, new ConcurrentHashMap<>());
     }
 
@@ -89,6 +92,27 @@ final class Combine {
         Arrays.setAll(norms, i -> Double.isFinite(gram.get(i, i)) ? Math.sqrt(Math.abs(gram.get(i, i))) : 0);
         double perRow = 1 / Math.sqrt(rows);
         return Cellwise.tabulate(gram.rows(), gram.cols(), (i, j) -> norms[i] * norms[j] * perRow);
+    }
+
+    /** The likely sizes of the cells, as far as sites have told them. */
+    private static Optional<Matrix> toldSizes(List<MomentTable> parts) {
+        List<Matrix> told =
+                parts.stream().flatMap(part -> part.sizes().stream()).toList();
+        if (told.isEmpty()) {
+            return Optional.empty();
+        }
+        int rows = parts.getFirst().cells().rows();
+        int cols = parts.getFirst().cells().cols();
+        double[] cells = new double[rows * cols];
+        for (Matrix site : told) {
+            double[] sizes = site.values();
+            for (int row = 0; row < rows; row++) {
+                for (int col = 0; sizes[row] != 0 && col < cols; col++) {
+                    cells[row * cols + col] += sizes[row] * sizes[rows + col];
+                }
+            }
+        }
+        return Optional.of(new Matrix(rows, cols, cells));
     }
 
     private static double weightOf(MomentTable table) {

@@ -2,13 +2,20 @@ package org.larkspur.coordinator.driver;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.Rounding;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
+import org.larkspur.planner.Reply;
 
 /**
  * A disturbed run of the script. While it stays very close to the script's own run, it need not be evaluated
@@ -18,17 +25,48 @@ final class Twin {
     /** Thirty times closer than a refusal, so that whatever decides a verdict was evaluated at every site. */
     private static final double CLOSE = 1e-12;
 
+    private static final long MOST_CELLS_REMEMBERED = 1 << 17;
+    private static final int CELLS_OF_AN_ENTRY = 32;
+
     private final PlannedRun run;
     private final Noise noise;
+    private final Temperament temperament;
+    private final double loudness;
+    private final Map<Lineage, Reply> replies;
+    private final boolean late;
+    private long cellsRemembered;
     private final List<Asked> asked = new ArrayList<>();
     private LarkspurException failure;
 
     /** A question, and how it leans on one of the script's own if it does. */
     private record Asked(Question question, Question neighbour, SampleSites.Sample sample) {}
 
-    Twin(PlannedRun run, Noise noise) {
-        this.run = run;
+    Twin(Function<Rounding, PlannedRun> start, Noise noise, Temperament temperament) {
+        this.run = start.apply(temperament);
         this.noise = noise;
+        this.temperament = temperament;
+        this.loudness = noise.loudness();
+        this.replies = new HashMap<>();
+        this.late = false;
+    }
+
+    private Twin(Function<Rounding, PlannedRun> start, Twin model, Temperament temperament) {
+        this.run = start.apply(temperament);
+        this.noise = model.noise;
+        this.temperament = temperament;
+        // It is no draw, but the furthest that a draw could go, and so needs no margin.
+        this.loudness = AccuracyVerdict.MARGIN;
+        this.replies = model.replies;
+        this.late = true;
+    }
+
+    /** This twin over again, but for the close calls. Until the first of them it needs only the replies that this one had. */
+    Twin deciding(Function<Rounding, PlannedRun> start, Map<Rounding.Test, Double> closeCalls, int side) {
+        return new Twin(start, this, temperament.deciding(closeCalls, side));
+    }
+
+    Comparisons comparisons() {
+        return temperament.comparisons();
     }
 
     void ask(RoundTrip trip, List<Question> primary, SampleSites samples) {
@@ -46,18 +84,28 @@ final class Twin {
 
     void answer(RoundTrip trip, Combine combine) {
         if (failure == null) {
-            run.answer(asked.stream()
-                    .map(one -> combined(one, trip, combine).replyToTwin(noise.of(one.question.fragment())))
-                    .toList());
+            run.answer(asked.stream().map(one -> reply(one, trip, combine)).toList());
         }
         asked.clear();
+    }
+
+    private Reply reply(Asked one, RoundTrip trip, Combine combine) {
+        Fragment fragment = one.question.fragment();
+        Reply reply = combined(one, trip, combine).replyToTwin(noise.of(fragment));
+        if (cellsRemembered < MOST_CELLS_REMEMBERED) {
+            replies.put(fragment.lineage(), reply);
+            // A table is shared with other jobs, and only its place here is this twin's.
+            cellsRemembered += CELLS_OF_AN_ENTRY
+                    + fragment.resultRows() * (reply instanceof Reply.Table ? 1L : fragment.resultCols());
+        }
+        return reply;
     }
 
     AccuracyVerdict.Witness result() {
         if (failure != null) {
             throw AccuracyVerdict.failedByRounding(failure);
         }
-        return new AccuracyVerdict.Witness(run.result(), noise.loudness());
+        return new AccuracyVerdict.Witness(run.result(), loudness);
     }
 
     Collection<RowExpr> liveRows() {
@@ -88,10 +136,21 @@ final class Twin {
                 new Total(new Matrix(total.sum().rows(), total.sum().cols(), cells), total.magnitudes()));
     }
 
+    private Reply remembered(Question question) {
+        return replies.get(question.fragment().lineage());
+    }
+
     /** A failure waits until the script's own run has ended, since that may yet fail for a plainer reason. */
     private List<Question> nextQuestions() {
         try {
-            return failure == null ? run.questions() : List.of();
+            List<Question> questions = failure == null ? run.questions() : List.of();
+            while (late
+                    && !questions.isEmpty()
+                    && questions.stream().allMatch(question -> remembered(question) != null)) {
+                run.answer(questions.stream().map(this::remembered).toList());
+                questions = run.questions();
+            }
+            return questions;
         } catch (LarkspurException e) {
             failure = e;
             return List.of();

@@ -16,7 +16,7 @@ public final class Disturbance {
     private Disturbance() {}
 
     static Matrix product(Rounding rounding, Matrix left, Matrix right, Matrix product) {
-        if (rounding == Rounding.NONE || left.cols() == 1 || (isWhole(left.values()) && isWhole(right.values()))) {
+        if (rounding.isExact() || left.cols() == 1 || (isWhole(left.values()) && isWhole(right.values()))) {
             return product;
         }
         Matrix magnitudes = Products.magnitudes(left, right);
@@ -28,7 +28,7 @@ public final class Disturbance {
 
     /** The sum of the terms in a range. */
     static double sum(Rounding rounding, double sum, double[] terms, int from, int to) {
-        if (rounding == Rounding.NONE) {
+        if (rounding.isExact()) {
             return sum;
         }
         double squares = 0;
@@ -51,7 +51,7 @@ public final class Disturbance {
      * last place, and a twin often lands on the very same multiple. So a twin's is put between two of them.
      */
     static Matrix difference(Rounding rounding, Matrix left, Matrix difference) {
-        if (rounding == Rounding.NONE) {
+        if (rounding.isExact()) {
             return difference;
         }
         double[] operands =
@@ -73,9 +73,15 @@ public final class Disturbance {
         return new Matrix(difference.rows(), difference.cols(), cells);
     }
 
+    /** The outcome of asking which of two numbers is the larger. Counters are exact. */
+    static Matrix outcome(Rounding rounding, Rounding.Test test, double left, double right, Matrix outcome) {
+        boolean overruled = !(isWhole(left) && isWhole(right)) && rounding.overrules(test, left, right);
+        return overruled ? Matrix.scalar(1 - outcome.get(0, 0)) : outcome;
+    }
+
     /** The results of a function that libraries round differently. */
     static Matrix results(Rounding rounding, Matrix results) {
-        if (rounding == Rounding.NONE) {
+        if (rounding.isExact()) {
             return results;
         }
         return Cellwise.tabulate(results.rows(), results.cols(), (row, col) -> {
@@ -86,7 +92,7 @@ public final class Disturbance {
 
     /** The input of a decomposition, whose own rounding amounts to a change of its input. Symmetry is kept. */
     public static Matrix input(Rounding rounding, Matrix input) {
-        if (rounding == Rounding.NONE) {
+        if (rounding.isExact()) {
             return input;
         }
         int cols = input.cols();

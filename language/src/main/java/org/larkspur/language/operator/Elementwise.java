@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -12,6 +13,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.Rounding;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Columns;
 import org.larkspur.language.value.Errors;
@@ -24,6 +26,8 @@ import org.larkspur.language.value.Value;
 /** Functions of cells, with broadcasting of scalars, rows and columns. */
 public final class Elementwise {
     private static final int WORK_OF_A_TRANSCENDENTAL = 20;
+    private static final Set<BinaryOp> ORDERINGS =
+            Set.of(BinaryOp.LESS, BinaryOp.LESS_OR_EQUAL, BinaryOp.GREATER, BinaryOp.GREATER_OR_EQUAL);
 
     private Elementwise() {}
 
@@ -143,8 +147,13 @@ public final class Elementwise {
         if (rows < 0 || cols < 0) {
             throw Errors.shapes(function.symbol(), left, right);
         }
+        int line = graph.line();
         Supplier<Matrix> recipe = () -> {
             Matrix result = Cellwise.zip(function, left.matrix(), right.matrix());
+            if (rows == 1 && cols == 1 && ORDERINGS.contains(function)) {
+                Rounding.Test test = new Rounding.Test(line, function);
+                return Disturbance.outcome(graph.rounding(), test, left.number(), right.number(), result);
+            }
             if (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT) {
                 return Disturbance.difference(graph.rounding(), left.matrix(), result);
             }

@@ -89,8 +89,10 @@ public final class MatrixProduct {
             return (Rows) Elementwise.binary(graph, BinaryOp.MULTIPLY, left, Shapes.transpose(graph, scales.get()));
         }
         Lazy<RowExpr> input = left.columns().expr(graph);
-        return left.with(Columns.of(
-                graph, factor.cols(), () -> input.get().times(graph.broadcast(factor)), input, factor.cells()));
+        Supplier<RowExpr> recipe = () -> input.get()
+                .times(Scores.nudged(
+                        input.get(), graph.broadcast(factor), graph.rounding().lean()));
+        return left.with(Columns.of(graph, factor.cols(), recipe, input, factor.cells()));
     }
 
     /** {@code t(left) %*% right}, of which at least one is at the sites. */

@@ -2,6 +2,7 @@ package org.larkspur.protocol.codec;
 
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
+import java.util.Optional;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.protocol.Wire;
@@ -11,11 +12,12 @@ public final class MomentTables {
     private MomentTables() {}
 
     public static Wire.MomentTable encode(MomentTable table) {
-        return Wire.MomentTable.newBuilder()
+        Wire.MomentTable.Builder wire = Wire.MomentTable.newBuilder()
                 .setLeftPivot(Matrices.aggregate(table.leftPivot()))
                 .setRightPivot(Matrices.aggregate(table.rightPivot()))
-                .setCells(Matrices.aggregate(table.cells()))
-                .build();
+                .setCells(Matrices.aggregate(table.cells()));
+        table.sizes().map(Matrices::aggregate).ifPresent(wire::setSizes);
+        return wire.build();
     }
 
     public static MomentTable decode(ByteString bytes) {
@@ -23,7 +25,8 @@ public final class MomentTables {
         return new MomentTable(
                 Matrices.decode(table.getLeftPivot()),
                 Matrices.decode(table.getRightPivot()),
-                Matrices.decode(table.getCells()));
+                Matrices.decode(table.getCells()),
+                table.hasSizes() ? Optional.of(Matrices.decode(table.getSizes())) : Optional.empty());
     }
 
     public static ByteString digest(ByteString encoded) {

@@ -31,8 +31,13 @@ public final class MomentGate {
             }
         }
         boolean anyRows = audit.sums().left().rows() > 0 && !Double.isNaN(cells[cells.length - 1]);
+        MomentTable released = whole ? table : withheld(table, new Matrix(rows, cols, cells));
         return new Cleared(
-                whole ? table : withheld(table, new Matrix(rows, cols, cells)),
+                new MomentTable(
+                        released.leftPivot(),
+                        released.rightPivot(),
+                        released.cells(),
+                        MomentSizes.of(audit.sums(), released)),
                 anyRows ? OptionalLong.of(audit.rules().threshold()) : OptionalLong.empty());
     }
 

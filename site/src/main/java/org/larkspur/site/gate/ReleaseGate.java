@@ -13,7 +13,7 @@ import org.larkspur.algebra.fragment.Refusal;
  */
 public final class ReleaseGate {
     /** A sum this far under its likely size has lost five digits, which happens by chance to one in 80,000. */
-    private static final double CANCELLED = 0x1p-16;
+    static final double CANCELLED = 0x1p-16;
 
     private final Rules rules;
     private final int rows;

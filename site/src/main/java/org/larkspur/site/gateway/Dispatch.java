@@ -220,7 +220,13 @@ final class Dispatch {
                     Wire.MomentTable wire = MomentTables.encode(table);
                     answer.setMoments(wire.toByteString());
                     sent.add(table, MomentTables.digest(answer.getMoments()));
-                    return aggregate(cleared, answer, wire.getLeftPivot(), wire.getRightPivot(), wire.getCells());
+                    return aggregate(
+                            cleared,
+                            answer,
+                            wire.getLeftPivot(),
+                            wire.getRightPivot(),
+                            wire.getCells(),
+                            wire.getSizes());
                 }
             }
         }
