@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.scan.Circle.Leg;
 
 /**
  * Reads blocks in a circle for as long as anyone rides. A thread takes the next block together with everyone on board,
@@ -30,29 +31,6 @@ public final class SharedScan implements Scan {
     private final CohortCache cohorts;
     private final List<Thread> threads;
     private boolean closed;
-
-    private static final class Circle {
-        final CohortName rows;
-        final int blocks;
-        final List<Ride> aboard = new ArrayList<>();
-        int next;
-
-        Circle(CohortName rows, int blocks) {
-            this.rows = rows;
-            this.blocks = blocks;
-        }
-
-        boolean hasFreeSeats() {
-            for (Ride ride : aboard) {
-                if (!ride.hasFreeSeat()) {
-                    return false;
-                }
-            }
-            return true;
-        }
-    }
-
-    private record Leg(int block, List<Ride.Seat> seats) {}
 
     /** @param memory pays for the riders and the cohorts' bitmaps */
     public SharedScan(int threadCount, RowMemory memory) {
@@ -172,26 +150,20 @@ public final class SharedScan implements Scan {
 
     private void board(Ride ride) {
         Circle circle = circles.computeIfAbsent(ride.cohort.unfiltered(), rows -> new Circle(rows, ride.blocks()));
-        if (circle.aboard.isEmpty()) {
+        if (circle.isEmpty()) {
             turns.add(circle);
         }
-        circle.aboard.add(ride);
+        circle.add(ride, System.nanoTime());
     }
 
     private Leg nextLeg(Circle circle, int thread) {
-        List<Ride.Seat> seats = new ArrayList<>(circle.aboard.size());
-        for (Ride ride : circle.aboard) {
-            if (closed) {
-                ride.fail(new CancellationException());
-            }
-            seats.add(ride.sit(thread));
+        if (closed) {
+            circle.cancel();
         }
-        Leg leg = new Leg(circle.rows.shard().firstBlock(circle.rows.rows()) + circle.next, seats);
-        circle.next = (circle.next + 1) % circle.blocks;
-        circle.aboard.removeIf(ride -> !ride.hasBlocksToGo());
+        Leg leg = circle.turn(thread, System.nanoTime());
         turns.remove(circle);
-        if (circle.aboard.isEmpty()) {
-            circles.remove(circle.rows);
+        if (circle.isEmpty()) {
+            circles.remove(circle.rows());
         } else {
             turns.add(circle);
         }

@@ -128,6 +128,38 @@ class SharedScanTest {
     }
 
     @Test
+    void aNewcomerWaitsOnlyForALapThatIsNearlyOverAndSoonWillBe() {
+        long millisecond = 1_000_000;
+        assertThat(Circle.worthWaiting(100, 50, 100 * millisecond)).isTrue();
+        assertThat(Circle.worthWaiting(100, 30, 10 * millisecond)).isFalse();
+        assertThat(Circle.worthWaiting(100, 50, 300 * millisecond)).isFalse();
+        assertThat(Circle.worthWaiting(100, 95, 3000 * millisecond)).isTrue();
+        assertThat(Circle.worthWaiting(100, 0, 0)).isFalse();
+    }
+
+    /** Whether each waited or boarded depends on the machine's speed, and the rows that it sees must not. */
+    @Test
+    void ridersWhoComeAtEveryBlockSeeEachRowOnce() {
+        for (int block = 0; block < BLOCKS; block++) {
+            int meeting = block;
+            Counter late = new Counter();
+            CompletableFuture<CompletableFuture<Lap>> lateLap = new CompletableFuture<>();
+            Counter early = new Counter() {
+                @Override
+                void before(Tile tile) {
+                    if (tile.block() == meeting && !lateLap.isDone()) {
+                        lateLap.complete(ride(late));
+                    }
+                }
+            };
+
+            assertThat(ride(early).join()).isEqualTo(lateLap.join().join());
+            assertThat(early.counts()).containsOnly(1);
+            assertThat(late.counts()).containsOnly(1);
+        }
+    }
+
+    @Test
     void aFailingRiderHarmsNoOther() {
         Brake honest = new Brake();
         Counter faulty = new Counter() {
