@@ -33,6 +33,8 @@ final class TileCache implements AutoCloseable {
         Table table;
         MemorySegment cells;
         PanelLayout layout;
+        boolean placed;
+        boolean overlaid;
 
         /** The columns that are copied: all that anyone has asked for in this block. */
         int firstCol;
@@ -49,6 +51,7 @@ final class TileCache implements AutoCloseable {
         length = rows;
         for (int i = 0; i < inUse; i++) {
             Arrays.fill(slots.get(i).loaded, 0);
+            slots.get(i).placed = false;
         }
     }
 
@@ -106,7 +109,15 @@ final class TileCache implements AutoCloseable {
         Slot slot = slotOf(table);
         if (slot.layout == null) {
             slot.layout = PanelLayout.of(table);
+        }
+        if (!slot.placed) {
             slot.panel.reshape(table.cols());
+            slot.overlaid = slot.layout.changesNothing()
+                    && slot.panel.overlay(slot.cells.asSlice((long) first * table.cols() * Double.BYTES));
+            slot.placed = true;
+        }
+        if (slot.overlaid) {
+            return slot.panel;
         }
         if (firstCol < slot.firstCol || endCol > slot.endCol) {
             slot.firstCol = Math.min(slot.firstCol, firstCol - firstCol % COLUMN_STEP);
@@ -157,6 +168,7 @@ final class TileCache implements AutoCloseable {
         Slot slot = slots.get(inUse);
         slot.cells = table.block(block);
         slot.table = table;
+        slot.placed = false;
         slot.firstCol = table.cols();
         slot.endCol = 0;
         Arrays.fill(slot.loaded, 0);
