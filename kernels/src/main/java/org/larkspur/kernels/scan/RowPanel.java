@@ -30,9 +30,7 @@ public final class RowPanel implements AutoCloseable {
     private static final long SLACK_BYTES = Math.max(PACKED_BYTES, STRIPS_BYTES);
 
     private final int rows;
-    private MemorySegment own = MemorySegment.NULL;
-    private MemorySegment packed = MemorySegment.NULL;
-    private MemorySegment cells = own;
+    private MemorySegment cells = MemorySegment.NULL;
     private Arena arena;
     private int cols;
     private long strideBytes;
@@ -51,44 +49,23 @@ public final class RowPanel implements AutoCloseable {
     /** Makes ready for rows of another width. What the panel held is lost. */
     public void reshape(int newCols) {
         if (newCols == cols) {
-            cells = own;
-            strideBytes = (long) strideFor(cols) * Double.BYTES;
             return;
         } else if (newCols > MOST_COLUMNS) {
             throw new IllegalArgumentException("too many columns for a panel");
         }
         int stride = strideFor(newCols);
         strideBytes = (long) stride * Double.BYTES;
-        if (own.byteSize() < offsetOf(rows) + SLACK_BYTES) {
+        if (cells.byteSize() < offsetOf(rows) + SLACK_BYTES) {
             close();
             arena = Arena.ofConfined();
-            own = arena.allocate(offsetOf(rows) + SLACK_BYTES, CACHE_LINE);
+            cells = arena.allocate(offsetOf(rows) + SLACK_BYTES, CACHE_LINE);
         }
-        cells = own;
-        packed = own.asSlice(offsetOf(rows));
         cols = newCols;
         for (int row = 0; row < rows; row++) {
             for (int col = cols; col < stride; col++) {
                 set(row, col, 0);
             }
         }
-    }
-
-    /**
-     * Shows row-major cells where they lie, until the panel is next reshaped, if the kernels can read them there. A band
-     * may then reach into the next row, so all the cells must be finite.
-     *
-     * @return whether the rows start on cache lines, and have enough after them for a window
-     */
-    public boolean overlay(MemorySegment source) {
-        long rowBytes = (long) cols * Double.BYTES;
-        boolean fits =
-                (source.address() | rowBytes) % CACHE_LINE == 0 && source.byteSize() >= rows * rowBytes + SLACK_BYTES;
-        if (fits) {
-            cells = source;
-            strideBytes = rowBytes;
-        }
-        return fits;
     }
 
     /** Copies some columns of some rows from row-major cells, each row to the place of the same number. */
@@ -121,7 +98,7 @@ public final class RowPanel implements AutoCloseable {
     }
 
     public long bytes() {
-        return own.byteSize();
+        return cells.byteSize();
     }
 
     /** Frees the panel's memory, until it is next reshaped. */
@@ -131,7 +108,7 @@ public final class RowPanel implements AutoCloseable {
             arena.close();
         }
         arena = null;
-        own = packed = cells = MemorySegment.NULL;
+        cells = MemorySegment.NULL;
         cols = 0;
     }
 
@@ -142,7 +119,7 @@ public final class RowPanel implements AutoCloseable {
 
     /** A block's weights, interleaved a vector at a time, so that they are aligned too and need one address. */
     MemorySegment packedWeights() {
-        return packed.asSlice(0, PACKED_BYTES);
+        return cells.asSlice(offsetOf(rows), PACKED_BYTES);
     }
 
     void packWeights(int index, double[] values, int from, int to) {

@@ -33,8 +33,6 @@ final class TileCache implements AutoCloseable {
         Table table;
         MemorySegment cells;
         PanelLayout layout;
-        boolean placed;
-        boolean overlaid;
 
         /** The columns that are copied: all that anyone has asked for in this block. */
         int firstCol;
@@ -51,7 +49,6 @@ final class TileCache implements AutoCloseable {
         length = rows;
         for (int i = 0; i < inUse; i++) {
             Arrays.fill(slots.get(i).loaded, 0);
-            slots.get(i).placed = false;
         }
     }
 
@@ -109,15 +106,7 @@ final class TileCache implements AutoCloseable {
         Slot slot = slotOf(table);
         if (slot.layout == null) {
             slot.layout = PanelLayout.of(table);
-        }
-        if (!slot.placed) {
             slot.panel.reshape(table.cols());
-            slot.overlaid = slot.layout.changesNothing()
-                    && slot.panel.overlay(slot.cells.asSlice((long) first * table.cols() * Double.BYTES));
-            slot.placed = true;
-        }
-        if (slot.overlaid) {
-            return slot.panel;
         }
         if (firstCol < slot.firstCol || endCol > slot.endCol) {
             slot.firstCol = Math.min(slot.firstCol, firstCol - firstCol % COLUMN_STEP);
@@ -168,7 +157,6 @@ final class TileCache implements AutoCloseable {
         Slot slot = slots.get(inUse);
         slot.cells = table.block(block);
         slot.table = table;
-        slot.placed = false;
         slot.firstCol = table.cols();
         slot.endCol = 0;
         Arrays.fill(slot.loaded, 0);
