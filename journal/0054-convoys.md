@@ -52,3 +52,5 @@ logistic jobs at 40 iterations, in this order:
 
 Keeping them apart fills the idle time only with a second copy of every row, so nothing was changed. The cluster was still
 warming, and the differences are within that drift. The copy has to get cheaper before the idle time can be had.
+
+`0082` takes this up again, and changes the headway.

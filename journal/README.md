@@ -53,6 +53,8 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0054](0054-convoys.md) Iterating jobs travel in two convoys
 - [0073](0073-slices-that-were-not-inlined.md) Slices that were not inlined
 - [0076](0076-a-shared-pass-is-not-a-short-one.md) A shared pass is not a short one
+- [0081](0081-what-a-tile-costs.md) What a tile costs besides its arithmetic
+- [0082](0082-idle-cores.md) Why a fifth of the cores were idle
 
 ## X'X and a cold start
 
