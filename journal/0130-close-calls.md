@@ -28,6 +28,10 @@ pair of shuffles plays script and twin. A returned result counts as wrong by the
 So a miss is about 45 times rarer, and not impossible. The price is paid by loops that are stopped early and move by 1e-12 or
 more: they are refused more often.
 
+**Measured** at `0186938`, with `--sweep 583` on seeds 28, 1 and 4127. No result was wrong, and the worst was 2.9e-10 off. The check
+refused none of the 937 jobs that move by under 1e-12. On seed 4127 the gate refused two of them with `TOO_FEW_ROWS`, so that test
+fails for this seed. They are logistic descents with a very long step, which a lender takes for a filter of a few rows. **Open.**
+
 **Wrong guesses.**
 - *That a limit of 100 would do.* It was built first, and still returned the job. A residual near the goal says little about the error.
 - *That the job passed its first check.* On X'X it was refused. The second start, as written and with one twin, let it through.
