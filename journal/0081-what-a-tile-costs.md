@@ -22,7 +22,8 @@ in 20 cohorts, in GFLOP a processor second:
 | The same, every job with its own cohort | 22.7 | 20.7 |
 | Finally (`4f1524a`), in milliseconds a step | 11.0 | 10.9 |
 
-So the misses had been mostly in the address cache. The new loop stays because it is shorter, and because of what it turned up:
+So the misses had been mostly in the address cache. The new loop is level with the old, and stays because a lane has one method
+in place of three. It turned up these:
 - **The sums of all cohorts in one sweep over each band of the tile** gave 6% in a prototype, and lost in the scan. A stack of
   one has five sums, too few to keep two multipliers busy wherever its rows lie. Short stacks are pooled again.
 - **The four by four block spilled its sums** after a change that did not touch it: 3.2 ms a step against 2.1. The compiler had
@@ -48,7 +49,7 @@ review them.
 
 ## The EPYC is near its limit
 
-Fourteen shapes of block were timed there with all threads busy. None beat the present ones (2 rows by 4 jobs at 1,189 ns a row,
+Seven shapes of block for each product were timed there with all threads busy. None beat the present ones (2 rows by 4 jobs at 1,189 ns a row,
 2 vectors by 4 jobs at 1,427) on a tile of 64 rows. Tiles of 64, 128 and 256 rows were level. The kernels are 65% of that scan.
 
 ## Not built
