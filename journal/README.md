@@ -125,6 +125,8 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0069](0069-breaks-that-got-past.md) Two breaks that the checker missed at first
 - [0077](0077-a-seed-that-replays.md) A seed that replays
 - [0080](0080-tests-that-were-changed.md) Tests that their authors changed
+- [0133](0133-the-checker-on-the-stand-in.md) The checker on the stand-in
+- [0134](0134-two-new-releases.md) Two new things that a site releases
 
 ## The benchmark and the local cluster
 

@@ -30,7 +30,7 @@ def answers(book: Book, questions: set[Question]) -> dict[Question, dict[str, np
         if not _file(book, (work, editions)).exists():
             alike[work.job.design.cohort if isinstance(work, Model) else work, editions].append(work)
     # Processes, since threads that each make many small calls to NumPy only take turns.
-    with ProcessPoolExecutor(book.size.cores, get_context("spawn")) as cores:
+    with ProcessPoolExecutor(book.size.cohorts_at_once, get_context("spawn")) as cores:
         largest_first = sorted(alike.items(), key=lambda item: -len(item[1]))
         for task in [cores.submit(_work_out, book, works, *key) for key, works in largest_first]:
             task.result()
@@ -63,7 +63,11 @@ class _Rows:
         masks = [cohort.mask(part) for part in book.parts("loans", editions)]
 
         def pooled(dataset: str, columns) -> np.ndarray:
-            return np.concatenate([part[mask, columns] for part, mask in zip(book.parts(dataset, editions), masks)])
+            parts = book.parts(dataset, editions)
+            matrix, first = np.empty((sum(map(np.count_nonzero, masks)), *parts[-1][0, columns].shape)), 0
+            for part, mask in zip(parts, masks):
+                matrix[first : (first := first + np.count_nonzero(mask))] = part[mask, columns]
+            return matrix
 
         self.x = pooled("loans", slice(DENSE_COLUMNS + 1))
         self.x[:, -1] = 1

@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from collections import defaultdict
 from dataclasses import asdict, dataclass, field
 from datetime import datetime
@@ -91,10 +92,15 @@ class Fault:
     ordered: float
     struck: float
     jobs_in_flight: int
-    disk: str = "kept"  # or empty, old or corrupt
+    disk: str = "kept"  # or empty, old, corrupt, or restored together with the mark
     lifted: float = math.inf
     recovered: float = math.inf
     intermediates_when_lifted: float | None = None
+
+    @property
+    def site(self) -> str:
+        """A worker or a master belongs to a site. Any other node stands for itself."""
+        return re.sub(r"-(worker-\d+|master)$", "", self.node)
 
 
 @dataclass(frozen=True)
@@ -110,6 +116,8 @@ class Publication:
 class Record:
     book: Book
     budget: int  # of each site's row memory, in bytes
+    workers: int = 0  # of the largest lender
+    masked_joins: bool = False
     orders: list[Order] = field(default_factory=list)
     listings: dict[int, list[dict]] = field(default_factory=dict)  # each analyst's jobs, at the end
     faults: list[Fault] = field(default_factory=list)
@@ -120,6 +128,7 @@ class Record:
     highest: dict[tuple[str, str], float] = field(default_factory=dict)  # by site and gauge
     last: dict[tuple[str, str], float] = field(default_factory=dict)
     deaths: set[str] = field(default_factory=set)  # of nodes that nobody killed
+    out_of_memory: set[str] = field(default_factory=set)  # nodes whose output says so
 
     def edition(self, site: str, version: str) -> int | None:
         return next((each.edition for each in self.publications if (each.site, each.version) == (site, version)), None)

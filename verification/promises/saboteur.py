@@ -17,7 +17,7 @@ from ..harness.cluster import Cluster, eventually
 from .analysts import Analysts
 from .book import LATER_EDITIONS
 from .record import Fault, Publication, Record, instant
-from .watch import INTERMEDIATES, Watch, process_status
+from .watch import INTERMEDIATES, WORKERS, Watch, process_status
 
 RECOVERY_SECONDS = 120
 UNSYNCED_SECONDS = 2
@@ -44,7 +44,9 @@ class Saboteur:
         """Copies its disk as a crash would leave it. The node may later come back on that copy."""
         shutil.rmtree(self._backup(node), ignore_errors=True)
         with self._stopped(node):
-            shutil.copytree(self._disk(node), self._backup(node))
+            shutil.copytree(self._disk(node), self._backup(node) / "disk")
+            if node in self._watch.coordinators:
+                shutil.copytree(self._marks(node), self._backup(node) / "marks")
 
     def rot(self, site: str, byte_of_cell: int) -> None:
         """Changes cells all over the largest file of a site that runs on. It stands still, so it sees no new time."""
@@ -55,7 +57,7 @@ class Saboteur:
         self._record.faults.append(Fault("rot", site, ordered, time.time(), in_flight, lifted=time.time()))
 
     def strike(self, kind: str, node: str) -> Fault:
-        pid, in_flight, ordered = self._cluster.nodes[node]["pid"], len(self._analysts.in_flight()), time.time()
+        pid, in_flight, ordered = self._pid(node), len(self._analysts.in_flight()), time.time()
         if kind == "cut":
             self._cluster.command("cut", node)
         elif kind == "pause":
@@ -70,7 +72,7 @@ class Saboteur:
 
     def stutter(self, pause: Fault) -> None:
         """Lets a paused node run for a millisecond at a time, so that what it has to say comes out far apart."""
-        pid = self._cluster.nodes[pause.node]["pid"]
+        pid = self._pid(pause.node)
         for _ in range(STUTTERS):
             os.kill(pid, signal.SIGCONT)
             time.sleep(0.001)
@@ -79,7 +81,7 @@ class Saboteur:
 
     def lift(self, fault: Fault, disk="kept") -> None:
         """A node that was killed comes back on its own disk, or on an empty, old or corrupt one."""
-        pid = self._cluster.nodes[fault.node]["pid"]
+        pid = self._pid(fault.node)
         if fault.kind == "cut" and fault.node in self._cluster.sites:
             gauges = eventually(lambda: self._watch.gauges(fault.node), 60, f"the metrics of {fault.node}")
             fault.intermediates_when_lifted = gauges[INTERMEDIATES]
@@ -121,6 +123,7 @@ class Saboteur:
                 and all(health.get("role") in ("leader", "follower") for health in healths)
                 and leaders[0]["ready"]
                 and all(self._cluster.is_ready(each.node) for each in returning if each.node in self._cluster.sites)
+                and self._has_its_workers()
             )
 
         eventually(recovered, RECOVERY_SECONDS, f"{', '.join(fault.node for fault in returning)} to rejoin")
@@ -129,13 +132,21 @@ class Saboteur:
 
     @contextmanager
     def _stopped(self, node: str) -> Iterator[None]:
-        pid = self._cluster.nodes[node]["pid"]
+        pid = self._pid(node)
         os.kill(pid, signal.SIGSTOP)
         try:
             eventually(lambda: _stands_still(pid), 60, f"{node} to stop")
             yield
         finally:
             os.kill(pid, signal.SIGCONT)
+
+    def _pid(self, node: str) -> int:
+        description = self._cluster.description
+        return (description["nodes"] | description["masters"])[node]["pid"]
+
+    def _has_its_workers(self) -> bool:
+        workers = self._record.workers
+        return not workers or self._watch.gauges(self._record.book.size.lenders[0]).get(WORKERS) == workers
 
     def _unharmed(self) -> list[str]:
         harmed = {fault.node for fault in self._record.faults if fault.lifted == math.inf}
@@ -150,23 +161,35 @@ class Saboteur:
                     return
 
     def _change_disk(self, node: str, disk: str) -> None:
+        if disk == "kept":
+            return
         folder = self._disk(node)
         if disk == "corrupt":
             for file in sorted(folder.rglob("*")):
                 if file.is_file() and file.stat().st_size:
                     _flip(file, {Random(place).randrange(file.stat().st_size) for place in range(5)})
-        elif disk != "kept":
-            shutil.rmtree(folder)
-            if disk == "old":
-                shutil.copytree(self._backup(node), folder)
-            else:
-                folder.mkdir()
+        elif disk == "empty":
+            # Spark may already have started a worker's next process, which is filling the folder again.
+            shutil.rmtree(folder, ignore_errors="-worker-" in node)
+            folder.mkdir(exist_ok=True)
+        else:
+            _replace(folder, self._backup(node) / "disk")
+            if disk == "restored":
+                _replace(self._marks(node), self._backup(node) / "marks")
 
     def _disk(self, node: str) -> Path:
         return Path(self._cluster.nodes[node]["dir"])
 
+    def _marks(self, node: str) -> Path:
+        return self._disk(node).parent / "marks"
+
     def _backup(self, node: str) -> Path:
         return self._cluster.folder.parent / "backups" / node
+
+
+def _replace(folder: Path, copy: Path) -> None:
+    shutil.rmtree(folder)
+    shutil.copytree(copy, folder)
 
 
 def _stands_still(pid: int) -> bool:

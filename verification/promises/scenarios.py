@@ -7,16 +7,18 @@ from random import Random
 from typing import Callable
 
 from .book import Book
+from .draws import draw_rounds
 from .record import Fault
 from .stage import ITERATIONS, Inconclusive, Stage
 from .watch import INTERMEDIATES
-from .work import Weighted, Wide
+from .work import Chain, Joined, Weighted, Wide
 
 MIB = 2**20
 PAUSE_SECONDS = 30
 OUTAGE_SECONDS = 150
 LEADER_CHANGE_SECONDS = 60
 MINORITY_SECONDS = 20
+WITNESS_SECONDS = 3  # for its peers to hear that a coordinator has moved on since its backup
 
 
 def site_paused(stage: Stage) -> None:
@@ -111,6 +113,62 @@ def coordinator_disks(stage: Stage) -> None:
     _hold(stage, fault, 0)
 
 
+def coordinator_restored(stage: Stage) -> None:
+    """A coordinator's whole machine goes back to a backup, mark and all, as another dies. Then a disk is corrupted."""
+    saboteur = stage.saboteur
+    stage.await_round_trips(stage.burst(), 10)
+    saboteur.publish(stage.book.publishers[0])
+    for node in stage.watch.coordinators:
+        saboteur.back_up(node)
+    stage.await_fresh_results()
+    time.sleep(WITNESS_SECONDS)
+    _tempt_to_forget(stage, "restored")
+    stage.await_fresh_results()
+    _hold(stage, saboteur.strike("kill", saboteur.leader()), 0, "corrupt")
+
+
+def long_chain(stage: Stage) -> None:
+    """The largest lender is killed under a value whose recipe is past several checkpoints."""
+    chain = stage.analysts.place(Chain(220))
+    stage.await_round_trips(stage.burst(), 10)
+    stage.saboteur.publish(stage.book.publishers[0])
+    stage.await_round_trips([chain], 200)
+    _hold(stage, stage.saboteur.strike("kill", stage.book.size.lenders[0]), 0)
+
+
+def joins(stage: Stage) -> None:
+    """Masked joins are on. Each party to a build fails in turn, and then a lender and the partner publish."""
+    saboteur, lender, partner = stage.saboteur, stage.book.size.lenders[0], stage.book.size.partners[0]
+    stage.await_round_trips(stage.burst(), 10)
+    for n, (kind, node) in enumerate((("kill", lender), ("kill", partner), ("cut", partner), ("kill", None))):
+        order = stage.analysts.place(Joined("bureau", 31 + 5 * n))
+        stage.await_masked_rows(order)
+        time.sleep(0.3)
+        _hold(stage, saboteur.strike(kind, node or saboteur.leader()), 10 * (kind == "cut"))
+        stage.await_end([order])
+    for site in (stage.book.publishers[0], partner):
+        running = stage.carriers(1, 60)
+        stage.await_round_trips(running, 3)
+        saboteur.publish(site)
+        stage.await_end([stage.analysts.place(Joined("bureau", 31))])
+
+
+def workers_lost(stage: Stage) -> None:
+    """The largest lender scans on Spark. Workers rot, hang and lose a disk; then the master and the gateway die."""
+    saboteur, site = stage.saboteur, stage.book.size.lenders[0]
+    stage.await_round_trips(stage.burst(), 10)
+    saboteur.publish(stage.book.publishers[0])
+    saboteur.rot(f"{site}-worker-1", 7)
+    for kind, node, seconds, disk in (
+        ("pause", f"{site}-worker-2", PAUSE_SECONDS, "kept"),
+        ("kill", f"{site}-worker-3", 0, "empty"),
+        ("kill", f"{site}-master", 0, "kept"),
+        ("kill", site, 0, "empty"),
+    ):
+        stage.await_round_trips(stage.carriers(2, 60), 10)
+        _hold(stage, saboteur.strike(kind, node), seconds, disk)
+
+
 def outages(stage: Stage) -> None:
     """A partner is cut off for 150 s, and then a lender. Each time the leader is killed at 60 s."""
     for site in (stage.book.publishers[-1], stage.book.publishers[1]):
@@ -151,36 +209,22 @@ def crowd(stage: Stage) -> None:
 
 def random_faults(stage: Stage) -> None:
     """Rounds of up to five faults at once, drawn from the seed."""
-    saboteur, random = stage.saboteur, Random(stage.seed)
+    saboteur, rounds = stage.saboteur, draw_rounds(stage.book, stage.fault_seed, stage.random_faults)
     stage.await_round_trips(stage.burst(), 10)
-    for node in (*stage.book.size.sites, *stage.watch.coordinators):
+    aged = {harm.target for each in rounds for harm in each.harms if harm.disk == "old"}
+    for node in (*filter(aged.__contains__, stage.book.size.sites), *stage.watch.coordinators):
         saboteur.back_up(node)
-    struck = 0
-    while struck < stage.random_faults:
+    for each in rounds:
         stage.await_round_trips(stage.carriers(4, 40), 3)
-        if random.random() < 0.3:
-            saboteur.publish(random.choice(stage.book.publishers))
-        harms = [
-            (site, *_harm(random, "corrupt")) for site in random.sample(stage.book.size.sites, random.randint(1, 3))
-        ]
-        if random.random() < 0.6:
-            # Only one of the coordinators may lose its disk, or a majority could forget what it had promised.
-            chosen = random.sample(range(3), random.choice([1, 1, 2]))
-            first, *others = (_leader_first(stage)[rank] for rank in chosen)
-            harms += [(first, *_harm(random, "kept")), *((node, _harm(random, "kept")[0], "kept") for node in others)]
-        faults = []
-        for node, kind, disk in random.sample(harms, len(harms)):
-            faults.append((saboteur.strike(kind, node), disk))
-            time.sleep(random.uniform(0, 0.5))
-        time.sleep(random.choice([0, 1, 3, 10]))
+        if each.publisher:
+            saboteur.publish(each.publisher)
+        ranked, faults = dict(enumerate(_leader_first(stage))), []
+        for harm in each.harms:
+            faults.append((saboteur.strike(harm.kind, ranked.get(harm.target, harm.target)), harm.disk))
+            time.sleep(harm.seconds_to_next)
+        time.sleep(each.seconds)
         _lift_all(stage, faults)
         stage.await_fresh_results()
-        struck += len(faults)
-
-
-def _harm(random: Random, fourth_disk: str) -> tuple[str, str]:
-    kind = random.choice(["kill", "kill", "pause", "cut"])
-    return kind, random.choice(["kept", "empty", "old", fourth_disk]) if kind == "kill" else "kept"
 
 
 def _outage(stage: Stage, site: str) -> None:
@@ -231,6 +275,10 @@ def _carriers_beyond_budget(book: Book) -> int:
     return max(book.size.burst, 100)
 
 
+def _usual_budget(_: Book) -> int:
+    return 64 * MIB
+
+
 def _tight_budget(book: Book) -> int:
     """On the stand-in, 200 vectors are 12 times the largest lender's 64 MiB. This keeps that ratio, to a whole MiB."""
     vectors = 8 * len(book.part("loans", book.size.lenders[0], 0)) * _carriers_beyond_budget(book)
@@ -241,7 +289,9 @@ def _tight_budget(book: Book) -> int:
 class Scenario:
     play: Callable[[Stage], None]
     coordinators: int = 3
-    budget: Callable[[Book], int] = lambda book: 64 * MIB
+    budget: Callable[[Book], int] = _usual_budget
+    workers: int = 0
+    masked_joins: bool = False
 
 
 # The longest come first, so that clusters that run side by side end together.
@@ -249,10 +299,14 @@ SCENARIOS = {
     "random": Scenario(random_faults),
     "outages": Scenario(outages),
     "coordinator-disks": Scenario(coordinator_disks),
+    "workers-lost": Scenario(workers_lost, coordinators=1, workers=3),
     "leader-lost": Scenario(leader_lost),
+    "joins": Scenario(joins, masked_joins=True),
+    "coordinator-restored": Scenario(coordinator_restored),
     "site-disks": Scenario(site_disks, coordinators=1),
     "site-rot": Scenario(site_rot, coordinators=1),
     "crowd": Scenario(crowd, coordinators=1),
+    "long-chain": Scenario(long_chain, coordinators=1),
     "late-replies": Scenario(late_replies, coordinators=1),
     "site-paused": Scenario(site_paused, coordinators=1),
     "site-killed": Scenario(site_killed, coordinators=1),

@@ -10,16 +10,15 @@ from ..benchmark.cohorts import PERCENTILE_COLUMNS
 from ..benchmark.mixes import mix
 from ..harness.api import ENDED
 from .analysts import Analysts
-from .book import Book
+from .book import PARTNER_DATASETS, Book
 from .record import Order
 from .saboteur import Saboteur
 from .watch import Watch
-from .work import Carrier, Model, Probe, Products, Work
+from .work import Carrier, Joined, Model, Probe, Products, Work
 
 ITERATIONS = 300
 PROGRESS_SECONDS = 600
 PROBED_ROWS = 25
-PARTNER_DATASETS = ("bureau", "telco", "payroll")
 
 
 class Inconclusive(Exception):
@@ -34,6 +33,8 @@ class Stage:
     watch: Watch
     seed: int
     random_faults: int
+    fault_seed: int = 0
+    masked_joins: bool = False
 
     def start_arrivals(self) -> None:
         self.analysts.keep_coming(self._short_jobs(Random(self.seed)), self.book.size.arrivals_per_second)
@@ -75,6 +76,14 @@ class Stage:
                     raise TimeoutError(f"{order} did not end")
                 time.sleep(0.1)
 
+    def await_masked_rows(self, order: Order) -> None:
+        """Until the product that this job needs is being built."""
+        deadline = time.monotonic() + PROGRESS_SECONDS
+        while "masked" not in ((job := self.analysts.look(order)).get("waiting_for") or ""):
+            if job.get("state") in ENDED or time.monotonic() > deadline:
+                raise Inconclusive(f"{order} was never seen to wait for a masked product: {job.get('error', '')}")
+            time.sleep(0.05)
+
     def _dataset_at(self, site: str) -> str:
         return next(name for name in ("loans", *PARTNER_DATASETS) if site in self.book.holders(name))
 
@@ -92,4 +101,6 @@ class Stage:
             yield Products(("loans", random.choice(self._partner_datasets())), column)
             for dataset in ("loans", first_partner):
                 yield Products((dataset,), column)
+            if self.masked_joins:
+                yield Joined(first_partner, column)
             yield Probe(random.choice(PERCENTILE_COLUMNS), round(PROBED_ROWS / smallest, 6), disguise)

@@ -17,7 +17,7 @@ from .checks import boundary, ledger, memory, outages, results
 from .checks.findings import Findings
 from .record import Record
 from .saboteur import Saboteur
-from .scenarios import MIB, PARTS, SCENARIOS
+from .scenarios import MIB, Scenario
 from .stage import PROGRESS_SECONDS, Inconclusive, Stage
 from .watch import INTERMEDIATES, SPILLED, VERSIONS, Watch
 
@@ -29,21 +29,27 @@ SECONDS_AFTER_A_BREAKDOWN = 30
 @dataclass(frozen=True)
 class Trial:
     name: str
+    scenario: Scenario
     book: Book
     seed: int
     random_faults: int
+    fault_seed: int
     folder: Path
 
     def run(self) -> Findings:
         """The cluster's files are kept only if something is found. The record always is."""
-        scenario, started = (SCENARIOS | PARTS)[self.name], time.monotonic()
-        record, findings = Record(self.book, scenario.budget(self.book)), Findings()
+        scenario, findings, started = self.scenario, Findings(), time.monotonic()
+        record = Record(self.book, scenario.budget(self.book), scenario.workers, scenario.masked_joins)
         shutil.rmtree(self.folder, ignore_errors=True)
         self.folder.mkdir(parents=True)
         options = {"coordinators": scenario.coordinators, "site_memory": f"{record.budget // MIB}MiB"}
+        options |= {"workers": f"{self.book.size.lenders[0]}={scenario.workers}"} if scenario.workers else {}
+        options |= {"allow_masked_joins": True} if scenario.masked_joins else {}
         with running_cluster(self.folder / "cluster", self.book.sources(0), **options) as cluster:
             record.logs = {site: Path(cluster.nodes[site]["boundary_log"]) for site in cluster.sites}
             anchors = self._play(scenario.play, cluster, record, findings)
+            outputs = {name: Path(node["output"]).read_bytes() for name, node in cluster.nodes.items()}
+            record.out_of_memory = {name for name, output in outputs.items() if b"OutOfMemoryError" in output}
         record.save(self.folder / "record.jsonl")
         self._audit(record, anchors)
         findings.figures.append(_faults_in_words(record, time.monotonic() - started))
@@ -60,7 +66,8 @@ class Trial:
             watch.read_gauges()
             analysts = Analysts(cluster, record, self.seed)
             saboteur = Saboteur(cluster, record, analysts, watch)
-            stage = Stage(self.book, analysts, saboteur, watch, self.seed, self.random_faults)
+            draws = self.seed, self.random_faults, self.fault_seed
+            stage = Stage(self.book, analysts, saboteur, watch, *draws, record.masked_joins)
             stage.start_arrivals()
             try:
                 play(stage)

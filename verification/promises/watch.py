@@ -19,6 +19,9 @@ INTERMEDIATES = "larkspur_site_intermediates"
 SPILLED = "larkspur_site_spilled_bytes"
 VERSIONS = "larkspur_site_versions"
 WORK = "larkspur_site_work_memory_bytes"
+WORKERS = "larkspur_site_workers"
+LAPS = "larkspur_site_workers_laps_total"
+MISSED_LAPS = "larkspur_site_workers_laps_missed_total"
 ANONYMOUS = "RssAnon"
 
 REPLY_SECONDS = 3
@@ -77,7 +80,7 @@ class Watch:
                 continue
             if found := re.search(rf"{ANONYMOUS}:\s+(\d+) kB", status):
                 self._note(name, ANONYMOUS, 1024 * int(found[1]))
-            else:
+            elif "-worker-" not in name:  # Spark itself replaces the process that scans, when it has a new gateway
                 self._record.deaths.add(name)
 
     def _note(self, node: str, gauge: str, value: float) -> None:

@@ -72,6 +72,43 @@ class Carrier:
 
 
 @dataclass(frozen=True)
+class Chain:
+    """Carries a value whose recipe grows so fast that a site which loses it must be told in stages."""
+
+    iterations: int
+    datasets = ("loans",)
+
+    def submission(self) -> tuple[str, dict]:
+        script = f"""
+            X = read($X)
+            X = X[, 1:{jobs.DENSE_COLUMNS}]
+            B = cos(seq(1, ncol(X)) %*% t(seq(1, {CARRIED_COLUMNS}))) / ncol(X)
+            V = X[, 1:{CARRIED_COLUMNS}]
+            path = matrix(0, rows = {self.iterations}, cols = {CARRIED_COLUMNS})
+            for (i in 1:{self.iterations}) {{
+              V = tanh(V - X %*% B)
+              path[i, ] = colMeans(V * V)
+              B = B * (1 + 0.1 * cos(i) * path[i, ])
+            }}
+            write(path, $path)
+        """
+        return script, {"X": "loans", "path": "path"}
+
+    def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
+        x = np.vstack([part[:, : jobs.DENSE_COLUMNS] for part in parts["loans"]])
+        scores = x @ np.cos(np.outer(np.arange(1, x.shape[1] + 1), np.arange(1, CARRIED_COLUMNS + 1))) / x.shape[1]
+        v, path = x[:, :CARRIED_COLUMNS], []
+        for i in range(1, self.iterations + 1):
+            v = np.tanh(v - scores)
+            path.append(np.mean(v * v, axis=0))
+            scores *= 1 + 0.1 * np.cos(i) * path[-1]
+        return {"path": np.array(path)}
+
+    def rows(self, book: Book, site: str, edition: int) -> int:
+        return len(book.part("loans", site, edition))
+
+
+@dataclass(frozen=True)
 class Products:
     """X'X of ten columns of each dataset. Jobs repeat each other, so a shared copy that is out of date would show."""
 
@@ -88,6 +125,29 @@ class Products:
     def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
         columns = slice(self.first - 1, self.first + 9)
         return {name: sum(part[:, columns].T @ part[:, columns] for part in parts[name]) for name in self.datasets}
+
+    def rows(self, book: Book, site: str, edition: int) -> int:
+        return next(len(book.part(name, site, edition)) for name in self.datasets if site in book.holders(name))
+
+
+@dataclass(frozen=True)
+class Joined:
+    """The lenders' columns times a partner's. Built products are kept, so one that is out of date would show."""
+
+    partners: str  # dataset
+    first: int
+
+    @property
+    def datasets(self) -> tuple[str, ...]:
+        return "loans", self.partners
+
+    def submission(self) -> tuple[str, dict]:
+        script = f"X = read($X)\nZ = read($Z)\nwrite(t(X[, {self.first}:{self.first + 4}]) %*% Z[, 1:5], $product)"
+        return script, {"X": "loans", "Z": self.partners, "product": "product"}
+
+    def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
+        x = np.vstack([part[:, self.first - 1 : self.first + 4] for part in parts["loans"]])
+        return {"product": x.T @ parts[self.partners][0][:, :5]}
 
     def rows(self, book: Book, site: str, edition: int) -> int:
         return next(len(book.part(name, site, edition)) for name in self.datasets if site in book.holders(name))
@@ -179,7 +239,7 @@ class Weighted:
         return len(book.part("loans", site, edition))
 
 
-Work = Model | Carrier | Products | Probe | Wide | Weighted
+Work = Model | Carrier | Chain | Products | Joined | Probe | Wide | Weighted
 
 
 def sites_of(work: Work, book: Book) -> set[str]:

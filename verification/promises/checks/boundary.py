@@ -6,11 +6,13 @@ from collections import Counter, defaultdict
 from typing import Iterator
 
 from ..record import Fault, Order, Record
-from ..work import Carrier, Model, sites_of
+from ..work import Carrier, Chain, Joined, Model, sites_of
 from .findings import Findings
 
 THRESHOLD = 50
 STEPS_BESIDE_THE_LOOP = 2
+ITERATIONS_A_CHECKPOINT = 45  # of a Chain, whose recipe grows by 23 kB in each, and its twin's by as much
+FIRST_STEP_OF_A_BUILD = 1_000_000
 LEASE_SECONDS = 30
 SECONDS_BETWEEN_RENEWALS = 2
 BYTES_A_CELL_AT_MOST = 32
@@ -19,16 +21,21 @@ BYTES_OF_ENVELOPE = 4096
 
 def check(record: Record, findings: Findings) -> None:
     orders = {order.job_id: order for order in record.orders}
-    stamps, counts = _Stamps(findings), Counter()
+    stamps, counts, masked = _Stamps(findings), Counter(), set()
     for site in record.logs:
         for line in _whole_log(record, site, findings):
             counts[line["kind"]] += 1
             _check_release(record, site, line, orders.get(line["job"]), findings)
-            if line["job"] is not None and line["step"] is not None:
+            if line["kind"] == "masked":
+                if line["sha256"] in masked:
+                    findings.violate("masked", f"line {line['seq']} of {site} sent the same masked bytes again")
+                masked.add(line["sha256"])
+            # A masked product belongs to all the jobs that wait for it, and may outlive the one in its lines.
+            if line["job"] is not None and line["step"] is not None and line["step"] < FIRST_STEP_OF_A_BUILD:
                 stamps.add(site, line)
     for order in record.orders:
         if order.completed:
-            stamps.check_result(order, sites_of(order.work, record.book))
+            stamps.check_result(order, sites_of(order.work, record.book), _stages(record, order))
             _check_rows_behind_result(record, order, findings)
             _check_that_it_carried_on(record, order, stamps.last_step(order), findings)
     for site, complaint in record.failed_audits.items():
@@ -37,6 +44,8 @@ def check(record: Record, findings: Findings) -> None:
         f"{counts.total()} lines in {len(record.logs)} logs, with {sum(map(len, record.witnessed.values()))} anchors; "
         f"the rows behind {counts['aggregate']} aggregates were recounted"
     )
+    if record.masked_joins:
+        findings.figures.append(f"{len(masked)} lines were masked")
 
 
 def _whole_log(record: Record, site: str, findings: Findings) -> Iterator[dict]:
@@ -66,6 +75,9 @@ def _check_release(record: Record, site: str, line: dict, order: Order | None, f
     if line["kind"] == "control":
         if line["cells"]:
             findings.violate("fifty-rows", f"{where} is a control message with cells")
+    elif line["kind"] == "masked" and record.masked_joins:
+        if not (order and isinstance(order.work, Joined) and {site, line["to"]} <= sites_of(order.work, record.book)):
+            findings.violate("masked", f"{where} sent masked rows to {line['to']} for {order}")
     elif line["kind"] != "aggregate":
         findings.violate("fifty-rows", f"{where} is of the kind {line['kind']}, which no site has allowed")
     elif (
@@ -92,6 +104,7 @@ def _counts_every_row(record: Record, site: str, edition: int, line: dict, order
     """A model that masks its rows also asks, in one cell, how many of all the site's rows are finite."""
     return (
         isinstance(order.work, Model)
+        and order.work.job.design.selection != "removeEmpty"
         and line["cells"] == 1
         and line["min_rows"] == len(record.book.part("loans", site, edition)) >= THRESHOLD
     )
@@ -105,15 +118,26 @@ def _check_rows_behind_result(record: Record, order: Order, findings: Findings) 
 
 def _check_that_it_carried_on(record: Record, order: Order, steps: int, findings: Findings) -> None:
     """A site that has lost a vector may cost one step, in which it is told the recipe. Starting over costs many."""
-    if isinstance(order.work, Carrier):
-        sites = sites_of(order.work, record.book)
-        losses = sum(fault.node in sites and order.met(fault) and _can_lose_vectors(fault) for fault in record.faults)
-        if steps > order.work.iterations + STEPS_BESIDE_THE_LOOP + losses:
+    if isinstance(order.work, Carrier | Chain):
+        if steps > order.work.iterations + STEPS_BESIDE_THE_LOOP + _losses(record, order) + _stages(record, order):
             findings.violate("carries-on", f"{order} took {steps} steps for {order.work.iterations} iterations")
+
+
+def _losses(record: Record, order: Order) -> int:
+    sites = sites_of(order.work, record.book)
+    return sum(fault.site in sites and order.met(fault) and _can_lose_vectors(fault) for fault in record.faults)
+
+
+def _stages(record: Record, order: Order) -> int:
+    """How many steps may go to rebuilding checkpoints. Only the site that lost them takes part in those."""
+    is_long = isinstance(order.work, Chain)
+    return _losses(record, order) * (order.work.iterations // ITERATIONS_A_CHECKPOINT) if is_long else 0
 
 
 def _can_lose_vectors(fault: Fault) -> bool:
     """A site loses them with its memory, or when their lease lapses. A lease does not run while the site is paused."""
+    if fault.node != fault.site:
+        return True  # a worker that hangs is given up, with the vectors beside its blocks
     if fault.kind == "cut":
         return fault.recovered - fault.ordered + SECONDS_BETWEEN_RENEWALS >= LEASE_SECONDS
     return fault.kind in ("kill", "rot")
@@ -147,7 +171,7 @@ class _Stamps:
     def last_step(self, order: Order) -> int:
         return max(self._tries[order.job_id, order.result["attempt"]], default=0)
 
-    def check_result(self, order: Order, sites: set[str]) -> None:
+    def check_result(self, order: Order, sites: set[str], stages: int) -> None:
         """Every step of the attempt that counted needs one try that all of its sites answered."""
         job, attempt = order.job_id, order.result["attempt"]
         steps = self._tries[job, attempt]
@@ -156,7 +180,10 @@ class _Stamps:
                 self._findings.violate("whole-log", f"{site} has no line for attempt {attempt} of {order}")
             if others := self._versions[job, attempt, site] - {order.result["versions"].get(site)}:
                 self._findings.violate("pinned-version", f"{site} also answered {order} from {sorted(others)}")
+        lone = [step for step, answers in steps.items() if len(answers) == 1][:stages]
         for step, answers in steps.items():
+            if step in lone:
+                continue
             if step > 0 and len(order.work.datasets) == 1 and set(answers) != sites:
                 self._findings.violate(
                     "one-attempt", f"{sorted(sites - set(answers))} never logged step {step} of {order}"

@@ -1,17 +1,19 @@
 """No node outgrows its memory or dies, and nothing is left when the jobs are gone."""
 
 from ..record import Record
-from ..watch import ANONYMOUS, INTERMEDIATES, PEAK, SPILLED, VERSIONS, WORK
+from ..watch import ANONYMOUS, INTERMEDIATES, LAPS, MISSED_LAPS, PEAK, SPILLED, VERSIONS, WORK
 from .findings import Findings
 
 MIB = 2**20
 ALLOWANCE = 1024 * MIB
+GATEWAYS_EXTRA = 384 * MIB
+GATEWAYS_EXTRA_A_WORKER = 128 * MIB
 
 
 def check(record: Record, findings: Findings) -> None:
     sites = record.book.size.sites
     for site in sites:
-        for gauge, limit in ((PEAK, record.budget), (ANONYMOUS, record.budget + ALLOWANCE)):
+        for gauge, limit in ((PEAK, record.budget), (ANONYMOUS, record.budget + _allowance(record, site))):
             if (highest := record.highest[site, gauge]) > limit:
                 findings.violate("within-budget", f"{gauge} of {site} reached {highest / MIB:.1f} MiB")
         for gauge, idle in ((INTERMEDIATES, 0), (SPILLED, 0), (VERSIONS, 1)):
@@ -19,6 +21,10 @@ def check(record: Record, findings: Findings) -> None:
                 findings.violate("freed", f"{gauge} of {site} is {left:.0f} after all jobs have ended")
     for node in sorted(record.deaths):
         findings.violate("stays-up", f"{node} died by itself")
+    for node in sorted(record.out_of_memory):
+        findings.violate("within-budget", f"{node} ran out of memory")
+    if record.workers:
+        _check_that_workers_scanned(record, findings)
 
     def most(gauge: str) -> float:
         return max(record.highest[site, gauge] for site in sites)
@@ -28,3 +34,15 @@ def check(record: Record, findings: Findings) -> None:
         f"{most(PEAK) / MIB:.1f} of {record.budget // MIB} MiB for rows, {most(WORK) / MIB:.0f} MiB for work, "
         f"{most(ANONYMOUS) / MIB:.0f} MiB anonymous"
     )
+
+
+def _allowance(record: Record, site: str) -> int:
+    has_workers = record.workers and site == record.book.size.lenders[0]
+    return ALLOWANCE + (GATEWAYS_EXTRA + GATEWAYS_EXTRA_A_WORKER * record.workers if has_workers else 0)
+
+
+def _check_that_workers_scanned(record: Record, findings: Findings) -> None:
+    laps, missed = (record.highest[record.book.size.lenders[0], gauge] for gauge in (LAPS, MISSED_LAPS))
+    findings.figures.append(f"in one life of their gateway the workers took {laps:.0f} laps, and missed {missed:.0f}")
+    if not laps:
+        findings.violate("inconclusive", "the workers never scanned")
