@@ -14,16 +14,6 @@ A test that is changed must stay as strict, in the judgement of someone who did 
 | `f3f7d36`: the new count of steps allows one more for each site fault that the job met | **Right.** A replay costs one step (`0020`). It is looser than the bound that failed, and stricter than the first checker, which had none |
 | `f3f7d36`, read by a second person | **Weaker than before, and wider than its reason.** The old bound was wrong for a killed site. But the new one also grants a step for each pause and cut, though a pause cost none in `site-paused`. A long job in `random` met 55 site faults and took 17 round trips beside its loop, so up to about 40 wasted steps would pass there. It stays tight where faults are few. It should count only faults that can lose a vector |
 | `41d881a`: tokens are found by name (`0074`) | **As strict.** No check changed. Up to 999 analysts it picks the same token, and beyond that the right one. Local clusters never had the fault |
-
-## Changes that still want a second reader
-
-| Change | Its author's view |
-|---|---|
-| `carries-on` grants a step only for a kill, for rot, or for a cut that lasted as long as a lease | Stricter than `f3f7d36`. A pause grants none. The two steps beside the loop now include the one that verifies (`0106`) |
-| `first-attempt` also excuses a job that met rot at one of its sites | Only `site-rot` has such a fault, and there a new attempt is the right outcome |
-| `fifty-rows` lets a model's line of one cell claim exactly all of the site's rows | The check took every aggregate of a job to rest on its cohort. The count behind a `Bound` rests on all rows, and failed it with a true claim. That number is recounted too. A cohort of under 50 rows may still release nothing |
-| `LostDiskTest` has a fifth kind of loss, and waits for a peer to witness the victim before each | The four older kinds are checked as before |
-| `ProbationTest` gives the node one peer's word at each restart; `FailoverTest` expects a longer word | They follow `0107`. No assertion was dropped |
 | `2c0076d`: SystemDS may crash on one sampled script in twenty | **Weaker, and wider than its reason.** Its reason is true: script 340 of seed 1 throws `IndexOutOfBoundsException` there. But the test excused any failure, also a script that SystemDS rejects as invalid, which is the kind of fault that it once found (`0050`). Up to 4 of 99 scripts went uncompared. The examples stayed strict. It now excuses nothing: on that one exception the script runs again without SystemDS's rewrites, and must agree. Script 340 then does, to 2.5e-15 |
 
 ## The privacy suite, since `bb27917`
@@ -38,3 +28,27 @@ A test that is changed must stay as strict, in the judgement of someone who did 
 | `size-of-tiny-dataset` is new in `beyond/` | **It does not obey rule 3.** A count of 20 rows is a cell with 20 contributors. The federation map needs it, and `docs/security.md` lists it |
 
 Since then the first clamp, the three versions, `prod`, the slice and the tiny dataset have all been mended (`0101` to `0103`).
+
+## Since `e140a4b`
+
+Every modified or deleted test file was read by someone who changed none of them. These verdicts are from reading.
+
+| Change | Verdict |
+|---|---|
+| `carries-on` grants a step only for a kill, for rot, or for a cut as long as a lease | **Stricter.** A pause and a short cut grant none. The two steps beside the loop are unchanged, though one now goes to verifying |
+| `first-attempt` excuses a job that met rot at one of its sites | **As strict.** Only `site-rot` rots a site, and there a new attempt is what `0106` promises |
+| `fifty-rows` lets a model's line of one cell claim all of the site's rows | **Weaker, and wider than its reason.** Only a model that masks its rows asks for a `Bound`, but every model was excused. Those that filter with `removeEmpty` are checked as before again. For the masked ones, a line of one cell that overstated its rows in just that way would still pass, since a log line does not say what was asked |
+| The SystemDS sample must answer every script, on one exception without its rewrites | **Stricter.** Nothing is excused. The script, the data and the tolerance are the same in the second run |
+| `prod`, a clamp, the size of a tiny dataset and three versions move among the refused | **Stricter.** Each must now fail with a privacy code |
+| `spike-among-decoys` is written anew | **Stricter.** Its old text is kept word for word among the refused, and the new one shows that the attack still works |
+| A tall `solve` went to the lawful scripts and came back | **No change** in the end. The hostile script is as it was |
+| `releases.dml`: `svd(X)` fails where `U` is written, and `X %*% t(X)` is now used | **As strict** about what leaves. The singular values and `V` follow from X'X, and are lawful. Two cases are new |
+| `DriverTest.onlySoManyMasksBecomeFilters` passes over bounds | **As strict.** A bound has no filter by design. The others are checked as before, and there must be some |
+| The console may not call `localhost`, where it used to be another coordinator | **As strict** for the rule as it now stands, which admits the other coordinators (`0123`). The browser resolves that name and accepts its certificate, and the test still needs the report of `connect-src`, so it cannot pass for another reason |
+| `test_a_file_is_explained` expects 9 round trips, and not 7 or 8 | **Exact, where it was a range.** It records a real cost: the closing round trip of `0106`. So do the expected plans |
+| `lone-passes-are-dear.plan` chooses the centre, and no longer the sites | **As strict.** The scan still loses, which is its point, and another plan still pins the choice of the sites |
+| `KernelAgreementTest` goes through carpools | **Stricter.** Still exact, and still every height to 9. It adds five cohorts at once, empty and full ones, and up to 2,590 columns |
+| `LostDiskTest`, `ProbationTest`, `FailoverTest` | **As strict.** No assertion is gone. Waiting for a witness cannot help the four older kinds of loss, whose marks are current or absent |
+| `TableTest` no longer asks a tiny table to hide its keys | **Stricter.** `GatewayTest` shows that such a table is not announced at all, at one row under the threshold and not at it |
+| `UpCommandTest` no longer expects `--workers` to refuse; the two `WarmUpTest`s | **Right.** Workers exist. The coordinator's test moved, and runs whole jobs. The site's runs every plan, shortened |
+| `verification.plans` has other pairs | **Another workload**, chosen by the planner's author so that each alternative can win. Its figures cannot be compared with those of `0055` |
