@@ -14,7 +14,7 @@ returned 73% off. So it was with weights of both signs (56%), and with two diffe
 likely, the table carries a power of two for each of its two columns (`MomentSizes`). The twins' noise in that cell is in
 proportion to the product. An unweighted X'X carries nothing, since its diagonal tells.
 
-**What leaves.** The exponent of a column's spread, which the rules have not judged in a table of two sides. A pivot depends on
+**What leaves.** The exponent of a column's spread, which is not among the cells of a table of two sides (`0134` finds it judged all the same). A pivot depends on
 the same spread, and more finely. The numbers are counted in the table's line of the boundary log.
 
 **Measured.** The three scripts are refused under three plans.

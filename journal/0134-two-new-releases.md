@@ -13,6 +13,9 @@ wrote neither held both against promise 3 and `0004`. This is from reading the g
 - *Where a certificate cleared the cell,* it adds up the magnitudes of about 128 batches of neighbouring rows, which no script
   could ask for. A batch may have under 50 rows. But the total has cancelled, so no batch is more than half of it, and nobody
   outside chooses the batches. Making one batch stand out takes a spike, and a spike shows in a plain sum too.
+- *In a table of moments* (`0132`) it is the weighted squares of a column about its pivot. They follow from the column's
+  released sum and its variance, and `ColumnAudit` judges that variance on both sides of every table. A column that fails is
+  withheld whole, and a withheld cell brings no size.
 
 **The count behind a bound.** It is either an ordinary sum that the gate judges, or the site's number of rows, which is
 announced anyway. Whether it is refused tells if 1 to 49 rows pass a limit. That is the attack by refusals, which finds a
