@@ -80,7 +80,7 @@ public final class Driver implements Cluster {
         return done;
     }
 
-    private static Seq<String> locations(Seat seat) {
+    static Seq<String> locations(Seat seat) {
         List<String> locations = new ArrayList<>(
                 List.of("executor_" + seat.first().host() + "_" + seat.first().executor()));
         seat.second().ifPresent(standby -> locations.add(standby.host()));

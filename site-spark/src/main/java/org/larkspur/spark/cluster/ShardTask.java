@@ -31,13 +31,16 @@ final class ShardTask extends AbstractFunction1<Iterator<byte[]>, byte[]> implem
                 .toList();
     }
 
+    /** To Spark a location is only a preference. Asking it again is far quicker than fetching a shard. */
+    boolean mayRun(String worker, int shard, int attempt) {
+        return attempt >= LAST_RESORT || meantFor.get(shard).contains(worker);
+    }
+
     @Override
     public byte[] apply(Iterator<byte[]> batch) {
         TaskContext task = TaskContext.get();
         Station station = ScanPlugin.station();
-        // To Spark a location is only a preference. Asking it again is far quicker than fetching a shard.
-        if (task.attemptNumber() < LAST_RESORT
-                && !meantFor.get(task.partitionId()).contains(station.name())) {
+        if (!mayRun(station.name(), task.partitionId(), task.attemptNumber())) {
             throw new IllegalStateException("another worker holds this shard");
         }
         try {
