@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.larkspur.spark.Loans.ALL;
 import static org.larkspur.spark.Loans.column;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -30,6 +34,7 @@ import org.larkspur.site.scan.Workforce;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Table;
+import org.slf4j.LoggerFactory;
 
 /** Workers, their disks and their kept values may all be lost. That costs time only. */
 @Timeout(120)
@@ -145,6 +150,29 @@ class LostWorkersTest {
         Yard.assertSame(keep(SCORE), whole);
         Yard.assertSame(recall(SCORE), whole);
         assertThat(workforce().lapsInGateway()).isZero();
+    }
+
+    @Test
+    void aWorkerNamesTheJobWhoseRiderFailed() throws IOException {
+        keep(SCORE);
+        yard.kill(1);
+        yard.pass(Duration.ofSeconds(5));
+        Logger log = (Logger) LoggerFactory.getLogger("org.larkspur.spark.worker.Deputy");
+        ListAppender<ILoggingEvent> lines = new ListAppender<>();
+        lines.start();
+        log.setLevel(Level.WARN);
+        log.addAppender(lines);
+        try {
+            recall(SCORE);
+        } finally {
+            log.detachAppender(lines);
+            log.setLevel(null);
+        }
+        assertThat(lines.list)
+                .extracting(ILoggingEvent::getFormattedMessage)
+                .singleElement()
+                .asString()
+                .contains(Yard.attempt("job").toString(), "Forgotten");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.larkspur.spark.worker;
 
 import java.io.UncheckedIOException;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.larkspur.algebra.rows.Cohort;
@@ -15,9 +16,13 @@ import org.larkspur.site.store.Snapshot;
 import org.larkspur.spark.wire.Outcome;
 import org.larkspur.spark.wire.Parcels;
 import org.larkspur.spark.wire.Ticket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The stand-in on one shard for a rider that waits in the gateway. */
 final class Deputy {
+    private static final Logger LOG = LoggerFactory.getLogger(Deputy.class);
+
     private final Request request;
     private final Cohort cohort;
     private final CompletableFuture<Divisible<?>> rider = new CompletableFuture<>();
@@ -58,6 +63,13 @@ final class Deputy {
     private Outcome outcomeOf(Throwable failure) {
         request.drafts().handOver(false);
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (!(cause instanceof CancellationException)) {
+            // Not the message, which might hold a value.
+            Object reason = cause instanceof Declined declined
+                    ? declined.verdict()
+                    : cause.getClass().getName();
+            LOG.warn("A rider of {} failed on {}: {}", request.attempt(), request.shard(), reason);
+        }
         if (cause instanceof UncheckedIOException unreadable) {
             throw unreadable;
         }
