@@ -3,6 +3,8 @@
 import json
 import os
 import signal
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 from ..harness.cluster import Cluster, eventually
@@ -34,9 +36,28 @@ class SparkSite:
     def await_ready(self, workers=len(WORKERS)) -> None:
         eventually(lambda: self.ready() == workers, PATIENCE, f"{workers} workers")
 
-    def pid(self, node: str) -> int:
+    def described(self, node: str) -> dict:
         description = self.cluster.description
-        return (description["nodes"] | description["masters"])[node]["pid"]
+        return (description["nodes"] | description["masters"])[node]
+
+    def pid(self, node: str) -> int:
+        return self.described(node)["pid"]
+
+    def health(self, node: str) -> tuple[int, str]:
+        status, body = self._page(node, "/health")
+        return status, json.loads(body)["state"]
+
+    def metrics(self, node: str) -> dict[str, float]:
+        samples = [line.split(" ") for line in self._page(node, "/metrics")[1].splitlines() if line[:1] not in "#"]
+        return {name: float(value) for name, value in samples}
+
+    def _page(self, node: str, path: str) -> tuple[int, str]:
+        address = self.described(node)["metrics"].removesuffix("/metrics") + path
+        try:
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(address, timeout=60) as page:
+                return page.status, page.read().decode()
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, refusal.read().decode()
 
     def signal(self, node: str, number: signal.Signals) -> None:
         os.kill(self.pid(node), number)

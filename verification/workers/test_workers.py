@@ -28,6 +28,25 @@ def test_a_worker_is_a_process_of_its_own_that_scans(spark):
         assert spark.copies(worker)
 
 
+def test_the_master_and_each_worker_tell_how_they_are(spark):
+    assert spark.health(MASTER) == (200, "serving")
+    assert spark.metrics(MASTER) == {
+        "larkspur_master_ready": 1,
+        "larkspur_master_workers": len(WORKERS),
+        "larkspur_master_gateways": 1,
+    }
+    for worker in WORKERS:
+        metrics = spark.metrics(worker)
+        assert spark.health(worker) == (200, "serving")
+        assert metrics.pop("larkspur_worker_disk_free_bytes") > 0
+        assert metrics == {
+            "larkspur_worker_ready": 1,
+            "larkspur_worker_registered": 1,
+            "larkspur_worker_executors": 1,
+            "larkspur_worker_threads": spark.config["worker_threads"],
+        }
+
+
 def test_the_models_match_numpy_and_the_workers_take_the_laps(spark, book):
     outcomes = spark.cluster.run_all([(example(name), EXAMPLES[name][0]) for name in MODELS])
 
@@ -77,7 +96,8 @@ def test_only_the_secret_lets_a_machine_join(spark, tmp_path):
         stranger = {"name": "stranger", "host": host, "state_dir": str(tmp_path / "state")}
         config, said = tmp_path / "workers.json", tmp_path / f"{host}.log"
         own = {"secret": secret, "workers": [stranger], "scratch_dir": str(tmp_path)}
-        config.write_text(json.dumps(spark.config | own))
+        shared = {name: value for name, value in spark.config.items() if name != "http_host"}  # It may be left out.
+        config.write_text(json.dumps(shared | own))
         command = [ROOT / "bin" / "larkspur", "spark", "worker", config, "stranger"]
         with open(said, "w") as output, subprocess.Popen(command, stdout=output, stderr=output) as process:
             try:
@@ -99,9 +119,12 @@ def test_a_restarted_master_and_gateway_say_nothing_readable(spark, book, monkey
         for node in (MASTER, SITE):
             spark.signal(node, signal.SIGKILL)
         spark.empty_disk(WORKERS[0])
+        eventually(lambda: spark.health(WORKERS[0]) == (503, "no master"), PATIENCE, "the master to be missed")
+        assert spark.metrics(WORKERS[0])["larkspur_worker_registered"] == 0
         for node in (MASTER, SITE):
             spark.cluster.command("start", node)
         spark.await_ready()
+        assert {spark.health(node) for node in (MASTER, *WORKERS)} == {(200, "serving")}
         script, args, answers = counting_job(book, 5000)
         expect.matches(spark.cluster.run(script, args), **answers)
         overheard = b"".join(map(bytes, tap.streams))

@@ -2,9 +2,18 @@ package org.larkspur.spark;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
+import org.apache.spark.SecurityManager;
+import org.apache.spark.SparkConf;
 import org.apache.spark.deploy.worker.Worker;
+import org.apache.spark.rpc.RpcAddress;
+import org.apache.spark.rpc.RpcEnv;
+import org.apache.spark.util.SparkUncaughtExceptionHandler;
+import org.larkspur.site.OperatorPages;
 import org.larkspur.site.WorkersConfig;
 import org.larkspur.spark.cluster.SparkSettings;
+import org.larkspur.spark.cluster.Vitals;
+import scala.Option;
 
 /** Runs Spark's standalone worker, which starts the process that scans, and starts it again when it ends. */
 public final class WorkerMain {
@@ -12,23 +21,60 @@ public final class WorkerMain {
 
     /** Takes the workers' configuration, and then this one's name. */
     public static void main(String[] arguments) throws IOException {
+        Thread.setDefaultUncaughtExceptionHandler(new SparkUncaughtExceptionHandler(false));
         WorkersConfig config = WorkersConfig.read(Path.of(arguments[0]));
+        WorkersConfig.Worker own = config.worker(arguments[1]);
+        Worker worker = start(config, own);
+        try (OperatorPages _ = vitals(worker, config, own).serveAt(config.workerHttp())) {
+            worker.rpcEnv().awaitTermination();
+        }
+    }
+
+    /** Spark's own ways to start a worker do not hand it back, and it alone knows whether it has a master. */
+    private static Worker start(WorkersConfig config, WorkersConfig.Worker own) throws IOException {
         SparkSettings settings = SparkSettings.of(config);
-        settings.daemon().forEach(System::setProperty);
-        Worker.main(new String[] {
-            "--host",
-            config.worker(arguments[1]).host(),
-            "--port",
-            String.valueOf(settings.workerPort()),
-            "--webui-port",
-            "0",
-            "--cores",
-            String.valueOf(SparkSettings.SLOTS),
-            "--memory",
-            settings.executorMemory(),
-            "--work-dir",
-            config.scratchDir().resolve("executors").toString(),
-            settings.masterUrl()
-        });
+        SparkConf conf = settings.daemon();
+        SecurityManager security =
+                new SecurityManager(conf, Option.empty(), SecurityManager.$lessinit$greater$default$3());
+        RpcEnv rpc = RpcEnv.create(Worker.SYSTEM_NAME(), own.host(), settings.workerPort(), conf, security, false);
+        Worker worker = new Worker(
+                rpc,
+                0,
+                SparkSettings.SLOTS,
+                settings.executorMebibytes(),
+                new RpcAddress[] {RpcAddress.fromSparkURL(settings.masterUrl())},
+                Worker.ENDPOINT_NAME(),
+                config.scratchDir().resolve("executors").toString(),
+                conf,
+                security,
+                Option.empty(),
+                null);
+        rpc.setupEndpoint(Worker.ENDPOINT_NAME(), worker);
+        return worker;
+    }
+
+    private static Vitals vitals(Worker worker, WorkersConfig config, WorkersConfig.Worker own) {
+        Vitals vitals = new Vitals("worker", () -> trouble(worker));
+        vitals.gauge("registered", "1 while it is connected to the master", () -> isRegistered(worker) ? 1 : 0);
+        vitals.gauge(
+                "executors", "Processes that scan", () -> worker.executors().size());
+        vitals.gauge("threads", "Threads with which an executor scans", config::workerThreads);
+        vitals.gauge(
+                "disk.free.bytes",
+                "Room left for blocks and spill",
+                () -> own.stateDir().toFile().getUsableSpace());
+        return vitals;
+    }
+
+    private static Optional<String> trouble(Worker worker) {
+        if (!isRegistered(worker)) {
+            return Optional.of("no master");
+        }
+        return worker.executors().isEmpty() ? Optional.of("no executor") : Optional.empty();
+    }
+
+    /** That is Scala's name for the field {@code connected}. */
+    private static boolean isRegistered(Worker worker) {
+        return worker.org$apache$spark$deploy$worker$Worker$$connected();
     }
 }

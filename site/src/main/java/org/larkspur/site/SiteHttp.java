@@ -1,45 +1,39 @@
 package org.larkspur.site;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.larkspur.site.OperatorPages.TEXT;
 
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import org.larkspur.site.OperatorPages.Reply;
 import org.larkspur.site.source.ImportException;
 
 /** What the site's own operator can reach: health, metrics and publication. No data passes here. */
 final class SiteHttp implements AutoCloseable {
-    private static final int THREADS = 4;
-    private static final int MAX_WAITING = 64;
     private static final int MAX_PATH_BYTES = 4096;
-    private static final String TEXT = "text/plain; charset=utf-8";
 
     private final SiteConfig config;
-    private final HttpServer server;
-    private final ExecutorService threads =
-            new ThreadPoolExecutor(THREADS, THREADS, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_WAITING));
+    private final OperatorPages pages;
     private volatile Optional<SiteNode> node = Optional.empty();
     private SiteMetrics metrics;
 
-    private record Reply(int status, String type, String body) {}
-
     SiteHttp(SiteConfig config) throws IOException {
         this.config = config;
-        this.server = HttpServer.create(
-                new InetSocketAddress(config.http().host(), config.http().port()), MAX_WAITING);
-        server.createContext("/", this::handle);
-        server.setExecutor(threads);
-        server.start();
+        this.pages = new OperatorPages(
+                config.http(),
+                Map.of(
+                        OperatorPages.HEALTH,
+                        _ -> health(),
+                        OperatorPages.METRICS,
+                        _ -> Reply.metrics(scrape()),
+                        "POST " + SiteAdmin.PATH,
+                        this::publish));
     }
 
     /** Empty while the site starts or rebuilds. */
@@ -53,25 +47,7 @@ final class SiteHttp implements AutoCloseable {
 
     @Override
     public void close() {
-        server.stop(0);
-        threads.shutdownNow();
-    }
-
-    private void handle(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            Reply reply = switch (exchange.getRequestMethod() + " "
-                    + exchange.getRequestURI().getPath()) {
-                case "GET /health" -> health();
-                case "GET /metrics" ->
-                    new Reply(HttpURLConnection.HTTP_OK, "text/plain; version=0.0.4; charset=utf-8", scrape());
-                case "POST " + SiteAdmin.PATH -> publish(exchange);
-                default -> new Reply(HttpURLConnection.HTTP_NOT_FOUND, TEXT, "try /health or /metrics\n");
-            };
-            byte[] body = reply.body().getBytes(UTF_8);
-            exchange.getResponseHeaders().set("Content-Type", reply.type());
-            exchange.sendResponseHeaders(reply.status(), body.length);
-            exchange.getResponseBody().write(body);
-        }
+        pages.close();
     }
 
     private Reply health() {
@@ -81,9 +57,8 @@ final class SiteHttp implements AutoCloseable {
         boolean ready = state.equals("serving");
         String version = running.map(site -> "\"" + site.store().current().version() + "\"")
                 .orElse("null");
-        return new Reply(
-                ready ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
-                "application/json",
+        return Reply.health(
+                ready,
                 "{\"site\": \"%s\", \"ready\": %s, \"state\": \"%s\", \"version\": %s}\n"
                         .formatted(config.site(), ready, state, version));
     }

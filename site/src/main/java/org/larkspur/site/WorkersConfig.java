@@ -3,13 +3,15 @@ package org.larkspur.site;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.larkspur.site.disk.JsonFile;
 
 /**
  * The Spark cluster of one site, as one JSON file that is the same on all of its machines.
  *
  * @param secret a file of random bytes, by which the site's machines know each other and encrypt what they say
- * @param firstPort the first of {@link #PORTS} in a row, which those machines must be able to reach on each other
+ * @param firstPort the first of {@link #PORTS} in a row. Those machines must reach each other on all but the last two
+ * @param httpHost where the master and each worker serve health and metrics, on those two; loopback if left out
  * @param workers in a fixed order, which decides who holds which blocks
  * @param workerMemoryBytes each worker's budget for all that grows with rows
  * @param scratchDir for Spark's own files and logs, on each machine
@@ -19,11 +21,12 @@ public record WorkersConfig(
         String gatewayHost,
         String masterHost,
         int firstPort,
+        String httpHost,
         List<Worker> workers,
         long workerMemoryBytes,
         int workerThreads,
         Path scratchDir) {
-    public static final int PORTS = 5;
+    public static final int PORTS = 7;
 
     /** Tell the process that scans, which Spark starts, where this file is and which worker it is. */
     public static final String FILE_VARIABLE = "LARKSPUR_WORKERS_CONFIG";
@@ -45,11 +48,19 @@ public record WorkersConfig(
     }
 
     public static WorkersConfig read(Path file) throws IOException {
-        return JsonFile.read(file, WorkersConfig.class);
+        return JsonFile.read(file, WorkersConfig.class, Map.of("http_host", "127.0.0.1"));
     }
 
     public void write(Path file) throws IOException {
         JsonFile.write(file, this);
+    }
+
+    public SiteConfig.Http masterHttp() {
+        return new SiteConfig.Http(httpHost, firstPort + PORTS - 2);
+    }
+
+    public SiteConfig.Http workerHttp() {
+        return new SiteConfig.Http(httpHost, firstPort + PORTS - 1);
     }
 
     public Worker worker(String name) throws IOException {

@@ -1,6 +1,7 @@
 package org.larkspur.cli.cluster;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
 import org.larkspur.cli.PrivateFile;
 import org.larkspur.cli.node.Secrets;
 import org.larkspur.cli.node.SparkProcess;
+import org.larkspur.site.SiteConfig;
 import org.larkspur.site.WorkersConfig;
 
 /** The Spark master and workers of one site in a local cluster. */
@@ -49,6 +51,17 @@ record Crew(String site, int size) {
         return member.equals(master()) ? SparkProcess.master(config) : SparkProcess.worker(config, member);
     }
 
+    URI metrics(Wiring wiring, String member) {
+        WorkersConfig config = config(wiring, member);
+        SiteConfig.Http http = member.equals(master()) ? config.masterHttp() : config.workerHttp();
+        return URI.create("http://" + http.host() + ":" + http.port() + "/metrics");
+    }
+
+    private String hostOf(String node) {
+        int index = workers().indexOf(node);
+        return index < 0 ? Ports.HOST : "127.0.1." + (index + 1);
+    }
+
     /** The workers share the threads that the site would have had. */
     private WorkersConfig config(Wiring wiring, String reader) {
         RunFolder folder = wiring.folder();
@@ -57,10 +70,11 @@ record Crew(String site, int size) {
                 Ports.HOST,
                 Ports.HOST,
                 wiring.layout().ports().spark(site),
+                hostOf(reader),
                 IntStream.range(0, size)
                         .mapToObj(i -> new WorkersConfig.Worker(
                                 workers().get(i),
-                                "127.0.1." + (i + 1),
+                                hostOf(workers().get(i)),
                                 folder.node(workers().get(i)).state()))
                         .toList(),
                 wiring.layout().conditions().siteMemoryBytes(),

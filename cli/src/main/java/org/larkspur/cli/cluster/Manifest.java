@@ -25,7 +25,7 @@ public record Manifest(
         Map<String, Node> nodes,
         Map<String, Node> masters,
         long shaperPid) {
-    /** Only a site has {@code boundaryLog} and {@code metrics}. A worker's {@code pid} is the process that scans. */
+    /** Only a site has {@code boundaryLog}, and a coordinator has no {@code metrics}. A worker's {@code pid} is the process that scans. */
     public record Node(long pid, Path dir, Path output, Path boundaryLog, URI metrics) {}
 
     public static Manifest read(RunFolder folder) throws IOException {
@@ -58,10 +58,24 @@ public record Manifest(
         Map<String, Node> masters = new LinkedHashMap<>();
         for (Crew crew : layout.crews()) {
             RunFolder.Node master = folder.node(crew.master());
-            masters.put(crew.master(), new Node(new Daemon(master).pid(), master.state(), master.output(), null, null));
+            masters.put(
+                    crew.master(),
+                    new Node(
+                            new Daemon(master).pid(),
+                            master.state(),
+                            master.output(),
+                            null,
+                            crew.metrics(wiring, crew.master())));
             for (String name : crew.workers()) {
                 RunFolder.Node node = folder.node(name);
-                nodes.put(name, new Node(new Daemon(node).scannerPid(), node.state(), node.output(), null, null));
+                nodes.put(
+                        name,
+                        new Node(
+                                new Daemon(node).scannerPid(),
+                                node.state(),
+                                node.output(),
+                                null,
+                                crew.metrics(wiring, name)));
             }
         }
         List<URI> api = layout.coordinators().stream().map(wiring::api).toList();

@@ -50,12 +50,12 @@ public final class SparkSettings {
         return "spark://" + config.masterHost() + ":" + masterPort();
     }
 
-    public String executorMemory() {
-        return ((config.workerMemoryBytes() + HEAP_BEYOND_BUDGET) >> 20) + "m";
+    public int executorMebibytes() {
+        return Math.toIntExact((config.workerMemoryBytes() + HEAP_BEYOND_BUDGET) >> 20);
     }
 
     /** For the master and the workers. */
-    public Map<String, String> daemon() {
+    public SparkConf daemon() {
         Map<String, String> settings = security();
         settings.put("spark.master.rest.enabled", "false");
         settings.put("spark.ui.killEnabled", "false");
@@ -63,7 +63,9 @@ public final class SparkSettings {
         settings.put("spark.worker.timeout", "20");
         settings.put("spark.port.maxRetries", "0");
         settings.put("spark.local.dir", config.scratchDir().toString());
-        return settings;
+        SparkConf conf = new SparkConf();
+        settings.forEach(conf::set);
+        return conf;
     }
 
     public SparkConf driver() {
@@ -73,7 +75,7 @@ public final class SparkSettings {
                 .set("spark.plugins", ScanPlugin.class.getName())
                 .set("spark.ui.enabled", "false")
                 .set("spark.executor.cores", String.valueOf(SLOTS))
-                .set("spark.executor.memory", executorMemory())
+                .set("spark.executor.memory", executorMebibytes() + "m")
                 .set("spark.driver.host", config.gatewayHost())
                 .set("spark.driver.port", String.valueOf(config.firstPort() + 1))
                 .set("spark.driver.blockManager.port", String.valueOf(config.firstPort() + 2))

@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Map;
 
 /** A record kept as JSON. Reading is strict, so that a misspelt or missing setting is an error and not a default. */
 public final class JsonFile {
@@ -33,6 +35,13 @@ public final class JsonFile {
             throw new IOException(file + " holds no settings");
         }
         return value;
+    }
+
+    /** As strict, but for the settings that have {@code defaults}. */
+    public static <T> T read(Path file, Class<T> type, Map<String, String> defaults) throws IOException {
+        ObjectNode settings = read(file, ObjectNode.class);
+        defaults.forEach((name, value) -> settings.putIfAbsent(name, settings.textNode(value)));
+        return JSON.treeToValue(settings, type);
     }
 
     public static void write(Path file, Object value) throws IOException {
