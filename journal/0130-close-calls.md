@@ -30,7 +30,8 @@ more: they are refused more often.
 
 **Measured** at `0186938`, with `--sweep 583` on seeds 28, 1 and 4127. No result was wrong, and the worst was 2.9e-10 off. The check
 refused none of the 937 jobs that move by under 1e-12. On seed 4127 the gate refused two of them with `TOO_FEW_ROWS`, so that test
-fails for this seed. They are logistic descents with a very long step, which a lender takes for a filter of a few rows. **Open.**
+fails for this seed. They are logistic descents with a very long step, which a lender took for a filter of a few rows: the
+sigmoid was saturated, so its denominator had two values (`0102`). A constant over a vector is now judged only where it weights rows.
 
 **Wrong guesses.**
 - *That a limit of 100 would do.* It was built first, and still returned the job. A residual near the goal says little about the error.

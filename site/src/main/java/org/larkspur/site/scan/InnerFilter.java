@@ -25,6 +25,7 @@ record InnerFilter(RowExpr vector, boolean condition) {
     static List<InnerFilter> of(RowExpr node, Map<RowExpr, ColumnView> views, Request request) {
         List<RowExpr> candidates = switch (node.op()) {
             case RowOp.Choose _ -> List.of(node.input(0));
+            case RowOp.Binary _ when plainReciprocal(node) -> List.of();
             case RowOp.Binary(BinaryOp function)
             when function == BinaryOp.MULTIPLY || function == BinaryOp.DIVIDE -> node.inputs();
             case RowOp.Binary(BinaryOp function)
@@ -52,6 +53,18 @@ record InnerFilter(RowExpr vector, boolean condition) {
             }
         }
         return filters;
+    }
+
+    /**
+     * A constant over a vector weights nothing yet, and is judged where it does. A sigmoid that is saturated in all but
+     * one row divides by just two values.
+     */
+    private static boolean plainReciprocal(RowExpr node) {
+        return node.op() instanceof RowOp.Binary(BinaryOp function)
+                && function == BinaryOp.DIVIDE
+                && node.input(0).op() instanceof RowOp.Constant
+                && !logical(node.input(1))
+                && node.input(1).inputs().stream().noneMatch(InnerFilter::logical);
     }
 
     /** A computed matrix that multiplies another matrix may be a mask for each of its columns. */

@@ -127,6 +127,16 @@ class HostileFragmentsTest {
     }
 
     @Test
+    void aSaturatedSigmoidIsAFilterOnlyWhereItWeightsRows() {
+        RowExpr score = zip(zip(id, SUBTRACT, 7).map(UnaryOp.ABS), MULTIPLY, 100);
+        RowExpr chance = RowExpr.ONE.zip(DIVIDE, zip(score.map(UnaryOp.NEGATE).map(UnaryOp.EXP), ADD, 1));
+        lender.assertAnswers(new Fragment.Cross(EVERYONE, features, chance.zip(SUBTRACT, label)));
+        assertThat(sum(chance.zip(MULTIPLY, income))).isEqualTo(Refusal.NARROW_FILTER);
+        assertThat(sum(income.zip(ADD, RowExpr.ONE.zip(DIVIDE, zip(seventh, ADD, 1)))))
+                .isEqualTo(Refusal.NARROW_FILTER);
+    }
+
+    @Test
     void aWideMaskIsJudgedColumnByColumn() {
         double marker = lender.data().get(LOANS).get(7, 4);
         assertThat(sum(zip(features, EQUAL, marker).zip(MULTIPLY, features))).isEqualTo(Refusal.NARROW_FILTER);
