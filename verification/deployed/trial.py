@@ -15,7 +15,7 @@ from ..promises.checks import boundary, ledger, outages, results
 from ..promises.checks.findings import Findings
 from ..promises.record import Fault, Publication, Record
 from ..promises.sizes import SIZES
-from ..promises.stage import PROGRESS_SECONDS, Stage
+from ..promises.stage import Stage
 from .deployment import Deployment
 
 SEED = 1
@@ -56,7 +56,7 @@ def record_load(options: argparse.Namespace, book: Book) -> int:
             _read_anchors(deployment, record)
         time.sleep(ANCHOR_GAP_SECONDS)
     stage.await_fresh_results()
-    analysts.finish(PROGRESS_SECONDS)
+    analysts.finish(book.size.patience)
     (options.folder / "anchors.json").write_text(json.dumps(_read_anchors(deployment, record)))
     (options.folder / "record.pickle").write_bytes(pickle.dumps(record))
     return 0

@@ -17,7 +17,6 @@ from .watch import Watch
 from .work import Carrier, Joined, Model, Probe, Products, Work
 
 ITERATIONS = 300
-PROGRESS_SECONDS = 600
 PROBED_ROWS = 25
 
 
@@ -55,7 +54,7 @@ class Stage:
 
     def await_round_trips(self, orders: list[Order], trips: int) -> None:
         """Until the first of these jobs has come that far in its present attempt."""
-        deadline = time.monotonic() + PROGRESS_SECONDS
+        deadline = time.monotonic() + self.book.size.patience
         while (job := self.analysts.look(orders[0])).get("state") not in ENDED:
             if job.get("stats", {}).get("round_trips", 0) >= trips:
                 return
@@ -69,7 +68,7 @@ class Stage:
         self.await_end([self.analysts.place(Products(("loans", *self._partner_datasets()), 1))])
 
     def await_end(self, orders: list[Order]) -> None:
-        deadline = time.monotonic() + PROGRESS_SECONDS
+        deadline = time.monotonic() + self.book.size.patience
         for order in orders:
             while not order.ending:
                 if time.monotonic() > deadline or any(exchange.status == 404 for exchange in order.exchanges):
@@ -78,7 +77,7 @@ class Stage:
 
     def await_masked_rows(self, order: Order) -> None:
         """Until the product that this job needs is being built."""
-        deadline = time.monotonic() + PROGRESS_SECONDS
+        deadline = time.monotonic() + self.book.size.patience
         while "masked" not in ((job := self.analysts.look(order)).get("waiting_for") or ""):
             if job.get("state") in ENDED or time.monotonic() > deadline:
                 raise Inconclusive(f"{order} was never seen to wait for a masked product: {job.get('error', '')}")

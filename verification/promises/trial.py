@@ -18,7 +18,7 @@ from .checks.findings import Findings
 from .record import Record
 from .saboteur import Saboteur
 from .scenarios import MIB, Scenario
-from .stage import PROGRESS_SECONDS, Inconclusive, Stage
+from .stage import Inconclusive, Stage
 from .watch import INTERMEDIATES, SPILLED, VERSIONS, Watch
 
 # A site that was never told of a job's end must let go of it by the time that the job could have been given up.
@@ -77,7 +77,8 @@ class Trial:
             except (TimeoutError, CommandFailed, ProcessLookupError) as reason:
                 findings.violate("recovers", str(reason))
             try:
-                analysts.finish(SECONDS_AFTER_A_BREAKDOWN if "recovers" in findings.violations else PROGRESS_SECONDS)
+                broken = "recovers" in findings.violations
+                analysts.finish(SECONDS_AFTER_A_BREAKDOWN if broken else self.book.size.patience)
                 with suppress(TimeoutError):
                     eventually(lambda: _idle(watch, cluster), SETTLING_SECONDS, "the sites to let go")
                 watch.read_gauges()

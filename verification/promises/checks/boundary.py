@@ -125,7 +125,16 @@ def _check_that_it_carried_on(record: Record, order: Order, steps: int, findings
 
 def _losses(record: Record, order: Order) -> int:
     sites = sites_of(order.work, record.book)
-    return sum(fault.site in sites and order.met(fault) and _can_lose_vectors(fault) for fault in record.faults)
+    return sum(_replays(record, fault) for fault in record.faults if fault.site in sites and order.met(fault))
+
+
+def _replays(record: Record, fault: Fault) -> int:
+    """Vectors lie beside the blocks, so they are lost whenever a shard moves: as a worker leaves, and as it returns."""
+    if "-worker-" in fault.node:
+        return 2
+    if record.workers and fault.site == record.book.size.lenders[0] and fault.kind in ("kill", "rot"):
+        return 2 + record.workers  # the gateway scans by itself, and then the workers come back one by one
+    return _can_lose_vectors(fault)
 
 
 def _stages(record: Record, order: Order) -> int:
@@ -136,8 +145,6 @@ def _stages(record: Record, order: Order) -> int:
 
 def _can_lose_vectors(fault: Fault) -> bool:
     """A site loses them with its memory, or when their lease lapses. A lease does not run while the site is paused."""
-    if fault.node != fault.site:
-        return True  # a worker that hangs is given up, with the vectors beside its blocks
     if fault.kind == "cut":
         return fault.recovered - fault.ordered + SECONDS_BETWEEN_RENEWALS >= LEASE_SECONDS
     return fault.kind in ("kill", "rot")
