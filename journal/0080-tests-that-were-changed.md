@@ -52,3 +52,26 @@ Every modified or deleted test file was read by someone who changed none of them
 | `TableTest` no longer asks a tiny table to hide its keys | **Stricter.** `GatewayTest` shows that such a table is not announced at all, at one row under the threshold and not at it |
 | `UpCommandTest` no longer expects `--workers` to refuse; the two `WarmUpTest`s | **Right.** Workers exist. The coordinator's test moved, and runs whole jobs. The site's runs every plan, shortened |
 | `verification.plans` has other pairs | **Another workload**, chosen by the planner's author so that each alternative can win. Its figures cannot be compared with those of `0055` |
+
+## Replays on workers, and two new sizes (`17e46b9`)
+
+`workers-lost` failed `carries-on` with 310 steps for 300 iterations, and every answer right. Its author then widened the
+bound and corrected `docs/workers.md`. This verdict is from reading the code. The failed run's record was not read.
+
+**The first bound was wrong, and no promise of the design was broken.** It took one replay for each fault from that
+document. But a kept vector is only a cache, and `0112` already said that a shard which moves finds nothing. A worker that
+leaves and returns moves its shard twice. That costs time only: the last replay in `RoundTrip` needs nothing that was kept.
+
+**The new bound is weaker, and partly wider than that reason.** Two steps for a worker's fault are right. `2 + workers` for
+the master or the gateway is an estimate. Its own reason gives `1 + workers`, while `Roster` can move shards both when a worker
+first answers and when it is ready. Those moves are the system's choice: a gateway that scanned until its workers were all
+ready, or a deadline had passed, would need two. A job that meets all five faults may now take 318 steps, where it had 307, so
+eight more than were seen would pass. Starting over, or replaying at every step, is still caught. To be as strict again,
+the gateway should wait in that way, and the bound should be two for every such fault. Until then `workers-lost` has failed its
+first bound, and a pass is a pass of a looser one. Without workers the allowance is exactly what it was.
+
+**The new sizes change no old one.** The patience of `small`, `full` and `stand-in` is still 600 s, and their
+arrivals are unchanged. `half` and `stand-in-slowly` are lighter loads, with 1 and 0.75 arrivals a second for 2, and the latter waits four times as
+long for a job to end. A pass at either is not a pass at `stand-in`. The deadlines of promise 5 are the same at every size.
+The earlier `f0ac004` did change two workloads, as `0133` says: the stand-in's publisher is a smaller lender, and at `small` the
+partners hold fewer rows.
