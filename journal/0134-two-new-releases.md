@@ -27,3 +27,7 @@ and on nothing else about the filtered rows, so it is the same bit again.
 
 **Verdict.** Neither is a row, nor an aggregate of under 50 rows, and neither opens a kind of attack that
 `docs/security.md` does not list. Neither reaches an analyst, except as a job that completes or fails.
+
+**A later change to the gate.** A constant over a vector is no longer judged as a filter by itself (`0130`). If the vector has two
+values, so has the quotient, and it is judged wherever it multiplies, chooses or is summed. It passes only where it is added to
+something else, as the vector itself always did. That is the conceded spike.
