@@ -22,6 +22,35 @@ them. The drift in a refusal tells roughly how many rows tie, as it always has f
 **Measured.** The five tied scripts in `edges.py` are refused under three plans. The four with a threshold between two scores,
 with eighths, or with continuous data are returned. `test_approved.py` has both kinds at sites that admit only approved scripts.
 
-**Left.** Decimals that are stored in the data and get whole weights, and `rowSums` of decimals. The coordinator cannot tell
-stored tenths from whole numbers, whose ties are exact and must be returned. Only a site could. Two scripts are in the suite as
-strict expected failures.
+## Decimals that are stored in the data
+
+**Problem.** `sum(rowSums(tenths) > 204.3)` and `sum(tenths %*% points > 1012.3)` were still returned, and stood in the suite as
+expected failures. The coordinator cannot tell stored tenths from whole numbers, whose ties are exact and must be returned.
+
+**Options.** Only the last was built.
+- *Ask for a count of the rows whose cells are all dyadic, as `Bound` does.* It is one more question about the data, and one
+  decimal in one row would make every exact tie suspect.
+- *Let each row work out its own nudge.* **Chosen.**
+
+**Design.** If a row's sum, or a product with whole or dyadic weights, reaches a discontinuity, the script starts again with the
+same two twins. In their aggregates `LeanSums` moves the sum by its `Slack`, which is written in the steps that sites already
+have. It is 2^-49 of the terms' sizes. It is zero in a row whose cells are all multiples of 2^-20, and in one with so few terms
+that every order rounds alike. So whole numbers, a difference of two columns and a value picked by indicators tie as before.
+
+The sum leans only beneath a discontinuity and in a minimum or a maximum. Elsewhere it stays linear, so tables and sums across
+partners are untouched. A sum of indicators starts no twins, and nor does a comparison of single columns. A script that does
+start them pays for two twins that read the summed columns four times. That cost was not timed.
+
+A rehearsal cannot know whether weights from the data will be whole, so an approval admits the slack of every product beneath a
+discontinuity. Approvals of scripts with such a sum or product must be drafted again.
+
+**Measured.** Of the 24 scripts in `ROW_SUMS` of `edges.py`, the nine that tie are refused and the rest are returned, under three
+plans. `test_approved.py` has whole, clear and tied sums at sites that admit only approved scripts.
+
+**Wrong guess.** That a term could count as just 1 or 2. Every placeholder weight counted 2, the approval bound that, and honest
+twins were not admitted.
+
+**Left.** These are known from the design, and have no case in the suite.
+- Every double above 2^32 is a multiple of 2^-20, so decimals of that size pass for exact.
+- A factor whose columns are partly whole and partly fitted gets no slack.
+- The slack follows the terms as written. If a site folds a large shift into a product, its error may be larger than that.

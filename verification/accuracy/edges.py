@@ -203,10 +203,36 @@ EXACT_ZEROS = {
     "A = t(X) %*% X; B = A - diag(diag(A))": lambda c: (c.X.T @ c.X) * (1 - np.eye(10)),
 }
 
-# Returned, although rounding decides their ties: the coordinator cannot tell stored tenths from whole numbers.
-KNOWN_GAPS = {
+# The coordinator cannot tell stored tenths from whole numbers. Only the ties of tenths depend on the order of the terms.
+ROW_SUMS = {
     "B = sum(tenths %*% points > 1012.3)": lambda c: np.nan,
     "B = sum(rowSums(tenths) > 204.3)": lambda c: np.nan,
+    "B = sum(rowMeans(tenths[, 1:5]) >= 0.3)": lambda c: np.nan,
+    "B = sum(floor(rowSums(C / 10)))": lambda c: np.nan,
+    "B = sum(rowSums(cbind(year, tenths[, 1:3])) > 2018.9)": lambda c: np.nan,
+    "B = sum(tenths %*% (points / 4) > 253.075)": lambda c: np.nan,
+    "B = colSums(removeEmpty(target = X, margin = 'rows', select = rowSums(tenths) > 204.3))": lambda c: np.nan,
+    "m = tenths %*% points >= 1012.3; " + _loop("t(X * m) %*% (tanh(X %*% b) - y)"): lambda c: np.nan,
+    "B = sum(tenths %*% points > 1012.35)": lambda c: (c.C @ c.points > 10123).sum(),
+    "B = sum(rowSums(tenths) > 204.35)": lambda c: (c.C.sum(axis=1) > 2043).sum(),
+    "B = sum(rowSums(C) > 2043)": lambda c: (c.C.sum(axis=1) > 2043).sum(),
+    "B = sum(rowMeans(C[, 1:5] / 8) >= 0.5)": lambda c: (c.C[:, :5].sum(axis=1) >= 20).sum(),
+    "B = sum(rowSums(tenths[, 1:2]) > 0.6)": lambda c: (c.C[:, 0] / 10 + c.C[:, 1] / 10 > 0.6).sum(),
+    "B = sum(tenths[, 1:3] %*% matrix('1 -1 0', rows = 3, cols = 1) == 0)": lambda c: (c.C[:, 0] == c.C[:, 1]).sum(),
+    "B = sum(rowSums(tenths[, 2:5] * (code == t(seq(1, 4)))) >= 0.3)": lambda c: (
+        (c.C[:, 1:5] * (c.code == np.arange(1, 5))).sum(axis=1) >= 3
+    ).sum(),
+    "B = sum(rowSums(tenths[, 1:4] * (C[, 1:4] > 4)) > 0)": lambda c: (c.C[:, :4] > 4).any(axis=1).sum(),
+    "B = sum(rowSums(X) > 5)": lambda c: (c.X.sum(axis=1) > 5).sum(),
+    "B = sum(rowSums(G) > 5)": lambda c: (c.G.sum(axis=1) > 5).sum(),
+    "B = sum(rowSums(cbind(X, endless ^ 2)) > 5)": lambda c: (c.X.sum(axis=1, keepdims=True) + c.endless**2 > 5).sum(),
+    "B = colSums(X / sqrt(rowSums(X ^ 2)))": lambda c: (c.X / np.linalg.norm(c.X, axis=1, keepdims=True)).sum(axis=0),
+    "s = X %*% seq(1, 10); B = sum(s > mean(s))": lambda c: (c.X @ c.w > (c.X @ c.w).mean()).sum(),
+    "s = rowSums(min(tenths[, 1:3], 0.3)); B = sum(s < max(s))": lambda c: (c.C[:, :3].min(axis=1) < 3).sum(),
+    "B = sum((tenths[, 1:4] - 0.5) %*% points[1:4, ] > -1.1)": lambda c: np.nan,
+    "m = rowSums(C) >= 2043; " + _loop("t(X * m) %*% (tanh(X %*% b) - y)"): lambda c: _descend(
+        c.X, lambda b: (c.X * (c.C.sum(axis=1, keepdims=True) >= 2043)).T @ (np.tanh(c.X @ b) - c.y)
+    ),
 }
 
 FAMILIES = {
@@ -217,12 +243,12 @@ FAMILIES = {
     "vanishing": VANISHING,
     "within sites": WITHIN_SITES,
     "exact zeros": EXACT_ZEROS,
-    "known gaps": KNOWN_GAPS,
+    "row sums": ROW_SUMS,
 }
 
 
 def edges(seed: int) -> list[Case]:
-    """A reference that is not finite stands for a script that has no one answer, and must be refused. Known gaps come last."""
+    """A reference that is not finite stands for a script that has no one answer, and must be refused."""
     tables = {"T": _table(seed)}
     return [
         Case(family, script, f'{READ}{script}\nwrite(B, "B")', tables, lambda T, f=compute: {"B": np.atleast_2d(f(Columns(T)))})

@@ -20,6 +20,14 @@ serial = read("people")[, 9]
 codes = cbind(serial %% 3, serial %% 4, serial %% 5)
 write(sum(codes %*% (seq(1, 3) / 10) > $cut), "passed")
 """
+
+# A rehearsal cannot know that the second weights are whole.
+ROW_SUMS = """
+serial = read("people")[, 9]
+cells = cbind(serial %% 3, serial %% 4, serial %% 5) / $unit
+points = round(seq(1, 3) * mean(serial > 0))
+write(sum(rowSums(cells) > $cut) + sum(abs(cells) %*% points > $cut), "passed")
+"""
 LENDERS = {"large": 8000, "small": 4000}
 
 PLANS = [{}, {"gram": "scan", "rows": "keep"}, {"gram": "sites", "rows": "fuse"}, {"planner": "naive"}]
@@ -44,6 +52,18 @@ def test_the_twins_of_an_approved_score_with_decimal_weights_are_admitted(open_c
     expect.completes(clear)
     expect.fails(tied, "NUMERICALLY_UNSTABLE")
     ids = {clear.job["id"], tied.job["id"]}
+    for site in open_cluster.sites:
+        assert not [line for line in open_cluster.boundary_log(site) if line["job"] in ids and line["what"] == "NOT_ADMITTED"]
+
+
+def test_the_twins_of_an_approved_sum_with_whole_weights_are_admitted(open_cluster, tmp_path):
+    jobs = [(ROW_SUMS, {"unit": unit, "cut": cut}) for unit, cut in ((1, 6), (10, 0.65), (10, 0.6))]
+    with admitting_only(open_cluster, approve_all(open_cluster, jobs, tmp_path)):
+        whole, clear, tied = open_cluster.run_all(jobs)
+    expect.completes(whole)
+    expect.completes(clear)
+    expect.fails(tied, "NUMERICALLY_UNSTABLE")
+    ids = {whole.job["id"], clear.job["id"], tied.job["id"]}
     for site in open_cluster.sites:
         assert not [line for line in open_cluster.boundary_log(site) if line["job"] in ids and line["what"] == "NOT_ADMITTED"]
 

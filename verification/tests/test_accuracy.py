@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from ..accuracy.case import Verdict, bands, write_tables
-from ..accuracy.edges import KNOWN_GAPS, edges
+from ..accuracy.edges import edges
 from ..accuracy.programs import generated
 from ..accuracy.sweep import sweep
 from ..harness.cluster import running_cluster
@@ -105,17 +105,11 @@ def test_the_full_twin_keeps_the_same_promises_on_the_sweep(run_sweep, swept):
 
 @pytest.mark.parametrize("force", [{}, *FORCED[:2]], ids=lambda force: "-".join(force.values()) or "chosen")
 def test_scripts_at_the_edges_of_arithmetic_are_right_or_refused(run_edges, force):
-    verdicts = run_edges(slice(-len(KNOWN_GAPS)), force=force)
+    verdicts = run_edges(force=force)
     assert_none([verdict for verdict in verdicts if verdict.wrong or verdict.broken])
     # What vanishes has no answer in doubles, and a large offset leaves just about nine digits.
     plain = [verdict for verdict in verdicts if verdict.case.family not in ("vanishing", "offsets")]
     assert_none([verdict for verdict in plain if verdict.refused_though_stable])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ties of sums of stored decimals: journal/0131")
-@pytest.mark.parametrize("gap", range(len(KNOWN_GAPS)))
-def test_a_known_gap_is_right_or_refused(run_edges, gap):
-    assert not run_edges(slice(-len(KNOWN_GAPS), None))[gap].wrong
 
 
 def test_random_scripts_agree_with_numpy_or_are_refused_by_name(scripts):

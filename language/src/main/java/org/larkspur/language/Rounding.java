@@ -24,7 +24,7 @@ public interface Rounding {
         return false;
     }
 
-    /** Whether the rows' scores with decimal weights come out a little high (1), a little low (-1) or as they are (0). */
+    /** Whether the rows' sums of decimals come out a little high (1), a little low (-1) or as they are (0). */
     default int lean() {
         return 0;
     }

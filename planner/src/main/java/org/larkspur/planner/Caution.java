@@ -8,7 +8,7 @@ public enum Caution {
     FULL_TWIN,
     /** The accuracy check tells true zeros from cancelled ones, by twins with far larger rounding errors. */
     LOUD_TWINS,
-    /** The accuracy check has two twins, in which scores with decimal weights come out a little high and a little low. */
+    /** The accuracy check has two twins, in which sums of decimals within a row come out a little high and a little low. */
     LEANING_TWINS;
 
     public Needed needed() {

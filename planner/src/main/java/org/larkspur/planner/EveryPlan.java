@@ -26,6 +26,7 @@ import org.larkspur.planner.cost.GramPlace;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.rewrite.FuseProducts;
+import org.larkspur.planner.rewrite.LeanSums;
 import org.larkspur.planner.rewrite.SeparateSites;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.planner.rewrite.SkippedRows;
@@ -54,15 +55,23 @@ public final class EveryPlan implements Repertoire {
         Lowering rewriting = new Lowering(groups, false);
         Lowering naive = new Lowering(groups, true);
         FuseProducts fusing = new FuseProducts();
+        int lean = scenario.rounding().lean();
+        List<LeanSums> leanings = List.of(LeanSums.by(lean), LeanSums.whateverTheWeights(lean));
         Map<Integer, Integer> turns = new HashMap<>();
         Rehearsal rehearsal = script.rehearse(args, catalog, Speculation.ON, scenario);
         try {
             while (rehearsal.advance() instanceof Progress.Waiting(List<Demand> demands)) {
                 for (Demand demand : demands) {
                     int turn = turns.merge(demand.line(), 1, Integer::sum);
-                    routes(rewriting, demand, fusing).forEach(fragment -> audience.sees(fragment, turn));
-                    naive.lower(demand).pieces().forEach(piece -> audience.sees(piece.fragment(), turn));
                     Fragment asked = demand.fragment();
+                    for (Fragment variant : leanings.stream()
+                            .map(leaning -> leaning.apply(asked))
+                            .distinct()
+                            .toList()) {
+                        routes(rewriting, rewriting.lower(demand, variant), fusing)
+                                .forEach(fragment -> audience.sees(fragment, turn));
+                        naive.lower(demand, variant).pieces().forEach(piece -> audience.sees(piece.fragment(), turn));
+                    }
                     demand.supply(Matrix.filled(asked.resultRows(), asked.resultCols(), 0));
                 }
             }
@@ -72,8 +81,8 @@ public final class EveryPlan implements Repertoire {
         }
     }
 
-    private List<Fragment> routes(Lowering lowering, Demand demand, FuseProducts fusing) {
-        Lowering.Lowered lowered = lowering.lower(demand);
+    private List<Fragment> routes(Lowering lowering, Lowering.Lowered lowered, FuseProducts fusing) {
+        Demand demand = lowered.demand();
         List<Fragment> fragments = new ArrayList<>();
         for (SeparateSites.Piece piece : lowered.pieces()) {
             fragments.add(piece.fragment());

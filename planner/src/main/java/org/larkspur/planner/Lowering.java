@@ -78,7 +78,11 @@ final class Lowering {
     }
 
     Lowered lower(Demand demand) {
-        Fragment written = demand.fragment();
+        return lower(demand, demand.fragment());
+    }
+
+    /** @param written the demand's fragment, or a twin's variant of it */
+    Lowered lower(Demand demand, Fragment written) {
         Fragment fragment = keepsMasks ? written : pushFilter.apply(written);
         PlanCheck.sameShape("pushing filters", written, fragment);
         List<SeparateSites.Piece> pieces = separateSites.apply(fragment).orElse(List.of());
@@ -88,7 +92,7 @@ final class Lowering {
                 .filter(found -> !found.needs().isEmpty()
                         && found.needs().stream()
                                 .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
-        return new Lowered(demand, CallSite.of(demand.line(), written), fragment, pieces, bilinear);
+        return new Lowered(demand, CallSite.of(demand.line(), demand.fragment()), fragment, pieces, bilinear);
     }
 
     /** What must hold for the rows that its masks leave out to be skipped. */

@@ -27,6 +27,7 @@ import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.planner.rewrite.KeepGramAtSites;
+import org.larkspur.planner.rewrite.LeanSums;
 import org.larkspur.planner.rewrite.Residence;
 import org.larkspur.planner.rewrite.SiteGroups;
 
@@ -39,6 +40,7 @@ public final class PlannedRun {
     private final Execution execution;
     private final Rounding rounding;
     private final Lowering lowering;
+    private final LeanSums leaning;
     private final Premises premises;
     private final Replanning replanning;
     private final TableShelf shelf = new TableShelf();
@@ -61,6 +63,7 @@ public final class PlannedRun {
         this.execution = execution;
         this.rounding = rounding;
         this.lowering = new Lowering(groups, plan.forcing().keepsMasks());
+        this.leaning = LeanSums.by(rounding.lean());
         this.premises = new Premises(lowering);
         this.replanning = new Replanning(plan, lowering, new CostModel(groups, conditions), windfalls);
     }
@@ -104,7 +107,7 @@ public final class PlannedRun {
     }
 
     public Collection<RowExpr> liveRows() {
-        return finished == null ? execution.liveRows() : List.of();
+        return finished == null ? leaning.apply(execution.liveRows()) : List.of();
     }
 
     /** Whether a rewrite changed the order of operations, and with it the rounding. */
@@ -122,7 +125,8 @@ public final class PlannedRun {
         switch (execution.advance()) {
             case Progress.Finished end -> finished = end;
             case Progress.Waiting(List<Demand> demands) ->
-                demands.forEach(demand -> route(lowering.lower(demand)).ifPresent(open::add));
+                demands.forEach(demand -> route(lowering.lower(demand, leaning.apply(demand.fragment())))
+                        .ifPresent(open::add));
         }
     }
 

@@ -17,6 +17,7 @@ import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Planner;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.rewrite.KeepCarried;
+import org.larkspur.planner.rewrite.LeanSums;
 import org.larkspur.planner.rewrite.Ties;
 
 /**
@@ -39,6 +40,7 @@ final class CheckedRun {
     private final Function<Rounding, PlannedRun> start;
     private final Temperament own = new Temperament(Rounding.NONE, 0);
     private final Ties ties = new Ties();
+    private final LeanSums sums = LeanSums.by(1);
     private final boolean leaning;
     private final PlannedRun primary;
     private final List<Twin> twins = new ArrayList<>();
@@ -135,7 +137,10 @@ final class CheckedRun {
                 settleDoubts();
             }
         }
-        if (!leaning && questions.stream().anyMatch(question -> ties.mayDecide(question.fragment()))) {
+        if (!leaning
+                && questions.stream()
+                        .map(Question::fragment)
+                        .anyMatch(fragment -> ties.mayDecide(fragment) || sums.mayDecide(fragment))) {
             throw Caution.LEANING_TWINS.needed();
         }
         RoundTrip trip = new RoundTrip();

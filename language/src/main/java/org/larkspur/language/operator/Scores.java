@@ -13,9 +13,11 @@ import org.larkspur.kernels.dense.Cellwise;
  * halves and quarters add up exactly.
  */
 public final class Scores {
+    /** Multiples of this are the short dyadic numbers, which add up exactly. */
+    public static final double FINEST_EXACT_PART = 0x1p-20;
+
     private static final double LARGEST_DENOMINATOR = 1e6;
     private static final double NEARLY = 0x1p-48;
-    private static final double FINEST_EXACT_PART = 0x1p-20;
     private static final int STEPS_LOOKED_AT = 8;
 
     /** Four to eight units in the last place, which is more than a sum of some dozens of terms is off. */
@@ -87,7 +89,7 @@ public final class Scores {
         return shifted || (isFraction(scale) && !isExact(scale));
     }
 
-    private static boolean isExact(double value) {
+    public static boolean isExact(double value) {
         return value % FINEST_EXACT_PART == 0;
     }
 

@@ -17,6 +17,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.Scenario;
+import org.larkspur.planner.rewrite.LeanSums;
 import org.larkspur.planner.rewrite.Ties;
 
 /**
@@ -39,6 +40,7 @@ public final class Approver {
     private final List<Take> takes = new ArrayList<>();
     private final Set<Lineage> bound = new HashSet<>();
     private final Ties ties = new Ties();
+    private final LeanSums sums = LeanSums.whateverTheWeights(1);
     private boolean branches;
     private boolean scores;
     private int seeds;
@@ -119,7 +121,7 @@ public final class Approver {
             boolean whole = repertoire.rehearse(variant.catalog, variant.scenario.get(), (fragment, turn) -> {
                 if (turn <= TURNS_BOUND) {
                     note(fragment, seen);
-                    scores |= ties.hasScore(fragment);
+                    scores |= ties.hasScore(fragment) || sums.mayDecide(fragment);
                 }
             });
             if (always == null) {

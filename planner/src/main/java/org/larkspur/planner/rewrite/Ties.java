@@ -43,7 +43,7 @@ public final class Ties {
     }
 
     /** A root is continuous, but at zero it makes eight digits of an error in the sixteenth. */
-    private static boolean jumps(RowOp op) {
+    static boolean jumps(RowOp op) {
         return switch (op) {
             case RowOp.Unary(UnaryOp function) ->
                 switch (function) {
