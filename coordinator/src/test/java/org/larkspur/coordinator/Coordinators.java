@@ -158,7 +158,7 @@ public final class Coordinators implements AutoCloseable {
     }
 
     /** Below the range that the kernel hands out, so that no outgoing connection takes it while its node is down. */
-    private static InetSocketAddress freeAddress() {
+    public static InetSocketAddress freeAddress() {
         while (true) {
             try (ServerSocket probe =
                     new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {

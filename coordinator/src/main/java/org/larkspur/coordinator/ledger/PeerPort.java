@@ -25,6 +25,7 @@ final class PeerPort implements Closeable {
     private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
     private final SSLContext tls;
     private final Set<String> peers;
+    private volatile Thread acceptor;
 
     PeerPort(InetSocketAddress address, SSLContext tls, Set<String> peers) throws IOException {
         this.tls = tls;
@@ -34,7 +35,7 @@ final class PeerPort implements Closeable {
     }
 
     void serve(Responder responder) {
-        Thread.ofPlatform().name("ledger-port").daemon().start(() -> {
+        acceptor = Thread.ofPlatform().name("ledger-port").daemon().start(() -> {
             while (!listener.isClosed()) {
                 try {
                     admit(listener.accept(), responder);
@@ -50,6 +51,18 @@ final class PeerPort implements Closeable {
         listener.close();
         for (Socket connection : connections) {
             connection.close();
+        }
+        awaitAcceptor();
+    }
+
+    /** The kernel keeps the port until the thread has left {@code accept}, and a successor could not bind it. */
+    private void awaitAcceptor() {
+        try {
+            if (acceptor != null) {
+                acceptor.join(SILENCE_MILLIS);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
     }
 
