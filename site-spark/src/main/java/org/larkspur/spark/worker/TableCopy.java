@@ -15,9 +15,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -44,6 +46,8 @@ final class TableCopy implements Table {
     /** One fetch at a time leaves the link idle while a block is encrypted, checked and written. */
     private static final int AT_ONCE = 4;
 
+    private static final int ALIGNMENT = 64;
+
     private final TableCard card;
     private final Path file;
     private final Desk gateway;
@@ -51,6 +55,7 @@ final class TableCopy implements Table {
     private final MemorySegment cells;
     private final Object fileKey;
     private final BitSet stocked = new BitSet();
+    private final Map<Thread, MemorySegment> copies = new ConcurrentHashMap<>();
 
     TableCopy(TableCard card, Path file, Desk gateway) throws IOException {
         this.card = card;
@@ -75,16 +80,27 @@ final class TableCopy implements Table {
         return card.statistics().get(column);
     }
 
+    /**
+     * A checked copy, which lasts until this thread asks for another block of this table. The file itself could rot
+     * between the check and the last read.
+     */
     @Override
     public MemorySegment block(int index) {
-        if (!sound(index)) {
+        MemorySegment source = slice(index);
+        MemorySegment copy = copies.computeIfAbsent(Thread.currentThread(), _ -> roomForABlock())
+                .asSlice(0, source.byteSize());
+        if (!matches(copy.copyFrom(source).asByteBuffer(), index)) {
             LOG.warn(
                     "Block {} of {} is damaged, and is fetched again",
                     index,
                     holding().dataset());
-            fetch(index);
+            copy.copyFrom(MemorySegment.ofArray(fetch(index)));
         }
-        return slice(index);
+        return copy.asReadOnly();
+    }
+
+    private MemorySegment roomForABlock() {
+        return Arena.ofAuto().allocate(rowsIn(0) * rowBytes(), ALIGNMENT);
     }
 
     String digest() {
@@ -139,9 +155,12 @@ final class TableCopy implements Table {
         }
     }
 
-    private void fetch(int block) {
+    /** Returns the block's bytes, which have passed their check. */
+    private byte[] fetch(int block) {
         try {
-            write(block, ByteBuffer.wrap(gateway.answer(Parcels.pack(new Call.Fetch(card.digest(), block)))));
+            byte[] bytes = gateway.answer(Parcels.pack(new Call.Fetch(card.digest(), block)));
+            write(block, ByteBuffer.wrap(bytes));
+            return bytes;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
