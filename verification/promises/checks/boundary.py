@@ -133,7 +133,7 @@ def _replays(record: Record, fault: Fault) -> int:
     if "-worker-" in fault.node:
         return 2
     if record.workers and fault.site == record.book.size.lenders[0] and fault.kind in ("kill", "rot"):
-        return 2 + record.workers  # the gateway scans by itself, and then the workers come back one by one
+        return 2  # the gateway scans by itself, and then the workers come back together
     return _can_lose_vectors(fault)
 
 

@@ -153,6 +153,44 @@ class LostWorkersTest {
     }
 
     @Test
+    void workersThatAllStartAnewGetNoShardUntilTheLastIsReady() throws IOException {
+        loseEveryWorker();
+        Answer whole = keep(SCORE);
+        for (int worker = 0; worker < 2; worker++) {
+            yard.start(worker);
+            yard.pass(Duration.ofSeconds(10));
+            Yard.assertSame(recall(SCORE), whole);
+        }
+        assertThat(workforce().lapsAtWorkers()).isZero();
+        yard.start(2);
+        assertThat(recall(SCORE)).isEqualTo(new Answer.Forgotten());
+        Yard.assertSame(keep(SCORE), whole);
+        Yard.assertSame(recall(SCORE), whole);
+        assertThat(workforce().lapsAtWorkers()).isPositive();
+    }
+
+    @Test
+    void aWorkerThatNeverReturnsHoldsTheOthersBackForAMinuteOnly() throws IOException {
+        loseEveryWorker();
+        yard.start(0);
+        yard.pass(Duration.ofSeconds(30));
+        yard.start(1);
+        yard.pass(Duration.ofSeconds(29));
+        yard.agreed(SUMS);
+        assertThat(workforce().lapsAtWorkers()).isZero();
+        yard.pass(Duration.ofSeconds(1));
+        yard.agreed(SUMS);
+        assertThat(workforce().lapsAtWorkers()).isOne();
+    }
+
+    private void loseEveryWorker() throws IOException {
+        for (int worker = 0; worker < 3; worker++) {
+            yard.kill(worker);
+        }
+        yard.pass(Duration.ofSeconds(5));
+    }
+
+    @Test
     void aWorkerNamesTheJobWhoseRiderFailed() throws IOException {
         keep(SCORE);
         yard.kill(1);

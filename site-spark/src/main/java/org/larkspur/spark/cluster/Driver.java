@@ -108,11 +108,7 @@ public final class Driver implements Cluster {
             SparkContext spark = new SparkContext(conf);
             context = Optional.of(spark);
             LOG.info("Registered with {} as {}", spark.master(), spark.applicationId());
-            for (int looksLeft = LOOKS_FOR_FIRST; looksLeft > 0 && !spark.isStopped() && !closed; ) {
-                Thread.sleep(LOOK);
-                // Spark counts the driver among the executors.
-                looksLeft = spark.statusTracker().getExecutorInfos().length > 1 ? LOOKS_FOR_RETURN : looksLeft - 1;
-            }
+            awaitEndOf(spark);
         } catch (InterruptedException e) {
             throw e;
         } catch (Exception e) {
@@ -121,6 +117,20 @@ public final class Driver implements Cluster {
             Optional<SparkContext> last = context;
             context = Optional.empty();
             last.ifPresent(SparkContext::stop);
+        }
+    }
+
+    /** The next master would stop the executors one by one, and shards would move for each. So all are given up at once. */
+    private void awaitEndOf(SparkContext spark) throws InterruptedException {
+        MasterWatch master = MasterWatch.of(spark);
+        for (int looksLeft = LOOKS_FOR_FIRST; looksLeft > 0 && !spark.isStopped() && !closed; ) {
+            Thread.sleep(LOOK);
+            if (master.isGone()) {
+                LOG.warn("The master has gone, so the gateway scans by itself");
+                return;
+            }
+            // Spark counts the driver among the executors.
+            looksLeft = spark.statusTracker().getExecutorInfos().length > 1 ? LOOKS_FOR_RETURN : looksLeft - 1;
         }
     }
 

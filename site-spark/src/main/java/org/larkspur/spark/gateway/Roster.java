@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -31,6 +32,12 @@ final class Roster {
     /** After this long a job that was meant for it, and that speculation has not saved, is run anew. */
     static final Duration LOST = Duration.ofSeconds(10);
 
+    /**
+     * When all the workers start anew, none gets a shard until all are ready, or for this long after the first was heard.
+     * Shards would otherwise move as each one joined, and every move loses their kept values.
+     */
+    static final Duration MUSTER = Duration.ofSeconds(60);
+
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
 
     private record Heard(Call.Pulse pulse, long atNanos) {}
@@ -39,6 +46,7 @@ final class Roster {
     private final LongSupplier nanos;
     private final Map<String, Heard> heard = new HashMap<>();
     private final Set<String> misfits = new HashSet<>();
+    private OptionalLong musteringSinceNanos = OptionalLong.empty();
     private long scannedBytes;
     private double passes;
     private long peakBytes;
@@ -65,7 +73,15 @@ final class Roster {
             }
             return List.of();
         }
-        count(pulse, heard.put(name, new Heard(pulse, nanos.getAsLong())));
+        boolean alone = answering().findAny().isEmpty();
+        Heard before = heard.put(name, new Heard(pulse, nanos.getAsLong()));
+        boolean same = before != null && before.pulse().post().equals(pulse.post());
+        count(pulse.gauges(), same ? Optional.of(before.pulse().gauges()) : Optional.empty());
+        if (ready() == shards()) {
+            musteringSinceNanos = OptionalLong.empty();
+        } else if (alone && !same) {
+            musteringSinceNanos = OptionalLong.of(nanos.getAsLong());
+        }
         return Stream.of(index, Math.floorMod(index - 1, shards()))
                 .distinct()
                 .map(shard -> new Shard(shard, shards()))
@@ -73,17 +89,18 @@ final class Roster {
     }
 
     /** A new executor counts from zero. */
-    private void count(Call.Pulse pulse, Heard before) {
-        boolean same = before != null && before.pulse().post().equals(pulse.post());
-        ScanGauges now = pulse.gauges();
-        scannedBytes +=
-                Math.max(0, now.scannedBytes() - (same ? before.pulse().gauges().scannedBytes() : 0));
-        passes += Math.max(0, now.passes() - (same ? before.pulse().gauges().passes() : 0)) / shards();
+    private void count(ScanGauges now, Optional<ScanGauges> before) {
+        scannedBytes += Math.max(
+                0, now.scannedBytes() - before.map(ScanGauges::scannedBytes).orElse(0L));
+        passes += Math.max(0, now.passes() - before.map(ScanGauges::passes).orElse(0.0)) / shards();
         peakBytes = Math.max(peakBytes, now.rowMemoryPeakBytes());
     }
 
-    /** One seat for each shard, or none if no worker answers. */
+    /** One seat for each shard, or none if no worker answers or they are still gathering. */
     synchronized List<Cluster.Seat> seats() {
+        if (isMustering()) {
+            return List.of();
+        }
         List<Cluster.Seat> seats = new ArrayList<>();
         for (int shard = 0; shard < shards(); shard++) {
             List<Post> choices = choicesFor(shard);
@@ -94,6 +111,11 @@ final class Roster {
                     choices.getFirst(), choices.stream().skip(1).findFirst()));
         }
         return seats;
+    }
+
+    private boolean isMustering() {
+        return musteringSinceNanos.isPresent()
+                && nanos.getAsLong() - musteringSinceNanos.getAsLong() < MUSTER.toNanos();
     }
 
     /** The shard's two holders come before the others, who would have to fetch it. Among either, the ready come first. */
