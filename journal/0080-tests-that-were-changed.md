@@ -71,6 +71,9 @@ eight more than were seen would pass. Starting over, or replaying at every step,
 the gateway should wait in that way, and the bound should be two for every such fault. Until then `workers-lost` has failed its
 first bound, and a pass is a pass of a looser one. Without workers the allowance is exactly what it was.
 
+**Since then** the gateway waits in that way (`0112`), and the bound is two for every such fault. `workers-lost` passed it at
+`small` in both runs: one before and one after the way of noticing a lost master was rewritten.
+
 **The new sizes change no old one.** The patience of `small`, `full` and `stand-in` is still 600 s, and their
 arrivals are unchanged. `half` and `stand-in-slowly` are lighter loads, with 1 and 0.75 arrivals a second for 2, and the latter waits four times as
 long for a job to end. A pass at either is not a pass at `stand-in`. The deadlines of promise 5 are the same at every size.

@@ -27,6 +27,8 @@ and its findings are absorbed. `Scan` is the seam, and a site without workers st
 **Kept vectors** stay where their blocks are. The gateway holds an empty value under the same name, which records that the
 gate cleared it. A worker may hold a refused one until the next step, but no fragment that recalls it gets past the gateway.
 A shard that moves finds nothing, and the site says "forgotten", as after a restart.
+So shards should move seldom. After a restart of the gateway or the master they moved for each worker that rejoined. Now `Roster`
+gives no seats until all are ready, or for 60 s (a guess), and `Driver` gives all executors up together when the master goes.
 
 **How errands travel.** Protocol Buffers for them would have repeated every summation and every kind of evidence. Java's
 serialization needs a marker on each, and cannot carry `Optional`. Kryo copies fields and asks nothing of `site`. The risk is a
