@@ -40,6 +40,7 @@ final class Sweeper implements AutoCloseable {
             }
             long flops = sweepTiles((long) block * Table.BLOCK_ROWS, any.cohort.rows());
             meter.swept(any.blocks(), flops, System.nanoTime() - start - cache.copyNanos());
+            cache.confirmBlock();
         } catch (RuntimeException | Error e) {
             riding.forEach(seat -> seat.ride().fail(e));
             rest();

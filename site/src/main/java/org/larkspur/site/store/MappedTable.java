@@ -28,6 +28,11 @@ final class MappedTable implements StoredTable {
     }
 
     @Override
+    public void doneWith(int block) {
+        file.checkIfRead(block);
+    }
+
+    @Override
     public ColumnStatistics statistics(int column) {
         return file.footer().statistics().get(column);
     }

@@ -15,6 +15,9 @@ public interface Table {
      */
     MemorySegment block(int index);
 
+    /** A reader has finished with a block, and has told nobody yet what it found. The block may have rotted meanwhile. */
+    default void doneWith(int block) {}
+
     /** Computed at import, for the site's own use: they never leave it. */
     ColumnStatistics statistics(int column);
 

@@ -67,10 +67,15 @@ final class TableFile implements AutoCloseable {
 
     /** A block that fails its check is still returned: the site then sends nothing more. */
     MemorySegment block(int index) {
+        checkIfRead(index);
+        return cells(index);
+    }
+
+    /** Before a read, and after it too: a page may be dropped and come off the disk again while the block is in use. */
+    void checkIfRead(int index) {
         if (checksEachRead()) {
             check(index);
         }
-        return cells(index);
     }
 
     /** Whether a block has ever failed its checksum. */
