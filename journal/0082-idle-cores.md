@@ -44,6 +44,14 @@ minutes is shared as before. It was timed without the limit of 250 ms, in turn:
 **What it costs.** A short job may wait 250 ms more for each pass. The two convoys share fewer blocks: the lenders read 16 to 17 GB
 an iteration, against 13.
 
+## On the whole burst
+
+The gain is smaller than those windows promised. On the EPYC, with half the rows and 60 iterations, the p99 was 49.2, 40.8 and 40.4 s
+with these changes, and 43.0, 38.1 and 40.7 s on another such machine without them. On all 32 of the Xeon's processors the stand-in took
+134.0 and 112.3 s, around a run of 156.1 s at `e140a4b`; that includes a start which is about 7 s shorter. There 16% of the cores
+still idled, and the copy took 27%, far more than on 24. The changes have not been timed alone, in turn, on the stand-in. One convoy
+and reading in place (`0081`) both deserve another trial on a full machine.
+
 ## Wrong guesses
 
 - *That the sites' weights and threads were at fault.* Equal weights, half the niceness, and twice or half the threads gave 0.79 to
