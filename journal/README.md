@@ -100,6 +100,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0113](0113-a-workers-disk.md) A worker's disk is a cache
 - [0114](0114-a-preference-is-not-a-place.md) To Spark, a location is only a preference
 - [0115](0115-eight-workers-are-not-eight-times-one.md) Eight workers are not eight times one
+- [0116](0116-a-workers-health.md) What a worker tells its operator
 
 ## Links
 
