@@ -20,7 +20,8 @@ def measurement_parser(name: str, description: str) -> ArgumentParser:
 
 
 @contextmanager
-def loans_and_scratch(options: Namespace) -> Iterator[tuple[LoanData, Path]]:
+def loans_and_scratch(options: Namespace, pooled=True) -> Iterator[tuple[LoanData, Path]]:
     """The scratch folder is removed afterwards, and the data with it unless `--data` names another."""
     with tempfile.TemporaryDirectory(prefix="larkspur-") as scratch:
-        yield LoanData.generate(options.data or Path(scratch, "data"), options.rows, options.seed), Path(scratch)
+        folder = options.data or Path(scratch, "data")
+        yield LoanData.generate(folder, options.rows, options.seed, pooled), Path(scratch)

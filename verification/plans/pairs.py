@@ -17,18 +17,28 @@ for (i in 1:$iterations) { move = $step * t(X) %*% (sigmoid(score) - y) / n; w =
 # Eight earlier models' scores, which keeping would save little arithmetic and cost eight columns of memory.
 _STACKED = """prior = X %*% matrix(sin(seq(1, 8 * ncol(X))) / 99, rows = ncol(X), cols = 8)
 for (i in 1:$iterations) { w = w - $step * t(X) %*% rowMeans(sigmoid(prior + X %*% w) - y) / n }"""
+# Sixteen models at once. Kept, their scores are 64 MB at the largest lender, and as much again for the twin.
+_MANY_SCORED = """w = matrix(sin(seq(1, 16 * ncol(X))) / 99, rows = ncol(X), cols = 16); score = X %*% w
+for (i in 1:$iterations) { move = $step * t(X) %*% (sigmoid(score) - y) / n; w = w - move; score = score - X %*% move }"""
+# A blend of sixteen earlier models' scores, which are narrower than a wide X and wider than a thin one.
+_BLENDED = """scores = X %*% matrix(sin(seq(1, 16 * ncol(X))) / 99, rows = ncol(X), cols = 16); w = matrix(0.01, rows = 16, cols = 1)
+for (i in 1:$iterations) { w = w - $step * t(scores) %*% (sigmoid(scores %*% w) - y) / n }"""
 
 GRAM = [{"gram": "scan"}, {"gram": "sites"}, {"gram": "centre"}, {"planner": "naive"}]
 ROWS = [{"rows": "recompute"}, {"rows": "keep"}, {"rows": "fuse"}, {"planner": "naive"}]
 
 # The last columns are rare categories, for which the gate withholds cells of X'X.
-WIDE, NARROW, RARE = (1, 360), (1, 12), (1, 400)
+WIDE, NARROW, THIN, RARE = (1, 360), (1, 12), (1, 4), (1, 400)
 
 
 @dataclass(frozen=True)
-class Links:
+class Setting:
     rtt_ms: float
     mbit: float
+    site_memory: str = "64MiB"
+
+    def __str__(self) -> str:
+        return f"{self.rtt_ms} ms, {self.mbit} Mbit/s, {self.site_memory}"
 
 
 @dataclass(frozen=True)
@@ -45,24 +55,37 @@ def _pair(title, loop, columns, iterations, alternatives, target="margins") -> P
 
 
 PAIRS = {
-    Links(80, 1000): [
+    Setting(80, 1000): [
         _pair("linear, wide", _LINEAR, WIDE, 2, GRAM),
         _pair("linear, wide", _LINEAR, WIDE, 100, GRAM),
         _pair("linear, narrow", _LINEAR, NARROW, 10, GRAM),
         _pair("linear, rare categories", _LINEAR, RARE, 40, GRAM),
     ],
-    Links(1, 1000): [
+    Setting(1, 1000): [
         _pair("linear, wide", _LINEAR, WIDE, 3, GRAM),
         _pair("linear, wide", _LINEAR, WIDE, 300, GRAM),
         _pair("linear, rare categories", _LINEAR, RARE, 200, GRAM),
         _pair("carried", _CARRIED, WIDE, 60, ROWS),
         _pair("updated score", _SCORED, WIDE, 60, ROWS, "defaults"),
         _pair("earlier scores", _STACKED, NARROW, 60, ROWS, "defaults"),
+        _pair("16 updated scores, narrow", _MANY_SCORED, NARROW, 30, ROWS, "defaults"),
+        _pair("blend, wide", _BLENDED, WIDE, 60, ROWS, "defaults"),
+        _pair("blend, thin", _BLENDED, THIN, 100, ROWS, "defaults"),
     ],
-    Links(1, 20): [
+    Setting(1, 20): [
         _pair("linear, wide", _LINEAR, WIDE, 4, GRAM),
         _pair("linear, wide", _LINEAR, WIDE, 45, GRAM),
         _pair("linear, rare categories", _LINEAR, RARE, 45, GRAM),
         _pair("carried", _CARRIED, WIDE, 25, ROWS),
+    ],
+    # X'X takes six seconds to cross this link, and an iteration's vectors less time than a pass.
+    Setting(10, 10): [
+        _pair("linear, wide", _LINEAR, WIDE, 25, GRAM),
+        _pair("linear, rare categories", _LINEAR, RARE, 30, GRAM),
+    ],
+    # Next to nothing that is kept fits in memory.
+    Setting(1, 1000, "4MiB"): [
+        _pair("updated score, narrow", _SCORED, NARROW, 100, ROWS, "defaults"),
+        _pair("blend, thin", _BLENDED, THIN, 100, ROWS, "defaults"),
     ],
 }
