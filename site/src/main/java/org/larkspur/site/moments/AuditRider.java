@@ -4,18 +4,24 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.gate.MomentAudit;
 import org.larkspur.site.gate.MomentSums;
-import org.larkspur.site.scan.Divisible;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Tile;
 
 /** The lap that shows the gate a table's rows again. It gets off as soon as the gate has no doubts left. */
-record AuditRider(MomentRows rows, MomentAudit audit) implements Divisible<MomentAudit.Progress> {
+final class AuditRider extends MomentRider<MomentAudit.Progress> {
     private record Auditing(Fragment.Moments moments, MomentSums sums) implements Errand<MomentAudit.Progress> {
         @Override
         public AuditRider rider(Request request) {
             return new AuditRider(
                     new MomentRows(request, moments), new MomentAudit(request.rules(), sums, Pivots.refit(sums)));
         }
+    }
+
+    private final MomentAudit audit;
+
+    AuditRider(MomentRows rows, MomentAudit audit) {
+        super(rows);
+        this.audit = audit;
     }
 
     @Override
@@ -36,16 +42,6 @@ record AuditRider(MomentRows rows, MomentAudit audit) implements Divisible<Momen
     @Override
     public boolean brief() {
         return true;
-    }
-
-    @Override
-    public long flopsPerRow() {
-        return rows.flopsPerRow();
-    }
-
-    @Override
-    public long bytesPerLane() {
-        return rows.bytesPerLane();
     }
 
     @Override

@@ -2,13 +2,10 @@ package org.larkspur.site.moments;
 
 import java.util.Optional;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.protocol.link.Lane;
-import org.larkspur.site.scan.Divisible;
 import org.larkspur.site.scan.Request;
 
 /** Guesses a table's pivots ahead of a divided lap, all of whose shards must sum about the same ones. */
-final class OriginScout implements Divisible<Optional<TableRider.Origin>> {
-    private final MomentRows rows;
+final class OriginScout extends MomentRider<Optional<TableRider.Origin>> {
     private volatile Optional<TableRider.Origin> origin = Optional.empty();
 
     private record Scouting(Fragment.Moments moments) implements Errand<Optional<TableRider.Origin>> {
@@ -20,17 +17,7 @@ final class OriginScout implements Divisible<Optional<TableRider.Origin>> {
 
     /** It leaves early, so it must not be the one to write the step's kept values. */
     OriginScout(Request request, Fragment.Moments moments) {
-        this.rows = new MomentRows(request.keepingNothing(), moments);
-    }
-
-    @Override
-    public long flopsPerRow() {
-        return rows.flopsPerRow();
-    }
-
-    @Override
-    public long bytesPerLane() {
-        return rows.bytesPerLane();
+        super(new MomentRows(request.keepingNothing(), moments));
     }
 
     @Override

@@ -15,13 +15,12 @@ import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.gate.MomentSide;
 import org.larkspur.site.gate.MomentSums;
 import org.larkspur.site.gate.WeightProfile;
-import org.larkspur.site.scan.Divisible;
 import org.larkspur.site.scan.FilterTallies;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Tile;
 
 /** The lap that sums a table of moments, and takes the profiles from which the gate bounds its terms. */
-final class TableRider implements Divisible<TableRider.Found> {
+final class TableRider extends MomentRider<TableRider.Found> {
     private static final int SAMPLE_ROWS = 15;
 
     /** The pivots of both sides, padded for {@link Panel#add}. */
@@ -36,7 +35,6 @@ final class TableRider implements Divisible<TableRider.Found> {
         }
     }
 
-    private final MomentRows rows;
     private final GramShape shape;
     private final GramSum sum;
     private final ColumnProfile leftProfile;
@@ -46,8 +44,8 @@ final class TableRider implements Divisible<TableRider.Found> {
 
     /** @param origin if empty, it is guessed from the first rows that come by */
     TableRider(MomentRows rows, Optional<Origin> origin) {
+        super(rows);
         Fragment.Moments moments = rows.moments();
-        this.rows = rows;
         this.shape = new GramShape(moments.resultRows(), moments.resultCols(), moments.symmetric());
         this.sum = new GramSum(shape);
         this.leftProfile = new ColumnProfile(shape.leftCols());
@@ -57,12 +55,12 @@ final class TableRider implements Divisible<TableRider.Found> {
 
     @Override
     public long flopsPerRow() {
-        return rows.flopsPerRow() + 2L * shape.length();
+        return super.flopsPerRow() + 2L * shape.length();
     }
 
     @Override
     public long bytesPerLane() {
-        return rows.bytesPerLane() + (long) Double.BYTES * shape.length();
+        return super.bytesPerLane() + (long) Double.BYTES * shape.length();
     }
 
     @Override

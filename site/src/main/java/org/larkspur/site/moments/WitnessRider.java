@@ -10,12 +10,11 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.gate.MomentSide;
-import org.larkspur.site.scan.Divisible;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.store.Table;
 
 /** The lap that chooses a table's {@link Witnesses}, the first time that it is multiplied with. */
-final class WitnessRider implements Divisible<WitnessRider.Found> {
+final class WitnessRider extends MomentRider<WitnessRider.Found> {
     private static final int OUTLIERS = 2 * Panel.ROWS;
     private static final int SAMPLE = 16_384;
 
@@ -32,7 +31,6 @@ final class WitnessRider implements Divisible<WitnessRider.Found> {
         }
     }
 
-    private final MomentRows rows;
     private final MomentSide side;
     private final int[] sparse;
     private final double[] centre;
@@ -42,7 +40,7 @@ final class WitnessRider implements Divisible<WitnessRider.Found> {
     private final Shortlist sample = new Shortlist(SAMPLE);
 
     WitnessRider(MomentRows rows, MomentSide side) {
-        this.rows = rows;
+        super(rows);
         this.side = side;
         this.sparse = IntStream.range(0, side.ones()).filter(side::sparse).toArray();
         this.centre = new double[side.ones()];
@@ -60,16 +58,6 @@ final class WitnessRider implements Divisible<WitnessRider.Found> {
                 perUnit[col] = unit[col] > 0 ? 1 / unit[col] : 0;
             }
         }
-    }
-
-    @Override
-    public long flopsPerRow() {
-        return rows.flopsPerRow();
-    }
-
-    @Override
-    public long bytesPerLane() {
-        return rows.bytesPerLane();
     }
 
     @Override
