@@ -50,8 +50,8 @@ Left alone on purpose:
 
 Four modules had them, and so did the Python client. In `cli` and `language` the root package held both the entry point,
 which sees everything, and the words that everything sees. The entry points moved down. In `planner` the cost model reached
-up for its own result type. `ArchitectureTest` now forbids circles, and names the one that is left: `scan.Evaluator` hands
-tables of moments to `MomentService`, which rides the scan.
+up for its own result type. `ArchitectureTest` now forbids circles. It made an exception for `Evaluator`, which hands tables of
+moments to a service that rides the scan, until that class moved up into `site.executor`.
 
 ## A new function
 

@@ -18,8 +18,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.larkspur.site.moments.MomentService;
-import org.larkspur.site.scan.Evaluator;
 
 /** The rules that keep a lender's security review short. */
 class ArchitectureTest {
@@ -47,14 +45,9 @@ class ArchitectureTest {
                 .check(LARKSPUR);
     }
 
-    /** The one exception: the evaluator hands tables of moments to their service, which rides the evaluator's scan. */
     @Test
     void noPackagesFormACircle() {
-        slices().matching("org.larkspur.(**)")
-                .should()
-                .beFreeOfCycles()
-                .ignoreDependency(Evaluator.class, MomentService.class)
-                .check(LARKSPUR);
+        slices().matching("org.larkspur.(**)").should().beFreeOfCycles().check(LARKSPUR);
     }
 
     @Test

@@ -13,9 +13,9 @@ import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.codec.PhrasebookMirror;
 import org.larkspur.protocol.codec.WorkDecoder;
 import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.scan.Evaluator;
 import org.larkspur.site.store.Snapshot;
 
 /**

@@ -11,10 +11,10 @@ import org.larkspur.protocol.link.Dialer;
 import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.policy.PolicyFile;
-import org.larkspur.site.scan.Evaluator;
 import org.larkspur.site.store.SiteStore;
 
 /** Keeps a session open to every coordinator. The site always dials, since a bank opens no inbound port. */

@@ -19,7 +19,7 @@ import org.larkspur.site.store.ColumnStatistics;
  * Shows from the ranges of a site's columns that no row breaks a {@link Bound}. Its count is then all the rows,
  * as a pass would have found, so the ranges save a pass and tell nobody anything.
  */
-final class BoundProof {
+public final class BoundProof {
     /** Folded shifts and scales round otherwise than the script's own steps. */
     private static final double SLACK = 0x1p-30;
 
@@ -33,7 +33,7 @@ final class BoundProof {
     }
 
     /** Empty if the fragment needs a pass. */
-    static Optional<Verdict> settle(Request request, Fragment fragment) {
+    public static Optional<Verdict> settle(Request request, Fragment fragment) {
         return Bound.countedBy(fragment).filter(bound -> holds(request, bound)).map(_ -> {
             ReleaseGate gate = new ReleaseGate(request.rules(), 1, 1, Optional.empty());
             gate.everyRow(0, request.table(fragment.cohort().base()).rows());

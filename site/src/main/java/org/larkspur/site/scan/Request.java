@@ -65,7 +65,7 @@ public record Request(
         return (cancellable && kept.closed()) || drafts.abandoned();
     }
 
-    CohortName nameOf(Cohort cohort) {
+    public CohortName nameOf(Cohort cohort) {
         Holding base = table(cohort.base()).holding();
         List<Lineage> filters = new ArrayList<>();
         cohort.filters().forEach(filter -> filters.add(filter.lineage()));

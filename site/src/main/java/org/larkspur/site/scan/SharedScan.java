@@ -11,7 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.scan.Circle.Leg;
@@ -94,6 +96,11 @@ public final class SharedScan implements Scan {
 
     ScanMeter meter() {
         return meter;
+    }
+
+    /** A reader that takes no part in the laps, though what it reads is counted with them. */
+    public RowCursor cursor(Request request, DatasetName base, List<RowExpr> roots, long firstRow, long rows) {
+        return new RowCursor(request, base, roots, firstRow, rows, meter);
     }
 
     private void enqueue(Ride ride) {

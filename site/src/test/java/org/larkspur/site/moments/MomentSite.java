@@ -20,7 +20,7 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.scan.Evaluator;
+import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.scan.MemoryTable;
 import org.larkspur.site.store.Snapshot;
 

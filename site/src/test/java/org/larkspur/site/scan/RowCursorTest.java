@@ -17,6 +17,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gate.Rules;
 
 class RowCursorTest {

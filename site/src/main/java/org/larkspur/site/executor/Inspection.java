@@ -1,4 +1,4 @@
-package org.larkspur.site.scan;
+package org.larkspur.site.executor;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +11,8 @@ import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptName;
+import org.larkspur.site.scan.Declined;
+import org.larkspur.site.scan.Request;
 import org.larkspur.site.store.Table;
 
 /**

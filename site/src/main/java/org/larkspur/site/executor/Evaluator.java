@@ -1,4 +1,4 @@
-package org.larkspur.site.scan;
+package org.larkspur.site.executor;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +27,15 @@ import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.moments.MomentService;
+import org.larkspur.site.scan.BoundProof;
+import org.larkspur.site.scan.Declined;
+import org.larkspur.site.scan.PlainAggregates;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.RowCursor;
+import org.larkspur.site.scan.Scan;
+import org.larkspur.site.scan.ScanGauges;
+import org.larkspur.site.scan.SharedScan;
+import org.larkspur.site.scan.Workforce;
 import org.larkspur.site.store.Snapshot;
 
 /** A site's executor: it runs the steps of all attempts in one shared scan, and returns only what the gate has judged. */
@@ -52,7 +61,7 @@ public final class Evaluator implements AutoCloseable {
                 workers);
     }
 
-    Evaluator(int threads, RowMemory memory) {
+    public Evaluator(int threads, RowMemory memory) {
         this(threads, memory, own -> own);
     }
 
@@ -144,7 +153,7 @@ public final class Evaluator implements AutoCloseable {
 
     /** For expressions that {@link #evaluate} has accepted, in a fragment on the same base. */
     public RowCursor cursor(Request request, DatasetName base, List<RowExpr> roots, long firstRow, long rows) {
-        return new RowCursor(request, base, roots, firstRow, rows, scan.meter());
+        return scan.cursor(request, base, roots, firstRow, rows);
     }
 
     public Workforce workforce() {
