@@ -31,7 +31,8 @@ A browser test kills the coordinator that served the page, and then cancels the 
 
 - A browser asks about an unknown certificate only on a visit. If it does not trust `ca.pem`, the calls fail, and the
   page shows links to the other coordinators. The test's browser accepts any certificate, so it does not cover this.
-- A reload after the change goes to the new leader's origin, and asks for the token.
+- A reload needs the page's own coordinator to be up. At first it also lost the token, because a follower redirected the
+  page to the leader's origin. Now a follower serves the page, and only a tab that has no token moves to the leader.
 - A paused leader holds each call for its 30 s timeout before the page tries the next.
 
 ## A test that changed

@@ -1,6 +1,10 @@
 """The web console, in a real browser."""
 
+import json
 import re
+import urllib.request
+from urllib.error import HTTPError
+from urllib.request import HTTPSHandler, ProxyHandler
 
 import numpy as np
 import pytest
@@ -148,6 +152,29 @@ def test_a_follower_sends_the_browser_to_the_leader(page, named):
     page.driver.get(next(api for api in named.description["api"] if api != leader) + "/#/sites")
     page.find("td", "north")
     assert page.driver.current_url == f"{leader}/#/sites"
+
+
+def test_a_reload_after_a_change_of_leader_keeps_the_sign_in(page, named):
+    deposed = named.leader()
+    named.kill(deposed)
+    eventually(named.leader, 120, "a new leader")
+    named.command("start", deposed)
+    origin = page.driver.execute_script("return location.origin")
+    eventually(lambda: leader_known_to(origin, named), 120, "the old leader to follow the new")
+
+    page.driver.refresh()
+    page.find("h1", "Jobs")
+    assert page.all("#token") == []
+
+
+def leader_known_to(api, cluster):
+    direct = urllib.request.build_opener(ProxyHandler({}), HTTPSHandler(context=cluster.trust))
+    try:
+        direct.open(f"{api}/health", timeout=10).close()
+    except HTTPError as follower:
+        return json.load(follower).get("leader")
+    except OSError:
+        return None
 
 
 def test_the_page_outlives_the_coordinator_that_served_it(page, client, named):

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.coordinator.jobs.Jobs;
@@ -45,10 +44,10 @@ public final class ApiServer implements AutoCloseable {
                             "larkspur.api.requests", "status", Integer.toString(http.statusCode()))
                     .record(Duration.ofNanos((long) (millis * 1e6))));
             route(settings.routes, door, new JobRoutes(jobs, sites), new ConsortiumRoutes(ledger, jobs, sites));
-            ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators().values());
+            ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators());
             ConsoleRoutes console = new ConsoleRoutes(ledger, origins);
             settings.routes.before("/v1/*", origins::admit);
-            settings.routes.get("/coordinators", http -> Json.reply(http, Map.of("coordinators", origins.all())));
+            settings.routes.get("/coordinators", console::coordinators);
             settings.routes.get("/", console::page);
             settings.routes.get("/console/{file}", console::file);
             settings.routes.get(

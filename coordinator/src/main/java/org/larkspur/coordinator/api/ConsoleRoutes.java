@@ -2,11 +2,11 @@ package org.larkspur.coordinator.api;
 
 import io.javalin.http.Context;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.larkspur.coordinator.ledger.Ledger;
-import org.larkspur.coordinator.ledger.NotLeading;
 
 /** The web console's files. They need no token, since all that the console shows comes through the API. */
 final class ConsoleRoutes {
@@ -20,20 +20,27 @@ final class ConsoleRoutes {
             + " connect-src 'self' %s; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
             + " require-trusted-types-for 'script'; trusted-types 'none'";
 
+    /** @param leader null unless this coordinator follows one */
+    private record Coordinators(List<String> coordinators, String leader) {}
+
     private final Ledger ledger;
+    private final ConsoleOrigins origins;
     private final String policy;
 
     ConsoleRoutes(Ledger ledger, ConsoleOrigins origins) {
         this.ledger = ledger;
+        this.origins = origins;
         this.policy = POLICY.formatted(String.join(" ", origins.all()));
     }
 
-    /** A browser asks whether to trust a certificate only on a visit, so a follower sends it to visit the leader. */
+    /** A follower serves it too: a tab's token belongs to the origin at which it signed in. */
     void page(Context http) {
-        if (ledger.standing().leader().isPresent()) {
-            throw new NotLeading();
-        }
         serve(http, "index.html");
+    }
+
+    void coordinators(Context http) {
+        String leader = ledger.standing().leader().map(origins.byName()::get).orElse(null);
+        Json.reply(http, new Coordinators(origins.all(), leader));
     }
 
     void file(Context http) {

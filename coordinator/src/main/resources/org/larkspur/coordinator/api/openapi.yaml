@@ -173,7 +173,6 @@ paths:
           description: A page that asks for your token.
           content:
             text/html: {}
-        "307": {$ref: "#/components/responses/Redirect"}
 
   /console/{file}:
     parameters:
@@ -205,6 +204,7 @@ paths:
                 required: [coordinators]
                 properties:
                   coordinators: {type: array, items: {type: string}}
+                  leader: {type: string, description: "The leader's address, if this coordinator follows one."}
 
   /health:
     get:

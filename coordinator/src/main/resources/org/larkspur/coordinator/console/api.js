@@ -16,9 +16,9 @@ export class Refusal extends Error {
 
 const TIMEOUT_MILLIS = 30_000;
 
-const { coordinators } = await (await fetch("/coordinators")).json();
-export const otherCoordinators = coordinators.filter((origin) => origin !== location.origin);
-let leader = location.origin;
+const known = await (await fetch("/coordinators", { cache: "no-store" })).json();
+export const otherCoordinators = known.coordinators.filter((origin) => origin !== location.origin);
+export let leader = known.leader ?? location.origin;
 
 /** Asks the last known leader, then the rest. Every call that the console makes may be repeated. */
 export async function call(path, method = "GET") {
