@@ -1,0 +1,150 @@
+package org.larkspur.site.gateway;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.Stamp;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.codec.WorkDecoder;
+import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.masked.Assignment;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One session's steps, each from its bytes to its reply. They must be taken in the order in which they came. */
+final class Steps {
+    private static final Logger LOG = LoggerFactory.getLogger(Steps.class);
+
+    private final String coordinator;
+    private final Attempts attempts;
+    private final Condition site;
+    private final MaskedSteps masked;
+    private final Outbox outbox;
+    private final Excuses excuses;
+    private final WorkDecoder decoder = new WorkDecoder();
+    private final SentTables sentTables = new SentTables();
+
+    Steps(String coordinator, Attempts attempts, Condition site, MaskedSteps masked, Outbox outbox) {
+        this.coordinator = coordinator;
+        this.attempts = attempts;
+        this.site = site;
+        this.masked = masked;
+        this.outbox = outbox;
+        this.excuses = new Excuses(coordinator, outbox);
+    }
+
+    void take(Wire.Step step) {
+        Optional<DecodedWork> decoded = decode(step);
+        Stamp stamp = Identifiers.decode(step.getStamp());
+        Purpose purpose;
+        try {
+            purpose = new Purpose(new AnalystId(step.getAnalyst()), stamp, new DataVersion(step.getVersion()));
+        } catch (IllegalArgumentException malformed) {
+            outbox.post(Dispatch.unreadable(coordinator, stamp));
+            return;
+        }
+        if (decoded.isEmpty()) {
+            excuses.refuse(purpose, Refusal.MALFORMED);
+            return;
+        }
+        Work work = decoded.get().work();
+        Optional<Refusal> objection = masked.objectionTo(step, purpose, work);
+        if (objection.isPresent()) {
+            excuses.refuse(purpose, objection.get());
+        } else if (step.hasDeal()) {
+            excuses.granted(attempts.step(step.getTerm(), purpose, decoded.get()), purpose)
+                    .ifPresent(grant ->
+                            masked.start(Assignment.of(purpose, step.getDeal(), work), grant.lease(), grant.value()));
+        } else {
+            evaluate(step, purpose, decoded.get());
+        }
+    }
+
+    private void evaluate(Wire.Step step, Purpose purpose, DecodedWork work) {
+        List<Lineage> fragments = work.lineages();
+        boolean inFull = step.getInFull();
+        List<Wire.Reuse> reuses = step.getReusesList();
+        excuses.granted(attempts.step(step.getTerm(), purpose, work), purpose)
+                .ifPresent(grant -> verifiedIfAsked(step, purpose, fragments, grant)
+                        .thenAccept(verdicts -> {
+                            if (!grant.lease().hasEnded()) {
+                                answer(purpose, fragments, verdicts, inFull, reuses);
+                            }
+                        })
+                        .exceptionally(failure -> {
+                            if (!grant.lease().hasEnded()) {
+                                failed(purpose, failure instanceof CompletionException ? failure.getCause() : failure);
+                            }
+                            return null;
+                        }));
+    }
+
+    private CompletableFuture<List<Verdict>> verifiedIfAsked(
+            Wire.Step step,
+            Purpose purpose,
+            List<Lineage> fragments,
+            Attempts.Granted<CompletableFuture<List<Verdict>>> grant) {
+        if (step.getVerifyCount() == 0) {
+            grant.lease().noteUnverifiedAnswers();
+            return grant.value();
+        }
+        Set<DatasetName> datasets =
+                new HashSet<>(grant.lease().snapshot().tables().keySet());
+        datasets.removeIf(dataset -> !step.getVerifyList().contains(dataset.name()));
+        return grant.value().thenCompose(verdicts -> site.verify(purpose.version(), datasets, fragments, verdicts));
+    }
+
+    private Optional<DecodedWork> decode(Wire.Step step) {
+        try {
+            return Optional.of(
+                    DecodedWork.of(decoder.decode(step), step.getWork().size()));
+        } catch (IllegalArgumentException malformed) {
+            return Optional.empty();
+        }
+    }
+
+    private synchronized void answer(
+            Purpose purpose, List<Lineage> fragments, List<Verdict> verdicts, boolean inFull, List<Wire.Reuse> reuses) {
+        if (!site.mayServe()) {
+            outbox.close();
+        } else if (verdicts.stream().anyMatch(Dispatch::isBulky) && !outbox.hasRoomFor(Dispatch.sizeOf(verdicts))) {
+            outbox.post(Dispatch.busy(coordinator, purpose));
+        } else if (!outbox.isClosed()) {
+            for (Verdict verdict : verdicts) {
+                if (verdict instanceof Verdict.Refused(Refusal refusal)) {
+                    Excuses.note(purpose, refusal);
+                    break;
+                }
+            }
+            outbox.post(Dispatch.answers(coordinator, purpose, fragments, verdicts, sentTables, inFull)
+                    .confirming(coordinator, purpose, reuses));
+        }
+    }
+
+    /** An exception's message might quote a value, so not even the site's own log gets it. */
+    private void failed(Purpose purpose, Throwable failure) {
+        if (failure instanceof CancellationException) {
+            outbox.post(Dispatch.busy(coordinator, purpose));
+        } else {
+            LOG.error(
+                    "job {}: step {} failed with {} at {}",
+                    purpose.stamp().attempt().job(),
+                    purpose.stamp().step(),
+                    failure.getClass().getName(),
+                    List.of(failure.getStackTrace()));
+            excuses.refuse(purpose, Refusal.MALFORMED);
+        }
+    }
+}
