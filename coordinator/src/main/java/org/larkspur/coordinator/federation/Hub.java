@@ -187,17 +187,6 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         stepDown();
     }
 
-    static LarkspurException unreachable(SiteId site) {
-        return new LarkspurException(
-                ErrorCode.SITE_UNREACHABLE,
-                site + " has been unreachable for more than 120 seconds",
-                "Submit the job again when the site is back.");
-    }
-
-    static InterruptedException deposed() {
-        return new InterruptedException("the attempt was abandoned, or this coordinator no longer leads");
-    }
-
     long term() {
         return term;
     }
@@ -241,7 +230,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     void awaitAnnouncements() throws InterruptedException {
         for (Optional<Member> missing = unannounced(); missing.isPresent(); missing = unannounced()) {
             if (missing.get().silence().isUnreachable()) {
-                throw unreachable(missing.get().site());
+                throw Mishaps.unreachable(missing.get().site());
             }
             awaitTick();
         }
@@ -261,7 +250,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
 
     synchronized RoundTrips enrol(AttemptId attempt, long firstStep) throws InterruptedException {
         if (term == FOLLOWING) {
-            throw deposed();
+            throw Mishaps.deposed();
         }
         RoundTrips trips = new RoundTrips(this, attempt, term, firstStep);
         if (attempts.putIfAbsent(attempt, trips) != null) {

@@ -136,6 +136,6 @@ final class MaskedBuild {
                 && version.equals(party.version())) {
             return share;
         }
-        throw PinnedSites.misbehaved(party.site());
+        throw Mishaps.misbehaved(party.site());
     }
 }

@@ -239,7 +239,7 @@ final class MaskedBuilds {
             return build.outcome.get();
         } catch (ExecutionException e) {
             switch (e.getCause()) {
-                case InterruptedException _ -> throw Hub.deposed();
+                case InterruptedException _ -> throw Mishaps.deposed();
                 case LarkspurException named -> throw named;
                 default -> throw new IllegalStateException("a masked product failed", e.getCause());
             }

@@ -9,8 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
-import org.larkspur.algebra.ErrorCode;
-import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.fragment.Answer;
@@ -60,13 +58,6 @@ final class PinnedSites implements Federation {
         pinned.forEach((site, announcement) -> bySite.put(site, announcement.version()));
         this.versions = Collections.unmodifiableMap(bySite);
         this.catalog = Announcement.catalogOf(pinned.values(), datasets::contains);
-    }
-
-    static LarkspurException misbehaved(SiteId site) {
-        return new LarkspurException(
-                ErrorCode.INTERNAL,
-                site + " sent a reply that does not fit the request",
-                "Report this to the consortium's operator.");
     }
 
     @Override
@@ -188,12 +179,12 @@ final class PinnedSites implements Federation {
                 }
                 if (answers.size() != fragments.size()
                         || !IntStream.range(0, answers.size()).allMatch(i -> fits(answers.get(i), fragments.get(i)))) {
-                    throw misbehaved(site);
+                    throw Mishaps.misbehaved(site);
                 }
                 yield answers;
             }
             case Reply.Opened _, Reply.Shared _, Reply.Busy _, Reply.Rotten _, Reply.CopyLost _ ->
-                throw misbehaved(site);
+                throw Mishaps.misbehaved(site);
         };
     }
 
@@ -204,7 +195,7 @@ final class PinnedSites implements Federation {
         if (!(outcome instanceof Reply.Answered answered
                 && answered.reused()
                         .equals(reuses.stream().map(Wire.Reuse::getSide).toList()))) {
-            throw misbehaved(site);
+            throw Mishaps.misbehaved(site);
         }
     }
 

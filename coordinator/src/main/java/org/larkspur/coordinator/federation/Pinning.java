@@ -77,7 +77,7 @@ final class Pinning {
                     case Reply.Opened(Announcement announcement) -> pinned.put(site, announcement);
                     case Reply.Refused(Refusal refusal) -> throw refusal.by(site);
                     case Reply.Answered _, Reply.Shared _, Reply.Busy _, Reply.Rotten _, Reply.CopyLost _ ->
-                        throw PinnedSites.misbehaved(site);
+                        throw Mishaps.misbehaved(site);
                 }
             });
         }

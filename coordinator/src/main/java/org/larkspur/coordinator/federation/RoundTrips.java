@@ -95,7 +95,7 @@ final class RoundTrips {
                     } else if (lost.isEmpty()) {
                         return complete;
                     } else if (inFull.containsAll(lost)) {
-                        throw PinnedSites.misbehaved(lost.getFirst());
+                        throw Mishaps.misbehaved(lost.getFirst());
                     }
                     inFull.addAll(lost);
                 }
@@ -107,8 +107,8 @@ final class RoundTrips {
                                 "Report this to the consortium's operator.");
                     }
                 }
-                case Tally.Unreachable(SiteId site) -> throw Hub.unreachable(site);
-                case Tally.Deposed _ -> throw Hub.deposed();
+                case Tally.Unreachable(SiteId site) -> throw Mishaps.unreachable(site);
+                case Tally.Deposed _ -> throw Mishaps.deposed();
             }
         }
     }
@@ -146,11 +146,11 @@ final class RoundTrips {
         Tally tally = new Tally(stamp, sites);
         open = tally;
         if (Thread.interrupted() || hub.term() != term) {
-            throw Hub.deposed();
+            throw Mishaps.deposed();
         }
         for (SiteId site : sites) {
             if (hub.member(site).silence().isUnreachable()) {
-                throw Hub.unreachable(site);
+                throw Mishaps.unreachable(site);
             }
         }
         tries.increment();
