@@ -43,7 +43,7 @@ Left alone on purpose:
 - The promise checker computes its own reference answers, though the benchmark has them too. It is a second opinion.
 - A site and a coordinator each have a few lines for atomic writes and for noticing a changed file. They may share only
   `algebra`, which does no I/O, and `protocol`, which is about the wire.
-- Several small caches are a `LinkedHashMap` and not Caffeine. Caffeine evicts on another thread and by frequency, and what
+- Several small caches are a `LinkedHashMap` (now one class, `Lru`) and not Caffeine. Caffeine evicts on another thread and by frequency, and what
   these caches hold decides which bytes cross a link, which a seed must replay ([0077](0077-a-seed-that-replays.md)).
 
 ## Circles between packages

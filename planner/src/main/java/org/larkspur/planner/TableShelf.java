@@ -1,11 +1,11 @@
 package org.larkspur.planner;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.GramTable;
@@ -14,9 +14,11 @@ import org.larkspur.planner.linear.TableKey;
 /** The tables of moments that one run has at hand. Those used longest ago make room for new ones. */
 final class TableShelf {
     private static final long MOST_CELLS = 1 << 20;
+    private static final int CELLS_OF_AN_ENTRY = 1024;
 
     /** An empty value stands for a table that the sites refused, so that it is not asked for again. */
-    private final LinkedHashMap<TableKey, Shelved> tables = new LinkedHashMap<>(16, 0.75f, true);
+    private final Lru<TableKey, Shelved> tables =
+            new Lru<>(MOST_CELLS, held -> held.coverage.cells() + CELLS_OF_AN_ENTRY);
 
     private record Shelved(Coverage coverage, Optional<GramTable> table, Optional<LarkspurException> refusal) {}
 
@@ -36,7 +38,7 @@ final class TableShelf {
     }
 
     private Optional<Shelved> find(Coverage need) {
-        return Optional.ofNullable(tables.get(need.key())).filter(shelved -> shelved.coverage.covers(need));
+        return tables.find(need.key()).filter(shelved -> shelved.coverage.covers(need));
     }
 
     private Shelved shelve(Coverage coverage, Reply reply) {
@@ -46,15 +48,7 @@ final class TableShelf {
                         ? Optional.of(new GramTable(coverage, moments))
                         : Optional.empty(),
                 reply instanceof Reply.Refused(LarkspurException reason) ? Optional.of(reason) : Optional.empty());
-        tables.put(coverage.key(), shelved);
-        while (tables.size() > 1
-                && tables.values().stream()
-                                .mapToLong(held -> held.coverage.cells() + 1024)
-                                .sum()
-                        > MOST_CELLS) {
-            tables.pollFirstEntry();
-        }
-        return shelved;
+        return tables.keep(coverage.key(), shelved);
     }
 
     /** The tables for one aggregate: those that were at hand, and those that the sites must be asked for. */

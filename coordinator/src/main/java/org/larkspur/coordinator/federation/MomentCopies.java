@@ -1,8 +1,8 @@
 package org.larkspur.coordinator.federation;
 
 import com.google.protobuf.ByteString;
-import java.util.LinkedHashMap;
 import java.util.Optional;
+import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.id.SiteId;
@@ -15,12 +15,10 @@ final class MomentCopies {
     /** The site is part of the key, so that no site can confirm what only another has sent. */
     private record Key(SiteId site, ByteString digest) {}
 
-    private final LinkedHashMap<Key, MomentTable> copies = new LinkedHashMap<>(64, 0.75f, true);
-    private final long maxBytes;
-    private long bytes;
+    private final Lru<Key, MomentTable> copies;
 
     MomentCopies(long maxBytes) {
-        this.maxBytes = maxBytes;
+        this.copies = new Lru<>(maxBytes, MomentCopies::sizeOf);
     }
 
     /** The same object for the same bytes, for as long as it is kept. */
@@ -34,19 +32,11 @@ final class MomentCopies {
     }
 
     private synchronized Optional<MomentTable> find(Key key) {
-        return Optional.ofNullable(copies.get(key));
+        return copies.find(key);
     }
 
     private synchronized MomentTable add(Key key, MomentTable table) {
-        MomentTable first = copies.putIfAbsent(key, table);
-        if (first != null) {
-            return first;
-        }
-        bytes += sizeOf(table);
-        while (bytes > maxBytes) {
-            bytes -= sizeOf(copies.pollFirstEntry().getValue());
-        }
-        return table;
+        return copies.find(key).orElseGet(() -> copies.keep(key, table));
     }
 
     private static long sizeOf(MomentTable table) {

@@ -1,10 +1,9 @@
 package org.larkspur.coordinator.federation;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
@@ -13,19 +12,16 @@ import org.larkspur.algebra.id.SiteId;
 final class RecentMoments {
     private static final int MAX_TABLES = 256;
 
-    private final LinkedHashMap<Lineage, Map<SiteId, DataVersion>> asked = new LinkedHashMap<>();
+    private final Lru<Lineage, Map<SiteId, DataVersion>> asked = new Lru<>(MAX_TABLES);
 
     synchronized void note(Fragment.Moments moments, SiteId site, DataVersion version) {
         Lineage lineage = moments.lineage();
-        Map<SiteId, DataVersion> versions = Objects.requireNonNullElseGet(asked.get(lineage), HashMap::new);
-        versions.put(site, version);
-        asked.putLast(lineage, versions);
-        if (asked.size() > MAX_TABLES) {
-            asked.pollFirstEntry();
-        }
+        asked.find(lineage)
+                .orElseGet(() -> asked.keep(lineage, new HashMap<>()))
+                .put(site, version);
     }
 
     synchronized Map<SiteId, DataVersion> versionsOf(Fragment.Moments moments) {
-        return Map.copyOf(asked.getOrDefault(moments.lineage(), Map.of()));
+        return Map.copyOf(asked.find(moments.lineage()).orElse(Map.of()));
     }
 }

@@ -1,26 +1,23 @@
 package org.larkspur.site.gateway;
 
 import com.google.protobuf.ByteString;
-import java.util.LinkedHashMap;
 import java.util.Optional;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.fragment.MomentTable;
 
 /** The tables of moments that have gone out on one session's bulk link, and need only be confirmed from now on. */
 final class SentTables {
     private static final int MAX_TABLES = 1024;
 
-    private final LinkedHashMap<Lineage, ByteString> digests = new LinkedHashMap<>(64, 0.75f, true);
+    private final Lru<Lineage, ByteString> digests = new Lru<>(MAX_TABLES);
 
     Optional<ByteString> digestOf(MomentTable table) {
-        return Optional.ofNullable(digests.get(contentOf(table)));
+        return digests.find(contentOf(table));
     }
 
     void add(MomentTable table, ByteString digest) {
-        digests.put(contentOf(table), digest);
-        if (digests.size() > MAX_TABLES) {
-            digests.pollFirstEntry();
-        }
+        digests.keep(contentOf(table), digest);
     }
 
     /** A matrix remembers its hash, so a table that comes out of the cache again is not read again. */

@@ -1,9 +1,9 @@
 package org.larkspur.site.gateway;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -15,7 +15,7 @@ import org.larkspur.site.gate.Verdict;
 final class VerifiedAnswers {
     private static final int MOST_ANSWERS = 4096;
 
-    private final LinkedHashMap<Lineage, Boolean> known = new LinkedHashMap<>(64, 0.75f, true);
+    private final Lru<Lineage, Boolean> known = new Lru<>(MOST_ANSWERS);
 
     /** Each name covers the answer's content, so a table that was built again and came out otherwise is not known. */
     static List<Lineage> namesOf(DataVersion version, List<Lineage> fragments, List<Verdict> verdicts) {
@@ -34,13 +34,10 @@ final class VerifiedAnswers {
     }
 
     synchronized boolean containsAll(List<Lineage> names) {
-        return names.stream().allMatch(name -> known.get(name) != null);
+        return names.stream().allMatch(name -> known.find(name).isPresent());
     }
 
     synchronized void addAll(List<Lineage> names) {
-        names.forEach(name -> known.put(name, true));
-        while (known.size() > MOST_ANSWERS) {
-            known.pollFirstEntry();
-        }
+        names.forEach(name -> known.keep(name, true));
     }
 }

@@ -3,7 +3,6 @@ package org.larkspur.site.policy;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.approval.Spelling;
 import org.larkspur.algebra.fragment.Fragment;
@@ -26,7 +26,7 @@ final class ApprovedShapes {
     private final Map<String, List<Approval.Aggregate>> aggregates;
 
     /** What a recipe matches follows from its lineage alone, so all attempts share this. */
-    private final LinkedHashMap<Lineage, Set<Integer>> kept = new LinkedHashMap<>(16, 0.75f, true);
+    private final Lru<Lineage, Set<Integer>> kept = new Lru<>(KEPT_VALUES_REMEMBERED);
 
     /** From worst to best. */
     enum Fit {
@@ -52,8 +52,8 @@ final class ApprovedShapes {
         for (RowExpr node : RowExpr.inputsFirst(fragment.roots())) {
             List<Set<Integer>> inputs = node.inputs().stream().map(values::get).toList();
             Set<Integer> found = switch (node.op()) {
-                case RowOp.Recall _ -> kept.get(node.lineage());
-                case RowOp.Keep _ -> remember(node.lineage(), inputs.getFirst());
+                case RowOp.Recall _ -> kept.find(node.lineage()).orElse(null);
+                case RowOp.Keep _ -> kept.keep(node.lineage(), inputs.getFirst());
                 default -> valuesMadeBy(node.op(), inputs);
             };
             if (found == null) {
@@ -69,14 +69,6 @@ final class ApprovedShapes {
                 .flatMap(kind -> aggregates.getOrDefault(kind, List.of()).stream())
                 .anyMatch(shape -> inOrder(shape.operands(), operands) && inAnyOrder(shape.filters(), filters));
         return approved ? Fit.APPROVED : Fit.NONE;
-    }
-
-    private Set<Integer> remember(Lineage lineage, Set<Integer> values) {
-        kept.put(lineage, values);
-        if (kept.size() > KEPT_VALUES_REMEMBERED) {
-            kept.pollFirstEntry();
-        }
-        return values;
     }
 
     /** Every value of the approval that this node could be. */
