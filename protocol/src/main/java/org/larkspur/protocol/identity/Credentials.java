@@ -9,6 +9,7 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 
 /** What a node needs to prove who it is, and to check who others are. On disk it is a folder of three PEM files. */
@@ -49,18 +50,32 @@ public record Credentials(X509Certificate authority, X509Certificate certificate
             KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
             keys.init(own, NO_PASSWORD);
 
-            KeyStore trusted = KeyStore.getInstance("JKS");
-            trusted.load(null, null);
-            trusted.setCertificateEntry("authority", authority);
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(trusted);
-
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+            context.init(keys.getKeyManagers(), onlyTrusting(authority), null);
             return context;
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalStateException("the credentials of " + this + " do not make a TLS context", e);
         }
+    }
+
+    /** For an analyst, who checks the coordinators' certificates and has none to show. */
+    public static SSLContext trusting(Path authorityFile) throws IOException {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, onlyTrusting(Pem.readCertificate(authorityFile)), null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(authorityFile + " does not make a TLS context", e);
+        }
+    }
+
+    private static TrustManager[] onlyTrusting(X509Certificate authority) throws GeneralSecurityException, IOException {
+        KeyStore trusted = KeyStore.getInstance("JKS");
+        trusted.load(null, null);
+        trusted.setCertificateEntry("authority", authority);
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(trusted);
+        return trust.getTrustManagers();
     }
 
     /** Never the key. */
