@@ -52,11 +52,11 @@ public record SiteConfig(
         coordinators = List.copyOf(coordinators);
         partners = List.copyOf(partners);
         if (memoryBytes <= 0 || scanThreads <= 0) {
-            throw new IllegalArgumentException("memoryBytes and scanThreads must be positive");
+            throw new IllegalArgumentException("memory_bytes and scan_threads must be positive");
         }
         if (lies(boundaryLogCopy, stateDir) || lies(markDir, stateDir) || lies(boundaryLogCopy, boundaryLog)) {
             throw new IllegalArgumentException(
-                    "boundaryLogCopy and markDir must lie outside stateDir, and the log's copies apart");
+                    "boundary_log_copy and mark_dir must lie outside state_dir, and the log's copies apart");
         }
     }
 

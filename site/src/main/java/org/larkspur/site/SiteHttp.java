@@ -6,6 +6,7 @@ import static org.larkspur.site.OperatorPages.TEXT;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -73,13 +74,7 @@ final class SiteHttp implements AutoCloseable {
 
     private Reply publish(HttpExchange exchange) throws IOException {
         String folder = new String(exchange.getRequestBody().readNBytes(MAX_PATH_BYTES), UTF_8);
-        String proof = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
-        if (!exchange.getRemoteAddress()
-                                .getAddress()
-                                .equals(exchange.getLocalAddress().getAddress())
-                        && !exchange.getRemoteAddress().getAddress().isLoopbackAddress()
-                || !MessageDigest.isEqual(
-                        proof.getBytes(UTF_8), SiteAdmin.proof(config, folder).getBytes(UTF_8))) {
+        if (!isLocal(exchange) || !hasProof(exchange, folder)) {
             return new Reply(
                     HttpURLConnection.HTTP_FORBIDDEN,
                     TEXT,
@@ -99,5 +94,17 @@ final class SiteHttp implements AutoCloseable {
         } catch (IOException e) {
             return new Reply(HttpURLConnection.HTTP_INTERNAL_ERROR, TEXT, e.toString());
         }
+    }
+
+    private static boolean isLocal(HttpExchange exchange) {
+        InetAddress caller = exchange.getRemoteAddress().getAddress();
+        return caller.isLoopbackAddress()
+                || caller.equals(exchange.getLocalAddress().getAddress());
+    }
+
+    private boolean hasProof(HttpExchange exchange, String folder) throws IOException {
+        String proof = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
+        return MessageDigest.isEqual(
+                proof.getBytes(UTF_8), SiteAdmin.proof(config, folder).getBytes(UTF_8));
     }
 }

@@ -26,7 +26,11 @@ public record Manifest(
         Map<String, Node> masters,
         long shaperPid) {
     /** Only a site has {@code boundaryLog}, and a coordinator has no {@code metrics}. A worker's {@code pid} is the process that scans. */
-    public record Node(long pid, Path dir, Path output, Path boundaryLog, URI metrics) {}
+    public record Node(long pid, Path dir, Path output, Path boundaryLog, URI metrics) {
+        private static Node in(RunFolder.Node folder, long pid, Path boundaryLog, URI metrics) {
+            return new Node(pid, folder.state(), folder.output(), boundaryLog, metrics);
+        }
+    }
 
     public static Manifest read(RunFolder folder) throws IOException {
         if (!Files.exists(folder.manifest())) {
@@ -43,39 +47,23 @@ public record Manifest(
     static void write(RunFolder folder, Layout layout) throws IOException {
         Wiring wiring = new Wiring(folder, layout);
         Map<String, Node> nodes = new LinkedHashMap<>();
-        for (String name : layout.nodes()) {
-            RunFolder.Node node = folder.node(name);
-            boolean isSite = layout.shares().containsKey(name);
-            nodes.put(
-                    name,
-                    new Node(
-                            new Daemon(node).pid(),
-                            node.state(),
-                            node.output(),
-                            isSite ? node.boundaryLog() : null,
-                            isSite ? wiring.siteHttp(name).resolve("/metrics") : null));
-        }
         Map<String, Node> masters = new LinkedHashMap<>();
+        for (String name : layout.coordinators()) {
+            nodes.put(name, Node.in(folder.node(name), new Daemon(folder.node(name)).pid(), null, null));
+        }
+        for (String name : layout.sites()) {
+            RunFolder.Node site = folder.node(name);
+            URI metrics = wiring.siteHttp(name).resolve("/metrics");
+            nodes.put(name, Node.in(site, new Daemon(site).pid(), site.boundaryLog(), metrics));
+        }
         for (Crew crew : layout.crews()) {
             RunFolder.Node master = folder.node(crew.master());
             masters.put(
                     crew.master(),
-                    new Node(
-                            new Daemon(master).pid(),
-                            master.state(),
-                            master.output(),
-                            null,
-                            crew.metrics(wiring, crew.master())));
+                    Node.in(master, new Daemon(master).pid(), null, crew.metrics(wiring, crew.master())));
             for (String name : crew.workers()) {
-                RunFolder.Node node = folder.node(name);
-                nodes.put(
-                        name,
-                        new Node(
-                                new Daemon(node).scannerPid(),
-                                node.state(),
-                                node.output(),
-                                null,
-                                crew.metrics(wiring, name)));
+                RunFolder.Node worker = folder.node(name);
+                nodes.put(name, Node.in(worker, new Daemon(worker).scannerPid(), null, crew.metrics(wiring, name)));
             }
         }
         List<URI> api = layout.coordinators().stream().map(wiring::api).toList();
