@@ -54,6 +54,15 @@ public enum BinaryOp {
         };
     }
 
+    /** Whether the last bit of an argument can move the result by far more. */
+    public boolean jumps() {
+        return switch (this) {
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, POWER, MIN, MAX -> false;
+            case MODULO, INTEGER_DIVIDE -> true;
+            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, EQUAL, NOT_EQUAL, AND, OR, XOR -> true;
+        };
+    }
+
     /** Whether every result is 0 or 1. */
     public boolean isLogical() {
         return switch (this) {

@@ -52,6 +52,17 @@ public enum UnaryOp {
         };
     }
 
+    /**
+     * Whether the last bit of an argument can move the result by far more. A root is continuous, but at zero it makes
+     * eight digits of an error in the sixteenth.
+     */
+    public boolean jumps() {
+        return switch (this) {
+            case NOT, SIGN, ROUND, FLOOR, CEIL, SQRT, IS_NAN, IS_INFINITE -> true;
+            case NEGATE, ABS, EXP, LOG, SIGMOID, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH, TANH -> false;
+        };
+    }
+
     /** Whether every result is 0 or 1. */
     public boolean isLogical() {
         return this == NOT || this == IS_NAN || this == IS_INFINITE;

@@ -42,16 +42,10 @@ public final class Ties {
                 : Reach.NO_SCORE;
     }
 
-    /** A root is continuous, but at zero it makes eight digits of an error in the sixteenth. */
     static boolean jumps(RowOp op) {
         return switch (op) {
-            case RowOp.Unary(UnaryOp function) ->
-                switch (function) {
-                    case NOT, SIGN, ROUND, FLOOR, CEIL, SQRT, IS_NAN, IS_INFINITE -> true;
-                    default -> false;
-                };
-            case RowOp.Binary(BinaryOp function) ->
-                function.isLogical() || function == BinaryOp.MODULO || function == BinaryOp.INTEGER_DIVIDE;
+            case RowOp.Unary(UnaryOp function) -> function.jumps();
+            case RowOp.Binary(BinaryOp function) -> function.jumps();
             case RowOp.Fold(RowFold function) -> function == RowFold.INDEX_OF_MIN || function == RowFold.INDEX_OF_MAX;
             default -> false;
         };
