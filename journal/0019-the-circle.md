@@ -25,3 +25,5 @@ The machine was too busy for the waits to tell the two apart.
 **Open.** On small data a lap is much shorter than a round trip, few riders meet, and passes exceed three times the
 iterations. Holding the circle back would cut the passes and lengthen every wait. A site cannot tell by itself how much
 slack it has. The coordinator could tell it the slowest site's time.
+
+**Since.** Convoys (`0054`) made the riders meet, and weighed the sessions.

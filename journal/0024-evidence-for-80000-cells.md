@@ -33,7 +33,7 @@ sparser column with it. A withheld column takes its block: the run of adjacent c
 row. Otherwise the blank would be the margin less its neighbours. A failed pair of dense columns goes alone. For a shifted
 view, whatever the table of the unshifted columns withholds is withheld too.
 
-**A miss in the first version.** It judged only the raw terms. Two columns that are one in 98% of the rows get pivots of
+**A miss in the first version** (`5593991`). It judged only the raw terms. Two columns that are one in 98% of the rows get pivots of
 one, so the cell that left counted the few rows in which both are zero. Cells with a pivot are now audited both ways. The
 figures above were taken before that change, on data that has no pivots.
 

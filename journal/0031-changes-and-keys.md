@@ -25,3 +25,5 @@ with a partner's, and cannot test a guess. Both are aggregates: a dataset below 
 only its row count. The mean is exact, so two versions whose keys differ by one, and which differ in 49 other
 rows, give that key away to the coordinator. And it is a double: keys beyond 2^53 in ranges narrower than its
 precision may put two lenders in the wrong order.
+
+**Since.** A dataset below the threshold no longer announces even its row count (`0101`).

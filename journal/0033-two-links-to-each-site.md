@@ -28,3 +28,5 @@ for other cohorts' tables, at most the 1.5 s above in the burst.
 **Backlog.** A small lender can build tables faster than its share of the link carries them. A link that overflows
 closes, and every job on it tries again. So with 96 MiB waiting, a site answers "busy" in place of a table, and only
 that job backs off. This was found by reading the code. No run has reached it.
+
+**Since.** The backlog draws on the one account of `0108`.

@@ -42,4 +42,4 @@ code, which is the part of warming up that a burst pays for. Its effect on a bur
 processes in one session and one in another got 2.5 s each of 5. It should favour small lenders over the largest, for
 which jobs wait. A process group in place of a session would undo it. The burst has not been timed both ways.
 
-**Since.** `0090` compared flags in the burst, and added some.
+**Since.** `0090` compared flags in the burst, and added some. `0054` weighed the sessions, and raised the threads to twice the cores.

@@ -24,3 +24,6 @@ Two clusters that choose within the same second can still collide; the later `up
 **Source files.** A site rebuilds a lost disk from its source files. `cluster up` keeps a hard link to each, which costs
 nothing and survives the deletion of `DATA`. `cluster publish` makes copies, since a caller is likely to write its next
 version over the same files, and that would change a hard link too.
+
+**Since.** `cluster up` tries other ports after a collision (`0068`), and keeps clear of the range that this kernel gives to outgoing
+connections, wherever that lies.

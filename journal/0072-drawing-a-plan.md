@@ -28,6 +28,6 @@ Newton fit estimated at 59 round trips took 10.
 **Safety.** Scripts, arguments and `stop` messages are text that anyone may have written. One module makes every element,
 and only from text. The content security policy allows no trusted types, so a later `innerHTML` would throw.
 
-**Memory in use** is new in the heartbeat. The first version sent bytes, and the screenshot showed figures from 5.1 to
+**Memory in use** is new in the heartbeat. The first version (`0dce445`) sent bytes, and the screenshot showed figures from 5.1 to
 28.6 KiB that followed the lenders' sizes. A figure that fine could count the rows of a cohort that the gate had refused,
 so it is now rounded down to whole percent of the budget.

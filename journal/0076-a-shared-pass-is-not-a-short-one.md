@@ -18,3 +18,5 @@ No job did this in the two bursts at 2.1 million rows whose round trips we count
 **State.** When this was measured, the planner was left as it was. The same term decides the mix in which no cohort is
 shared, where X'X is more arithmetic than the loop, so a change needs both to be measured. `docs/scale.md` reports the
 waits as they were.
+
+**Since.** `d0125c8` charges a shared pass for its wait (`0051`).

@@ -52,7 +52,7 @@ Every modified or deleted test file was read by someone who changed none of them
 | `TableTest` no longer asks a tiny table to hide its keys | **Stricter.** `GatewayTest` shows that such a table is not announced at all, at one row under the threshold and not at it |
 | `UpCommandTest` no longer expects `--workers` to refuse; the two `WarmUpTest`s | **Right.** Workers exist. The coordinator's test moved, and runs whole jobs. The site's runs every plan, shortened |
 | `verification.plans` has other pairs | **Another workload**, chosen by the planner's author so that each alternative can win. Its figures cannot be compared with those of `0055` |
-| The edges of arithmetic leave out two known gaps | **As strict.** Both scripts are new, and are strict expected failures. They are two wrong answers that the engine still returns (`0131`) |
+| The edges of arithmetic leave out two known gaps | **As strict.** Both scripts are new, and are strict expected failures. They are two wrong answers that the engine returned until `899e631` (`0131`) |
 
 ## Replays on workers, and two new sizes (`17e46b9`)
 

@@ -26,7 +26,7 @@ Both warm-ups touch no real row, and stand still while there are real jobs. Noth
 | `svd` of a symmetric matrix goes by its eigenvectors | 146 ms against 77 (`0012`) |
 | Checks of whole tables rest under endless demand (`DutyCycle`) | 7 to 10 of the lenders' 115 s, and 5 after |
 
-**Measured.** `e140a4b` and `2f47f5c` in turn, in that model, with 40 iterations, after the cluster had gone quiet. Every answer
+**Measured.** `e140a4b` and a commit shortly before `bf4bf2a`, whose own hash a rebase has lost, in turn, in that model, with 40 iterations, after the cluster had gone quiet. Every answer
 was checked. The second commit also has the scan's new inner loop and all other changes between the two, so the lenders' CPU and
 the p99 are not this entry's alone. The rest of the machine was heavily loaded.
 

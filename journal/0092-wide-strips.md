@@ -1,6 +1,6 @@
 # Wide strips, and a block for sixteen registers
 
-**Problem.** In the burst, packing rows for X'X cost half as much as multiplying them. A panel was cut into strips one vector wide,
+**Problem.** In the burst, packing rows for X'X cost half as much as multiplying them. Until `c76faca` a panel was cut into strips one vector wide,
 so each row was written to 51 places, or 102 with AVX2. With 18 cohorts taking turns, none of those was in the cache.
 
 **Measured.** One thread, 18 tables of 401 columns taking turns tile by tile, nanoseconds a row, the middle of three runs.

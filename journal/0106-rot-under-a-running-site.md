@@ -32,7 +32,7 @@ step's reads (`Verifier`).
   rebuild it tells each that it is spoiled, and the job starts a new attempt.
 - A table over 8 GiB is likely to come off the disk in each pass, where a check afterwards would be a pass of its own and
   would see other bytes. Its blocks are checked each time that they are fetched, and again when the scan is done with
-  them. At first they were checked only before, which on a worker gave wrong answers (`0133`). That path has not been timed.
+  them. Until `eba503d` they were checked only before, which on a worker gave wrong answers (`0133`). That path has not been timed.
 - A spilled page of a kept value has a checksum too. One that fails is missing, and is recomputed (`0020`).
 
 **A wrong guess.** A burst was expected to need a handful of checks. Its tables are finished one after another, and a

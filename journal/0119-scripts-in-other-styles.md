@@ -29,7 +29,7 @@ which passes. We did not: it would hide from the gate a filter that the script d
 SystemDS's `glm`, `multiLogReg` and `naiveBayes` each ask for the greatest or least value of some row, which rule 6 forbids. Its
 `kmeans`, `gnmf`, `cvlm` and `auc` address or sort rows.
 
-`solve(X, y)` on the rows was built too, from X'X and X'y, and taken out again. One of the hostile scripts expects it to be refused,
+`solve(X, y)` on the rows was built too (`7e5549d`), from X'X and X'y, and taken out again. One of the hostile scripts expects it to be refused,
 and the script can ask for the same two aggregates itself. On central values `solve` does find the least squares.
 
 **Against SystemDS.** The pooled run shares our interpreter, so the 75 also ran in SystemDS 3.3.0. It rejected or crashed on some, mostly

@@ -2,7 +2,7 @@
 
 Each entry is one decision: the problem, what was tried, the numbers, and what went wrong. Start with the first six, which
 were written before the code. An entry tells how things stood then, and [`docs/`](../docs) how they stand now. The numbers
-have gaps. A commit that an entry names is on `main`, so `git show` finds a design that lost.
+have gaps. A commit that an entry names is on `main`, so `git show` finds [a design that lost](0177-designs-that-lost.md).
 
 ## What Larkspur is for
 
@@ -148,3 +148,4 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds a desi
 - [0123](0123-a-page-that-follows-the-leader.md) A page that follows the leader
 - [0124](0124-a-newcomers-reading.md) A newcomer's trial, and a newcomer's reading
 - [0125](0125-lanes-for-the-tests.md) Lanes for the tests
+- [0177](0177-designs-that-lost.md) Designs that lost, and where to find them
