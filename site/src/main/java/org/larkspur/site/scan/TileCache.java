@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
+import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.Table;
 
 /** One thread's panels for the stretch of rows that it is on. A row is copied in when a cohort first needs it. */
@@ -30,6 +31,7 @@ final class TileCache implements AutoCloseable {
     private static final class Slot {
         final RowPanel panel = new RowPanel(Tile.ROWS);
         final long[] loaded = new long[Tile.WORDS];
+        final BlockBuffer buffer = new BlockBuffer();
         Table table;
         MemorySegment cells;
         PanelLayout layout;
@@ -55,7 +57,9 @@ final class TileCache implements AutoCloseable {
     /** Lets the tables check the block that has just been read. That reads it again, and so may fail as a read can. */
     void confirmBlock() {
         for (Slot slot : slots.subList(0, inUse)) {
-            slot.table.doneWith(block);
+            if (!slot.buffer.holds(slot.cells)) {
+                slot.table.doneWith(block);
+            }
         }
     }
 
@@ -132,6 +136,7 @@ final class TileCache implements AutoCloseable {
     @Override
     public void close() {
         slots.forEach(slot -> slot.panel.close());
+        slots.forEach(slot -> slot.buffer.close());
         scratch.close();
     }
 
@@ -162,7 +167,7 @@ final class TileCache implements AutoCloseable {
             slots.add(new Slot());
         }
         Slot slot = slots.get(inUse);
-        slot.cells = table.block(block);
+        slot.cells = table.read(block, slot.buffer);
         slot.table = table;
         slot.firstCol = table.cols();
         slot.endCol = 0;

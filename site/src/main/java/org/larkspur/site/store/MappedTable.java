@@ -28,6 +28,11 @@ final class MappedTable implements StoredTable {
     }
 
     @Override
+    public MemorySegment read(int index, BlockBuffer buffer) {
+        return file.read(index, buffer);
+    }
+
+    @Override
     public void doneWith(int block) {
         file.checkIfRead(block);
     }

@@ -15,7 +15,12 @@ public interface Table {
      */
     MemorySegment block(int index);
 
-    /** A reader has finished with a block, and has told nobody yet what it found. The block may have rotted meanwhile. */
+    /** A block for a scan, which goes on to the next. It is either in place, or a checked copy in that buffer. */
+    default MemorySegment read(int index, BlockBuffer buffer) {
+        return block(index);
+    }
+
+    /** A reader has finished with a block in place, and has told nobody yet what it found. It may have rotted meanwhile. */
     default void doneWith(int block) {}
 
     /** Computed at import, for the site's own use: they never leave it. */

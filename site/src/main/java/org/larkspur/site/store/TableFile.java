@@ -23,6 +23,8 @@ final class TableFile implements AutoCloseable {
     private final Arena arena;
     private final MemorySegment bytes;
     private final Footer footer;
+    private final Residence residence;
+    private final DirectReader disk;
     private int nextToScrub;
     private volatile boolean rotten;
 
@@ -32,6 +34,8 @@ final class TableFile implements AutoCloseable {
         this.arena = arena;
         this.bytes = bytes;
         this.footer = footer;
+        this.residence = Residence.of(bytes.byteSize());
+        this.disk = new DirectReader(path, bytes.asSlice(0, footer.rows() * footer.rowBytes()), footer.rowBytes());
     }
 
     /** Empty if the file is missing or its footer is damaged. The blocks are not checked yet. */
@@ -71,6 +75,16 @@ final class TableFile implements AutoCloseable {
         return cells(index);
     }
 
+    /** As {@link #block}, for a scan. */
+    MemorySegment read(int index, BlockBuffer buffer) {
+        if (residence.includes(index)) {
+            return block(index);
+        }
+        MemorySegment copy = disk.read(index, buffer);
+        check(copy, index);
+        return copy;
+    }
+
     /** Before a read, and after it too: a page may be dropped and come off the disk again while the block is in use. */
     void checkIfRead(int index) {
         if (checksEachRead()) {
@@ -89,7 +103,11 @@ final class TableFile implements AutoCloseable {
     }
 
     private void check(int index) {
-        if (Footer.checksum(cells(index).asByteBuffer()) != footer.checksums()[index]) {
+        check(cells(index), index);
+    }
+
+    private void check(MemorySegment cells, int index) {
+        if (Footer.checksum(cells.asByteBuffer()) != footer.checksums()[index]) {
             rotten = true;
         }
     }
@@ -118,6 +136,7 @@ final class TableFile implements AutoCloseable {
 
     @Override
     public void close() {
+        disk.close();
         arena.close();
     }
 }

@@ -1,0 +1,57 @@
+package org.larkspur.site.store;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/** One reader's room for a private copy of a block. It takes no memory until a table needs it. */
+public final class BlockBuffer implements AutoCloseable {
+    /** A read that passes the page cache by must start and end at a page's edge. */
+    static final int PAGE = 4096;
+
+    private Arena arena;
+    private MemorySegment room = MemorySegment.NULL;
+
+    /** Whether these cells are the copy, which cannot rot with the disk. */
+    public boolean holds(MemorySegment cells) {
+        return cells.address() == room.address();
+    }
+
+    /** The copy lasts until the next is made. */
+    public MemorySegment copyOf(MemorySegment cells) {
+        pagesFor(cells.byteSize()).copyFrom(cells);
+        return first(cells.byteSize());
+    }
+
+    MemorySegment first(long bytes) {
+        return room.asSlice(0, bytes).asReadOnly();
+    }
+
+    MemorySegment pagesFor(long bytes) {
+        long whole = Math.ceilDiv(bytes, PAGE) * PAGE;
+        if (room.byteSize() < whole) {
+            close();
+            arena = Arena.ofShared();
+            room = arena.allocate(whole, PAGE);
+        }
+        return room.asSlice(0, whole);
+    }
+
+    /** Each takes the other's memory, with what is in it. */
+    void swap(BlockBuffer other) {
+        Arena ownArena = arena;
+        MemorySegment ownRoom = room;
+        arena = other.arena;
+        room = other.room;
+        other.arena = ownArena;
+        other.room = ownRoom;
+    }
+
+    @Override
+    public void close() {
+        if (arena != null) {
+            arena.close();
+            arena = null;
+            room = MemorySegment.NULL;
+        }
+    }
+}

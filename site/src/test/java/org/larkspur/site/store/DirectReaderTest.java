@@ -1,0 +1,85 @@
+package org.larkspur.site.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectReaderTest {
+    private static final int ROW_BYTES = 3 * Double.BYTES;
+    private static final int BLOCK_BYTES = Table.BLOCK_ROWS * ROW_BYTES;
+    private static final int BLOCKS = 61;
+
+    /** The last block ends inside a page. */
+    private final byte[] cells = new byte[BLOCKS * BLOCK_BYTES - 1000 * ROW_BYTES];
+
+    private Path file;
+    private DirectReader reader;
+
+    @BeforeEach
+    void write(@TempDir Path folder) throws IOException {
+        new Random(1).nextBytes(cells);
+        file = Files.write(folder.resolve("table"), cells);
+        reader = new DirectReader(file, MemorySegment.ofArray(cells), ROW_BYTES);
+    }
+
+    @AfterEach
+    void close() {
+        reader.close();
+    }
+
+    @Test
+    void circlesThatStartAnywhereEachGetTheirOwnBlocks() {
+        IntStream.range(0, 5).parallel().forEach(circle -> goRound(13 * circle));
+    }
+
+    @Test
+    void aCopyOutlastsOtherReadersAndTheFile() throws IOException {
+        try (BlockBuffer buffer = new BlockBuffer()) {
+            reader.read(0, buffer);
+            MemorySegment readAhead = reader.read(Residence.PERIOD, buffer);
+            goRound(0);
+            Files.write(file, new byte[cells.length]);
+            assertThat(buffer.holds(readAhead)).isTrue();
+            assertThat(readAhead.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(expected(Residence.PERIOD));
+        }
+    }
+
+    @Test
+    void theMappingServesWhereTheFileCannotBeRead() throws IOException {
+        Files.delete(file);
+        goRound(0);
+    }
+
+    @Test
+    void theCacheIsLeftNoMoreThanItCanKeep() {
+        assertThat(Residence.of(1000, 1000)).isEqualTo(Residence.ALL);
+        assertThat(Residence.of(25_000, 1000)).isEqualTo(Residence.NONE);
+        assertThat(IntStream.range(0, 800).filter(Residence.of(2100, 1000)::includes))
+                .hasSize(300);
+    }
+
+    private void goRound(int first) {
+        try (BlockBuffer buffer = new BlockBuffer()) {
+            for (int turn = 0; turn < 2 * BLOCKS; turn++) {
+                int block = (first + turn) % BLOCKS;
+                assertThat(reader.read(block, buffer).toArray(ValueLayout.JAVA_BYTE))
+                        .isEqualTo(expected(block));
+            }
+        }
+    }
+
+    private byte[] expected(int block) {
+        return Arrays.copyOfRange(cells, block * BLOCK_BYTES, Math.min(cells.length, (block + 1) * BLOCK_BYTES));
+    }
+}
