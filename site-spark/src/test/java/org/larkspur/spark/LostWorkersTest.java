@@ -41,6 +41,10 @@ import org.slf4j.LoggerFactory;
 class LostWorkersTest {
     private static final long TABLE_BYTES = (long) Loans.ROWS * Loans.COLS * Double.BYTES;
     private static final long BLOCK_BYTES = (long) Table.BLOCK_ROWS * Loans.COLS * Double.BYTES;
+
+    /** Every block twice. Two of the six may fall in either of two shards, and so are held a third time. */
+    private static final long HELD_BYTES = 2 * TABLE_BYTES + 2 * BLOCK_BYTES;
+
     private static final Fragment SUMS = new Fragment.Sums(ALL, Loans.ordinary());
     private static final RowExpr SCORE =
             column(1).zip(BinaryOp.MULTIPLY, column(2)).map(UnaryOp.SIGMOID);
@@ -59,12 +63,12 @@ class LostWorkersTest {
 
     @Test
     void eachBlockIsHeldTwiceSoALostWorkerMovesNone() throws IOException {
-        assertThat(workforce().fetchedBytes()).isEqualTo(2 * TABLE_BYTES);
+        assertThat(workforce().fetchedBytes()).isEqualTo(HELD_BYTES);
         yard.kill(1);
         yard.agreed(SUMS);
         yard.pass(Duration.ofSeconds(5));
         yard.agreed(SUMS);
-        assertThat(workforce()).isEqualTo(new Workforce(2, 2, 0, 2 * TABLE_BYTES));
+        assertThat(workforce()).isEqualTo(new Workforce(2, 2, 0, HELD_BYTES));
     }
 
     @Test
@@ -73,7 +77,7 @@ class LostWorkersTest {
         yard.kill(1);
         yard.pass(Duration.ofSeconds(5));
         yard.agreed(SUMS);
-        assertThat(workforce()).isEqualTo(new Workforce(1, 1, 0, 2 * TABLE_BYTES + 2 * BLOCK_BYTES));
+        assertThat(workforce()).isEqualTo(new Workforce(1, 1, 0, HELD_BYTES + 2 * BLOCK_BYTES));
         yard.kill(2);
         yard.agreed(SUMS);
         yard.agreed(new Fragment.Moments(ALL, Loans.ordinary(), Loans.ordinary(), RowExpr.ONE));
@@ -105,7 +109,7 @@ class LostWorkersTest {
         yard.kill(0);
         spoilFirstBlockAt(0);
         yard.start(0);
-        assertThat(workforce().fetchedBytes()).isEqualTo(2 * TABLE_BYTES + BLOCK_BYTES);
+        assertThat(workforce().fetchedBytes()).isEqualTo(HELD_BYTES + BLOCK_BYTES);
         yard.agreed(SUMS);
     }
 
@@ -114,7 +118,7 @@ class LostWorkersTest {
         yard.agreed(SUMS);
         spoilFirstBlockAt(0);
         yard.agreed(SUMS);
-        assertThat(workforce().fetchedBytes()).isEqualTo(2 * TABLE_BYTES + BLOCK_BYTES);
+        assertThat(workforce().fetchedBytes()).isEqualTo(HELD_BYTES + BLOCK_BYTES);
     }
 
     @Test
@@ -181,6 +185,35 @@ class LostWorkersTest {
         yard.pass(Duration.ofSeconds(1));
         yard.agreed(SUMS);
         assertThat(workforce().lapsAtWorkers()).isOne();
+    }
+
+    @Test
+    void aWorkerWhoseWarmUpIsKeptWaitingByRealLapsIsReady() throws IOException {
+        for (int worker = 0; worker < 3; worker++) {
+            yard.warmUpForever(worker);
+        }
+        yard.pass(Duration.ZERO);
+        assertThat(workforce().ready()).isZero();
+        yard.agreed(SUMS);
+        yard.pass(Duration.ZERO);
+        assertThat(workforce().ready()).isEqualTo(3);
+    }
+
+    @Test
+    void aSlowWorkerIsGivenFewerRowsWhichMovesNoBlockAndLosesNoKeptValue() throws IOException {
+        Answer whole = keep(SCORE);
+        yard.slowShard = 1;
+        for (int second = 0; second < 10; second++) {
+            Fragment count = new Fragment.Sums(ALL, RowExpr.ONE);
+            assertThat(yard.start(yard.divided, "another", count).join())
+                    .isEqualTo(new Cells(Matrix.scalar(Loans.ROWS)));
+            yard.pass(Duration.ofSeconds(1));
+        }
+        assertThat(yard.rowsInSlowShard).isLessThan(2 * Table.BLOCK_ROWS);
+        Yard.assertSame(recall(SCORE), whole);
+        assertThat(yard.rowsInSlowShard).isEqualTo(2 * Table.BLOCK_ROWS);
+        assertThat(workforce().fetchedBytes()).isEqualTo(HELD_BYTES);
+        assertThat(workforce().lapsInGateway()).isZero();
     }
 
     private void loseEveryWorker() throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +30,6 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.executor.Evaluator;
-import org.larkspur.site.memory.Shard;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
@@ -37,6 +37,8 @@ import org.larkspur.site.store.StoreSettings;
 import org.larkspur.spark.gateway.Cluster;
 import org.larkspur.spark.gateway.DividedScan;
 import org.larkspur.spark.wire.Desk;
+import org.larkspur.spark.wire.Outcome;
+import org.larkspur.spark.wire.Parcels;
 import org.larkspur.spark.wire.Post;
 import org.larkspur.spark.worker.Station;
 
@@ -55,6 +57,12 @@ final class Yard implements Cluster {
     /** Whether each task also runs at its second seat, as a speculative copy that finishes too. */
     volatile boolean speculating;
 
+    /** Laps are said to take a second, and twenty on this shard. */
+    volatile int slowShard = -1;
+
+    /** In the last lap. */
+    volatile long rowsInSlowShard;
+
     /** Completed once a job has been given to a paused worker. */
     final CompletableFuture<Void> stalled = new CompletableFuture<>();
 
@@ -62,6 +70,7 @@ final class Yard implements Cluster {
     private final AtomicLong nanos = new AtomicLong();
     private final Map<String, Station> stations = new ConcurrentHashMap<>();
     private final Set<String> paused = ConcurrentHashMap.newKeySet();
+    private final CompletableFuture<Void> demolished = new CompletableFuture<>();
     private Desk desk;
     private int executors;
 
@@ -103,6 +112,10 @@ final class Yard implements Cluster {
         Post post = new Post(name(worker), String.valueOf(executors++), name(worker));
         stations.put(name(worker), new Station(post, root.resolve(name(worker)), 2, MEMORY, desk));
         pass(Duration.ZERO);
+    }
+
+    void warmUpForever(int worker) {
+        stations.get(name(worker)).warmUp(_ -> demolished.join());
     }
 
     void kill(int worker) {
@@ -190,12 +203,28 @@ final class Yard implements Cluster {
         }
         return CompletableFuture.supplyAsync(
                 () -> IntStream.range(0, seats.size())
-                        .mapToObj(i -> run(batch, new Shard(i, seats.size()), seats.get(i)))
+                        .mapToObj(i -> retimed(run(batch, i, seats.get(i))))
                         .toList(),
                 Thread::startVirtualThread);
     }
 
-    private byte[] run(byte[] batch, Shard shard, Seat seat) {
+    private byte[] retimed(byte[] parcel) {
+        Outcome.Report report = Parcels.unpackTight(parcel, Outcome.Report.class);
+        List<Outcome> outcomes = new ArrayList<>(report.outcomes());
+        boolean slow = report.shard() == slowShard;
+        long lap = Duration.ofSeconds(slow ? 20 : 1).toNanos();
+        for (int i = 0; i < outcomes.size(); i++) {
+            if (outcomes.get(i) instanceof Outcome.Found found) {
+                outcomes.set(i, new Outcome.Found(found.census(), found.findings(), lap));
+                if (slow) {
+                    rowsInSlowShard = found.census().rows();
+                }
+            }
+        }
+        return Parcels.packTight(new Outcome.Report(report.shard(), outcomes));
+    }
+
+    private byte[] run(byte[] batch, int shard, Seat seat) {
         Optional<byte[]> first = run(batch, shard, seat.first());
         if (first.isPresent() && !speculating) {
             return first.get();
@@ -206,7 +235,7 @@ final class Yard implements Cluster {
                 .orElseThrow();
     }
 
-    private Optional<byte[]> run(byte[] batch, Shard shard, Post post) {
+    private Optional<byte[]> run(byte[] batch, int shard, Post post) {
         try {
             Station station = stations.get(post.worker());
             return station == null ? Optional.empty() : Optional.of(station.scan(shard, batch, () -> false));
@@ -222,6 +251,7 @@ final class Yard implements Cluster {
     }
 
     void demolish() {
+        demolished.complete(null);
         divided.close();
         embedded.close();
         store.close();

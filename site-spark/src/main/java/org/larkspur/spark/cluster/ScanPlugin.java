@@ -10,6 +10,7 @@ import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.api.plugin.SparkPlugin;
 import org.larkspur.site.WorkersConfig;
+import org.larkspur.site.warmup.WarmUp;
 import org.larkspur.spark.wire.Desk;
 import org.larkspur.spark.wire.Post;
 import org.larkspur.spark.worker.Station;
@@ -64,7 +65,8 @@ public final class ScanPlugin implements SparkPlugin {
                 config.workerThreads(),
                 config.workerMemoryBytes(),
                 call -> ask(context, call));
-        station.keepInTouch(config.scratchDir().resolve("warm-up-" + worker.name()));
+        station.warmUp(busy -> WarmUp.run(config.scratchDir().resolve("warm-up-" + worker.name()), busy));
+        station.keepInTouch();
         return station;
     }
 

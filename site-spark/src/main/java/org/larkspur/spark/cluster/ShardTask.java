@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
-import org.larkspur.site.memory.Shard;
 import org.larkspur.spark.gateway.Cluster;
 import org.larkspur.spark.wire.Post;
 import org.larkspur.spark.worker.Station;
@@ -44,7 +43,7 @@ final class ShardTask extends AbstractFunction1<Iterator<byte[]>, byte[]> implem
             throw new IllegalStateException("another worker holds this shard");
         }
         try {
-            return station.scan(new Shard(task.partitionId(), meantFor.size()), batch.next(), task::isInterrupted);
+            return station.scan(task.partitionId(), batch.next(), task::isInterrupted);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -5,14 +5,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.kernels.gram.Panel;
-import org.larkspur.site.memory.Shard;
 import org.larkspur.site.scan.Divisible;
 import org.larkspur.site.scan.Lap;
 import org.larkspur.site.scan.Request;
@@ -46,6 +44,7 @@ public final class DividedScan implements Scan {
     private final Scan own;
     private final Roster roster;
     private final Guests guests = new Guests();
+    private final Balance balance;
     private final Depot depot;
     private final Cluster cluster;
 
@@ -65,6 +64,7 @@ public final class DividedScan implements Scan {
             SiteStore store, Scan own, List<String> workers, Function<Desk, Cluster> cluster, LongSupplier nanos) {
         this.own = own;
         this.roster = new Roster(workers, nanos);
+        this.balance = new Balance(workers.size(), nanos, guests::keepOnlyIn);
         this.depot = new Depot(store, roster, guests);
         this.cluster = cluster.apply(depot);
     }
@@ -77,7 +77,8 @@ public final class DividedScan implements Scan {
         CompletableFuture<Lap> done = new CompletableFuture<>();
         try {
             boolean light = !divisible.brief() && rider.flopsPerRow() <= LIGHT_FLOPS_PER_ROW;
-            (light ? together : alone).add(new Passenger<>(request, cohort, divisible, done));
+            Guests.Guest guest = guests.admit(request.kept(), balance.cut());
+            (light ? together : alone).add(new Passenger<>(guest, request, cohort, divisible, done));
         } catch (RuntimeException e) {
             done.completeExceptionally(e);
         }
@@ -117,7 +118,18 @@ public final class DividedScan implements Scan {
             passenger.follow(rideInGateway(passenger.request(), passenger.cohort(), passenger.rider()));
         } else {
             lapsAtWorkers.incrementAndGet();
+            time(passenger, outcomes);
             passenger.arrive(outcomes);
+        }
+    }
+
+    private void time(Passenger<?> passenger, List<Outcome> outcomes) {
+        long[] nanos = outcomes.stream()
+                .filter(Outcome.Found.class::isInstance)
+                .mapToLong(outcome -> ((Outcome.Found) outcome).nanos())
+                .toArray();
+        if (nanos.length == outcomes.size() && !passenger.rider().brief()) {
+            balance.timed(passenger.guest().cut(), nanos);
         }
     }
 
@@ -125,7 +137,7 @@ public final class DividedScan implements Scan {
     private List<Outcome.Report> reportsOrNone(List<Passenger<?>> batch) {
         try {
             return reportsOn(batch);
-        } catch (InterruptedException | RuntimeException | OutOfMemoryError e) {
+        } catch (RuntimeException | OutOfMemoryError e) {
             LOG.error(
                     "A batch could not be sent or read: {} at {}", e.getClass().getName(), List.of(e.getStackTrace()));
             return List.of();
@@ -133,10 +145,9 @@ public final class DividedScan implements Scan {
     }
 
     /** One report for each shard, or none. */
-    private List<Outcome.Report> reportsOn(List<Passenger<?>> batch) throws InterruptedException {
+    private List<Outcome.Report> reportsOn(List<Passenger<?>> batch) {
         byte[] parcel = Parcels.packTight(new Ticket.Batch(
-                Panel.LANES,
-                batch.parallelStream().map(one -> one.ticket(guests)).toList()));
+                Panel.LANES, batch.parallelStream().map(Passenger::ticket).toList()));
         for (int jobs = 0; jobs < MOST_JOBS_PER_BATCH && isWanted(batch) && cluster.isUp(); jobs++) {
             List<Cluster.Seat> seats = roster.seats();
             Optional<List<byte[]>> results =
@@ -149,28 +160,24 @@ public final class DividedScan implements Scan {
     }
 
     private Optional<List<byte[]>> await(
-            CompletableFuture<List<byte[]>> job, List<Passenger<?>> batch, List<Cluster.Seat> seats)
-            throws InterruptedException {
-        try {
-            if (Vigil.keep(job, () -> isWanted(batch) && cluster.isUp() && !roster.lostAny(seats))) {
-                return Optional.of(job.join());
-            }
-        } catch (ExecutionException e) {
+            CompletableFuture<List<byte[]>> job, List<Passenger<?>> batch, List<Cluster.Seat> seats) {
+        if (!Vigil.keep(job, () -> isWanted(batch) && cluster.isUp() && !roster.lostAny(seats))) {
+            job.cancel(false);
+            return Optional.empty();
+        } else if (job.isCompletedExceptionally()) {
             LOG.warn(
                     "Spark gave a job up: {}",
-                    e.getCause().toString().lines().findFirst().orElse(""));
+                    job.exceptionNow().toString().lines().findFirst().orElse(""));
+            return Optional.empty();
         }
-        job.cancel(false);
-        return Optional.empty();
+        return Optional.of(job.join());
     }
 
     private List<Outcome.Report> read(List<byte[]> results) {
         List<Outcome.Report> reports = results.parallelStream()
                 .map(bytes -> Parcels.unpackTight(bytes, Outcome.Report.class))
                 .toList();
-        List<Shard> expected = IntStream.range(0, roster.shards())
-                .mapToObj(index -> new Shard(index, roster.shards()))
-                .toList();
+        List<Integer> expected = IntStream.range(0, roster.shards()).boxed().toList();
         if (!reports.stream().map(Outcome.Report::shard).toList().equals(expected)) {
             throw new IllegalStateException("the reports are not one for each shard");
         }

@@ -5,21 +5,38 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.larkspur.site.memory.KeptValues;
+import org.larkspur.spark.wire.Cut;
 
-/** Numbers the attempts that have ridden at the workers, so that those can be told when to free what they keep. */
+/** The attempts that have ridden at the workers: where their kept values lie, and when those can be freed. */
 final class Guests {
-    private final Map<KeptValues, Long> numbers = new IdentityHashMap<>();
+    /** @param steps that had ended when it was given that cut */
+    record Guest(long number, Cut cut, long steps) {}
+
+    private final Map<KeptValues, Guest> guests = new IdentityHashMap<>();
     private long issued;
 
-    synchronized long numberOf(KeptValues attempt) {
-        return numbers.computeIfAbsent(attempt, _ -> ++issued);
+    /** A kept value lies in the shards that wrote it. So an attempt takes a new cut only between steps, and with none. */
+    synchronized Guest admit(KeptValues attempt, Cut latest) {
+        KeptValues.Inventory held = attempt.inventory();
+        Guest known = guests.get(attempt);
+        if (known == null || (held.values().isEmpty() && held.steps() > known.steps())) {
+            guests.put(attempt, new Guest(known == null ? ++issued : known.number(), latest, held.steps()));
+        }
+        return guests.get(attempt);
+    }
+
+    /** Whether every kept value lies in the shards of that cut. */
+    synchronized boolean keepOnlyIn(Cut cut) {
+        return guests.entrySet().stream()
+                .allMatch(guest -> guest.getValue().cut().equals(cut)
+                        || guest.getKey().inventory().values().isEmpty());
     }
 
     /** A worker asks about those that it holds, so an answer cannot overtake a ticket. */
     synchronized Set<Long> departedAmong(Set<Long> asked) {
-        numbers.keySet().removeIf(KeptValues::closed);
+        guests.keySet().removeIf(KeptValues::closed);
         Set<Long> departed = new HashSet<>(asked);
-        numbers.values().forEach(departed::remove);
+        guests.values().forEach(guest -> departed.remove(guest.number()));
         return departed;
     }
 }

@@ -16,10 +16,12 @@ import org.larkspur.spark.wire.Parcels;
 import org.larkspur.spark.wire.Ticket;
 
 /** A rider that waits in the gateway while its deputies go round. */
-record Passenger<F>(Request request, Cohort cohort, Divisible<F> rider, CompletableFuture<Lap> done) {
-    Ticket ticket(Guests guests) {
+record Passenger<F>(
+        Guests.Guest guest, Request request, Cohort cohort, Divisible<F> rider, CompletableFuture<Lap> done) {
+    Ticket ticket() {
         return new Ticket(
-                guests.numberOf(request.kept()),
+                guest.number(),
+                guest.cut(),
                 request.attempt(),
                 request.analyst(),
                 request.snapshot().version(),

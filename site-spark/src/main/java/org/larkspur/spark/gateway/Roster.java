@@ -17,6 +17,7 @@ import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.memory.Shard;
 import org.larkspur.site.scan.ScanGauges;
 import org.larkspur.spark.wire.Call;
+import org.larkspur.spark.wire.Cut;
 import org.larkspur.spark.wire.Post;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +85,7 @@ final class Roster {
         }
         return Stream.of(index, Math.floorMod(index - 1, shards()))
                 .distinct()
-                .map(shard -> new Shard(shard, shards()))
+                .map(shard -> Cut.reach(shard, shards()))
                 .toList();
     }
 

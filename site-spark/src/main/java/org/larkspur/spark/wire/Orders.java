@@ -8,7 +8,7 @@ import org.larkspur.site.memory.Shard;
 /**
  * What a worker is to hold.
  *
- * @param shards of the current version: its own, and the one for which it stands by
+ * @param shards of the current version: the reach of its own, and of the one for which it stands by
  * @param digests the tables of all the versions that jobs may still read
  * @param departed those of its guests whose attempts are over
  */

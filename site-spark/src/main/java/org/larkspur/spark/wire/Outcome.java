@@ -2,12 +2,12 @@ package org.larkspur.spark.wire;
 
 import java.util.List;
 import org.larkspur.site.gate.Verdict;
-import org.larkspur.site.memory.Shard;
 import org.larkspur.site.scan.Census;
 
 /** How one ticket's lap ended on one shard. */
 public sealed interface Outcome {
-    record Found(Census census, Object findings) implements Outcome {}
+    /** @param nanos how long the lap took there */
+    record Found(Census census, Object findings, long nanos) implements Outcome {}
 
     /** The lap was too large, or recalled a value that this worker does not hold. */
     record Stopped(Verdict verdict) implements Outcome {}
@@ -16,5 +16,5 @@ public sealed interface Outcome {
     record Unfinished() implements Outcome {}
 
     /** One for each ticket of a batch, in order. */
-    record Report(Shard shard, List<Outcome> outcomes) {}
+    record Report(int shard, List<Outcome> outcomes) {}
 }

@@ -17,6 +17,7 @@ import org.larkspur.site.scan.Divisible;
  */
 public record Ticket(
         long guest,
+        Cut cut,
         AttemptId attempt,
         AnalystId analyst,
         DataVersion version,

@@ -12,9 +12,9 @@ public final class Vigil {
 
     private Vigil() {}
 
-    /** Returns whether the work was done while it was still wanted. */
-    public static boolean keep(Future<?> work, BooleanSupplier wanted) throws InterruptedException, ExecutionException {
-        while (wanted.getAsBoolean()) {
+    /** Returns whether the work ended, well or badly, while it was still wanted. An interrupted thread wants nothing. */
+    public static boolean keep(Future<?> work, BooleanSupplier wanted) {
+        while (wanted.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
             if (endsSoon(work)) {
                 return true;
             }
@@ -22,10 +22,15 @@ public final class Vigil {
         return false;
     }
 
-    private static boolean endsSoon(Future<?> work) throws InterruptedException, ExecutionException {
+    private static boolean endsSoon(Future<?> work) {
         try {
             work.get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
             return true;
+        } catch (ExecutionException failed) {
+            return true;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
         } catch (TimeoutException notYet) {
             return false;
         }

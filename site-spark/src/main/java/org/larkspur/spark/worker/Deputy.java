@@ -1,9 +1,11 @@
 package org.larkspur.spark.worker;
 
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.KeptValues;
@@ -27,7 +29,11 @@ final class Deputy {
     private final Cohort cohort;
     private final CompletableFuture<Divisible<?>> rider = new CompletableFuture<>();
 
-    Deputy(Ticket ticket, Shard shard, Snapshot snapshot, KeptValues kept) {
+    Deputy(Ticket ticket, Shard shard, List<TableCopy> tables, KeptValues kept) {
+        Snapshot snapshot = new Snapshot(
+                ticket.version(),
+                tables.stream()
+                        .collect(Collectors.toMap(table -> table.holding().dataset(), table -> table)));
         kept.follow(ticket.kept());
         request = new Request(
                 ticket.attempt(),
@@ -49,9 +55,10 @@ final class Deputy {
 
     /** Fails only if a block could not be had. */
     CompletableFuture<Outcome> ride(Scan scan) {
+        long start = System.nanoTime();
         return rider.thenCompose(made -> scan.ride(request, cohort, made).<Outcome>thenApply(lap -> {
                     request.drafts().handOver(!made.satisfied());
-                    return new Outcome.Found(lap.census(), made.findings());
+                    return new Outcome.Found(lap.census(), made.findings(), System.nanoTime() - start);
                 }))
                 .exceptionally(this::outcomeOf);
     }

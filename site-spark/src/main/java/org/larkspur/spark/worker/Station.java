@@ -13,17 +13,15 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.Shard;
 import org.larkspur.site.scan.SharedScan;
-import org.larkspur.site.store.Snapshot;
-import org.larkspur.site.warmup.WarmUp;
 import org.larkspur.spark.wire.Call;
 import org.larkspur.spark.wire.Desk;
 import org.larkspur.spark.wire.Orders;
@@ -72,13 +70,25 @@ public final class Station implements AutoCloseable {
         return post.worker();
     }
 
-    /** Warms up, and calls {@link #pulse} and {@link #restock} from now on, on two threads: a restock may take hours. */
-    public void keepInTouch(Path warmUpFolder) {
+    /**
+     * Runs that on a thread of its own. The worker is ready once it has ended, or once real laps have been taken: those
+     * warm the same code, and on a busy site they would keep it from ever ending.
+     *
+     * @param exercise given whether there are real laps, for which it is to stand still
+     */
+    public void warmUp(Consumer<BooleanSupplier> exercise) {
         warming = true;
         Thread.ofPlatform().daemon().name("warm-up").start(() -> {
-            WarmUp.run(warmUpFolder, () -> scan.gauges(memory).riders() > 0);
-            warming = false;
+            try {
+                exercise.accept(() -> scan.gauges(memory).riders() > 0);
+            } finally {
+                warming = false;
+            }
         });
+    }
+
+    /** Calls {@link #pulse} and {@link #restock} from now on, on two threads: a restock may take hours. */
+    public void keepInTouch() {
         Thread.ofPlatform().daemon().name("pulse").start(() -> repeat(this::pulse));
         Thread.ofPlatform().daemon().name("restock").start(() -> repeat(this::restock));
     }
@@ -117,22 +127,51 @@ public final class Station implements AutoCloseable {
      * @param abandoned whether the report is no longer wanted
      * @throws IOException if this worker cannot do it, but another might
      */
-    public byte[] scan(Shard shard, byte[] parcel, BooleanSupplier abandoned) throws IOException {
+    public byte[] scan(int shard, byte[] parcel, BooleanSupplier abandoned) throws IOException {
         Ticket.Batch batch = Parcels.unpackTight(parcel, Ticket.Batch.class);
         if (batch.lanes() != Panel.LANES) {
             throw new IOException("this worker's vectors are narrower than the gateway's");
         }
-        Map<DataVersion, Snapshot> snapshots = new HashMap<>();
-        for (Ticket ticket : batch.tickets()) {
-            if (!snapshots.containsKey(ticket.version())) {
-                snapshots.put(ticket.version(), copies.stock(ticket.version(), shard, abandoned));
+        while (true) {
+            Map<DataVersion, List<TableCopy>> tables = stockFor(batch, shard, abandoned);
+            List<BlockFile> trusted = tables.values().stream()
+                    .flatMap(List::stream)
+                    .map(TableCopy::file)
+                    .filter(BlockFile::trusted)
+                    .toList();
+            CompletableFuture<List<Outcome>> laps = ride(batch, shard, tables, abandoned);
+            // Whatever came of laps during which rot was found, they are taken again. A file loses its trust only once.
+            if (trusted.stream().allMatch(BlockFile::trusted)) {
+                warming = false;
+                return reportOn(shard, laps);
             }
         }
+    }
+
+    private Map<DataVersion, List<TableCopy>> stockFor(Ticket.Batch batch, int index, BooleanSupplier abandoned)
+            throws IOException {
+        record Need(DataVersion version, Shard shard) {}
+        List<Need> needs = batch.tickets().stream()
+                .map(ticket -> new Need(ticket.version(), ticket.cut().shard(index)))
+                .distinct()
+                .toList();
+        Map<DataVersion, List<TableCopy>> tables = new HashMap<>();
+        for (Need need : needs) {
+            List<TableCopy> stock = copies.stock(need.version(), need.shard(), abandoned);
+            stock.forEach(table -> table.file().expectLapsOf(need.shard()));
+            tables.put(need.version(), stock);
+        }
+        return tables;
+    }
+
+    /** Returns once the laps are over, well or badly. */
+    private CompletableFuture<List<Outcome>> ride(
+            Ticket.Batch batch, int shard, Map<DataVersion, List<TableCopy>> tables, BooleanSupplier abandoned) {
         List<Deputy> deputies = batch.tickets().parallelStream()
                 .map(ticket -> new Deputy(
                         ticket,
-                        shard,
-                        snapshots.get(ticket.version()),
+                        ticket.cut().shard(shard),
+                        tables.get(ticket.version()),
                         guests.computeIfAbsent(ticket.guest(), _ -> new KeptValues(memory))))
                 .toList();
         if (abandoned.getAsBoolean()) {
@@ -141,24 +180,19 @@ public final class Station implements AutoCloseable {
         // All are made before any boards, so that they go round together.
         List<CompletableFuture<Outcome>> laps =
                 deputies.stream().map(deputy -> deputy.ride(scan)).toList();
-        await(CompletableFuture.allOf(laps.toArray(CompletableFuture[]::new)), deputies, abandoned);
-        return Parcels.packTight(new Outcome.Report(
-                shard, laps.stream().map(CompletableFuture::join).toList()));
+        CompletableFuture<Void> all = CompletableFuture.allOf(laps.toArray(CompletableFuture[]::new));
+        if (!Vigil.keep(all, () -> !abandoned.getAsBoolean())) {
+            deputies.forEach(Deputy::abandon);
+            throw new CancellationException();
+        }
+        return all.thenApply(_ -> laps.stream().map(CompletableFuture::join).toList());
     }
 
-    private static void await(CompletableFuture<?> laps, List<Deputy> deputies, BooleanSupplier abandoned)
-            throws IOException {
-        try {
-            if (Vigil.keep(laps, () -> !abandoned.getAsBoolean())) {
-                return;
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        } catch (ExecutionException e) {
-            throw new IOException("a block could not be read", e.getCause());
+    private static byte[] reportOn(int shard, CompletableFuture<List<Outcome>> laps) throws IOException {
+        if (laps.isCompletedExceptionally()) {
+            throw new IOException("a block could not be read", laps.exceptionNow());
         }
-        deputies.forEach(Deputy::abandon);
-        throw new CancellationException();
+        return Parcels.packTight(new Outcome.Report(shard, laps.join()));
     }
 
     /** A failure is logged when it begins, and not four times a second. */
@@ -185,6 +219,7 @@ public final class Station implements AutoCloseable {
     public void close() {
         closed = true;
         scan.close();
+        copies.close();
         guests.values().forEach(KeptValues::close);
     }
 }

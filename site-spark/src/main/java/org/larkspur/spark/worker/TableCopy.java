@@ -1,75 +1,14 @@
 package org.larkspur.spark.worker;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.BitSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.site.memory.Shard;
+import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.ColumnStatistics;
-import org.larkspur.site.store.Mapped;
 import org.larkspur.site.store.Table;
-import org.larkspur.spark.wire.Call;
-import org.larkspur.spark.wire.Desk;
-import org.larkspur.spark.wire.Parcels;
 import org.larkspur.spark.wire.TableCard;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Some blocks of a table, each at its own place in a sparse file that is named by the table's digest. Nothing records which
- * are there, and nothing is synced. A block is checked whenever it is read, so a hole, a torn write and rot are all the
- * same miss, and are fetched again.
- */
-final class TableCopy implements Table {
-    private static final Logger LOG = LoggerFactory.getLogger(TableCopy.class);
-
-    /** One fetch at a time leaves the link idle while a block is encrypted, checked and written. */
-    private static final int AT_ONCE = 4;
-
-    private static final int ALIGNMENT = 64;
-
-    private final TableCard card;
-    private final Path file;
-    private final Desk gateway;
-    private final boolean foundOnDisk;
-    private final MemorySegment cells;
-    private final Object fileKey;
-    private final BitSet stocked = new BitSet();
-    private final Map<Thread, MemorySegment> copies = new ConcurrentHashMap<>();
-
-    TableCopy(TableCard card, Path file, Desk gateway) throws IOException {
-        this.card = card;
-        this.file = file;
-        this.gateway = gateway;
-        this.foundOnDisk = Files.exists(file);
-        Files.createDirectories(file.getParent());
-        try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
-            Arena arena = Arena.ofAuto();
-            cells = Mapped.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, rows() * rowBytes(), arena), arena);
-        }
-        fileKey = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
-    }
-
+/** A worker's blocks under a dataset's name. Two datasets with the same content share the file. */
+record TableCopy(TableCard card, BlockFile file) implements Table {
     @Override
     public Holding holding() {
         return card.holding();
@@ -80,126 +19,18 @@ final class TableCopy implements Table {
         return card.statistics().get(column);
     }
 
-    /**
-     * A checked copy, which lasts until this thread asks for another block of this table. The file itself could rot
-     * between the check and the last read.
-     */
     @Override
     public MemorySegment block(int index) {
-        MemorySegment source = slice(index);
-        MemorySegment copy = copies.computeIfAbsent(Thread.currentThread(), _ -> roomForABlock())
-                .asSlice(0, source.byteSize());
-        if (!matches(copy.copyFrom(source).asByteBuffer(), index)) {
-            LOG.warn(
-                    "Block {} of {} is damaged, and is fetched again",
-                    index,
-                    holding().dataset());
-            copy.copyFrom(MemorySegment.ofArray(fetch(index)));
-        }
-        return copy.asReadOnly();
+        return file.inPlace(index);
     }
 
-    private MemorySegment roomForABlock() {
-        return Arena.ofAuto().allocate(rowsIn(0) * rowBytes(), ALIGNMENT);
+    @Override
+    public MemorySegment read(int index, BlockBuffer buffer) {
+        return file.read(index, buffer);
     }
 
-    String digest() {
-        return card.digest();
-    }
-
-    /** False once the file has been removed, replaced or cut short. */
-    boolean inPlace() {
-        try {
-            BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
-            return Objects.equals(now.fileKey(), fileKey) && now.size() == cells.byteSize();
-        } catch (IOException gone) {
-            return false;
-        }
-    }
-
-    /** Fetches what is missing of a shard ahead of a lap, so that the scan's threads do not wait for the network. */
-    void stock(Shard shard, BooleanSupplier abandoned) throws IOException {
-        int end = shard.endBlock(rows());
-        for (int first = firstMissing(shard.firstBlock(rows()));
-                first < end && !abandoned.getAsBoolean();
-                first = firstMissing(first)) {
-            stock(first, Math.min(end, first + AT_ONCE));
-        }
-    }
-
-    private int firstMissing(int from) {
-        synchronized (stocked) {
-            return stocked.nextClearBit(from);
-        }
-    }
-
-    /** One run at a time, so that two tasks do not both fetch it. A task whose blocks are all here does not wait for that. */
-    private synchronized void stock(int first, int end) throws IOException {
-        List<CompletableFuture<Void>> fetches = IntStream.range(first, end)
-                .filter(block -> firstMissing(block) == block)
-                .mapToObj(block -> CompletableFuture.runAsync(
-                        () -> {
-                            if (!foundOnDisk || !sound(block)) {
-                                fetch(block);
-                            }
-                        },
-                        Thread::startVirtualThread))
-                .toList();
-        try {
-            CompletableFuture.allOf(fetches.toArray(CompletableFuture[]::new)).join();
-        } catch (CompletionException e) {
-            throw new IOException("blocks of " + holding().dataset() + " could not be fetched", e.getCause());
-        }
-        synchronized (stocked) {
-            stocked.set(first, end);
-        }
-    }
-
-    /** Returns the block's bytes, which have passed their check. */
-    private byte[] fetch(int block) {
-        try {
-            byte[] bytes = gateway.answer(Parcels.pack(new Call.Fetch(card.digest(), block)));
-            write(block, ByteBuffer.wrap(bytes));
-            return bytes;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private void write(int block, ByteBuffer bytes) throws IOException {
-        if (bytes.remaining() != slice(block).byteSize() || !matches(bytes.duplicate(), block)) {
-            throw new IOException(
-                    "the gateway's block " + block + " of " + holding().dataset() + " is damaged");
-        }
-        try (FileChannel channel = FileChannel.open(file, WRITE)) {
-            while (bytes.hasRemaining()) {
-                channel.write(bytes, offsetOf(block) + bytes.position());
-            }
-        }
-        if (!sound(block)) {
-            throw new IOException(file + " did not read back as it was written");
-        }
-    }
-
-    private boolean sound(int block) {
-        return matches(slice(block).asByteBuffer(), block);
-    }
-
-    private boolean matches(ByteBuffer bytes, int block) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes);
-        return (int) crc.getValue() == card.checksums()[block];
-    }
-
-    private MemorySegment slice(int block) {
-        return cells.asSlice(offsetOf(block), rowsIn(block) * rowBytes());
-    }
-
-    private long offsetOf(int block) {
-        return (long) block * BLOCK_ROWS * rowBytes();
-    }
-
-    private long rowBytes() {
-        return (long) cols() * Double.BYTES;
+    @Override
+    public void doneWith(int block) {
+        file.confirm(block);
     }
 }

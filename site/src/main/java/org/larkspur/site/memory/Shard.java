@@ -4,22 +4,22 @@ import java.util.Objects;
 import org.larkspur.site.store.Table;
 
 /**
- * One of {@code count} runs of blocks, as equal as they can be, into which every table of a site is cut. Tables with the
- * same keys are cut at the same rows. A shard of a short table may be empty.
+ * A run of blocks of every table of a site: those from {@code from} up to {@code to} of so many equal {@code parts}. Tables
+ * with the same keys are cut at the same rows. A shard of a short table may be empty.
  */
-public record Shard(int index, int count) {
-    public static final Shard WHOLE = new Shard(0, 1);
+public record Shard(int from, int to, int parts) {
+    public static final Shard WHOLE = new Shard(0, 1, 1);
 
     public Shard {
-        Objects.checkIndex(index, count);
+        Objects.checkFromToIndex(from, to, parts);
     }
 
     public int firstBlock(long tableRows) {
-        return cut(index, tableRows);
+        return cut(from, tableRows);
     }
 
     public int endBlock(long tableRows) {
-        return cut(index + 1, tableRows);
+        return cut(to, tableRows);
     }
 
     public int blocks(long tableRows) {
@@ -32,6 +32,6 @@ public record Shard(int index, int count) {
     }
 
     private int cut(int before, long tableRows) {
-        return Math.toIntExact(Math.ceilDiv(Math.ceilDiv(tableRows, Table.BLOCK_ROWS) * before, count));
+        return Math.toIntExact(Math.ceilDiv(Math.ceilDiv(tableRows, Table.BLOCK_ROWS) * before, parts));
     }
 }

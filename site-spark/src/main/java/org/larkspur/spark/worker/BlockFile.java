@@ -1,0 +1,222 @@
+package org.larkspur.spark.worker;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.memory.Shard;
+import org.larkspur.site.store.BlockBuffer;
+import org.larkspur.site.store.DirectReader;
+import org.larkspur.site.store.Mapped;
+import org.larkspur.site.store.Residence;
+import org.larkspur.site.store.Table;
+import org.larkspur.spark.wire.Call;
+import org.larkspur.spark.wire.Desk;
+import org.larkspur.spark.wire.Parcels;
+import org.larkspur.spark.wire.TableCard;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Some blocks of a table, each at its own place in a sparse file that is named by the table's digest. Nothing records which
+ * are there, and nothing is synced. A block is checked whenever it is read, so a hole, a torn write and rot are all the
+ * same miss, and are fetched again.
+ *
+ * <p>While the file is trusted, a block is scanned in place and checked afterwards. That proves what was scanned only if
+ * nobody mended it in between. So the first fault ends the trust for good, before anything is mended, and fails every lap
+ * that is reading in place. From then on each reader checks a copy of its own.
+ */
+final class BlockFile implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BlockFile.class);
+
+    /** One fetch at a time leaves the link idle while a block is encrypted, checked and written. */
+    private static final int AT_ONCE = 4;
+
+    private final TableCard card;
+    private final Path file;
+    private final Desk gateway;
+    private final boolean foundOnDisk;
+    private final MemorySegment cells;
+    private final Object fileKey;
+    private final DirectReader disk;
+    private final BitSet stocked = new BitSet();
+    private volatile Residence residence = Residence.ALL;
+    private volatile boolean trusted = true;
+
+    BlockFile(TableCard card, Path file, Desk gateway) throws IOException {
+        this.card = card;
+        this.file = file;
+        this.gateway = gateway;
+        this.foundOnDisk = Files.exists(file);
+        Files.createDirectories(file.getParent());
+        try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+            Arena arena = Arena.ofAuto();
+            cells = Mapped.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, rows() * rowBytes(), arena), arena);
+        }
+        fileKey = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+        disk = new DirectReader(file, cells, rowBytes());
+    }
+
+    /** Either a checked copy in that buffer, or the block in place, which the reader must then {@link #confirm}. */
+    MemorySegment read(int block, BlockBuffer buffer) {
+        boolean resident = residence.includes(block);
+        if (resident && trusted) {
+            return inPlace(block);
+        }
+        MemorySegment copy = resident ? buffer.copyOf(inPlace(block)) : disk.read(block, buffer);
+        if (matches(copy.asByteBuffer(), block)) {
+            return copy;
+        }
+        LOG.warn("Block {} of {} is damaged, and is fetched again", block, dataset());
+        trusted = false;
+        return buffer.copyOf(MemorySegment.ofArray(fetch(block)));
+    }
+
+    /** @throws UncheckedIOException unless the block was sound all the while that it was read in place */
+    void confirm(int block) {
+        if (!sound(block)) {
+            trusted = false;
+        }
+        if (!trusted) {
+            throw new UncheckedIOException(new IOException("the copy of " + dataset() + " is damaged"));
+        }
+    }
+
+    boolean trusted() {
+        return trusted;
+    }
+
+    /** Leaves the page cache as much of a shard as it can keep. */
+    void expectLapsOf(Shard shard) {
+        residence = Residence.of(shard.rows(rows()) * rowBytes());
+    }
+
+    /** False once the file has been removed, replaced or cut short. */
+    boolean isOnDisk() {
+        try {
+            BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
+            return Objects.equals(now.fileKey(), fileKey) && now.size() == cells.byteSize();
+        } catch (IOException gone) {
+            return false;
+        }
+    }
+
+    /** Fetches what is missing of a shard ahead of a lap, so that the scan's threads do not wait for the network. */
+    void stock(Shard shard, BooleanSupplier abandoned) throws IOException {
+        int end = shard.endBlock(rows());
+        for (int first = firstMissing(shard.firstBlock(rows()));
+                first < end && !abandoned.getAsBoolean();
+                first = firstMissing(first)) {
+            stock(first, Math.min(end, first + AT_ONCE));
+        }
+    }
+
+    private int firstMissing(int from) {
+        synchronized (stocked) {
+            return stocked.nextClearBit(from);
+        }
+    }
+
+    /** One run at a time, so that two tasks do not both fetch it. A task whose blocks are all here does not wait for that. */
+    private synchronized void stock(int first, int end) throws IOException {
+        List<CompletableFuture<Void>> fetches = IntStream.range(first, end)
+                .filter(block -> firstMissing(block) == block)
+                .mapToObj(block -> CompletableFuture.runAsync(
+                        () -> {
+                            if (!foundOnDisk || !sound(block)) {
+                                fetch(block);
+                            }
+                        },
+                        Thread::startVirtualThread))
+                .toList();
+        try {
+            CompletableFuture.allOf(fetches.toArray(CompletableFuture[]::new)).join();
+        } catch (CompletionException e) {
+            throw new IOException("blocks of " + dataset() + " could not be fetched", e.getCause());
+        }
+        synchronized (stocked) {
+            stocked.set(first, end);
+        }
+    }
+
+    /** Returns the block's bytes, which have passed their check. */
+    private byte[] fetch(int block) {
+        try {
+            byte[] bytes = gateway.answer(Parcels.pack(new Call.Fetch(card.digest(), block)));
+            write(block, ByteBuffer.wrap(bytes));
+            return bytes;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void write(int block, ByteBuffer bytes) throws IOException {
+        if (bytes.remaining() != inPlace(block).byteSize() || !matches(bytes.duplicate(), block)) {
+            throw new IOException("the gateway's block " + block + " of " + dataset() + " is damaged");
+        }
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+            while (bytes.hasRemaining()) {
+                channel.write(bytes, offsetOf(block) + bytes.position());
+            }
+        }
+        if (!sound(block)) {
+            throw new IOException(file + " did not read back as it was written");
+        }
+    }
+
+    private boolean sound(int block) {
+        return matches(inPlace(block).asByteBuffer(), block);
+    }
+
+    private boolean matches(ByteBuffer bytes, int block) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue() == card.checksums()[block];
+    }
+
+    MemorySegment inPlace(int block) {
+        return cells.asSlice(
+                offsetOf(block), Math.min(Table.BLOCK_ROWS * rowBytes(), cells.byteSize() - offsetOf(block)));
+    }
+
+    private long offsetOf(int block) {
+        return (long) block * Table.BLOCK_ROWS * rowBytes();
+    }
+
+    private long rowBytes() {
+        return (long) card.holding().columns().size() * Double.BYTES;
+    }
+
+    private long rows() {
+        return card.holding().rows();
+    }
+
+    private DatasetName dataset() {
+        return card.holding().dataset();
+    }
+
+    /** A lap that still reads it goes on with copies, since a successor may mend the same file. */
+    @Override
+    public void close() {
+        trusted = false;
+        disk.close();
+    }
+}

@@ -1,0 +1,86 @@
+package org.larkspur.spark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.larkspur.site.memory.Shard;
+import org.larkspur.spark.wire.Cut;
+
+class BalanceTest {
+    private long now;
+    private boolean alone = true;
+    private final Balance balance = new Balance(8, () -> now, _ -> alone);
+
+    @Test
+    void unevenMachinesEndTheirLapsTogether() {
+        double[] speeds = {1, 1.3, 0.8, 1, 0.7, 1.2, 1.1, 0.9};
+        assertThat(longestLap(speeds)).isGreaterThan(1.4);
+        ride(speeds);
+        assertThat(longestLap(speeds)).isLessThan(1.08);
+    }
+
+    @Test
+    void aWorkerThatStandsInForItsNeighbourIsRelievedByTheOthers() {
+        double[] speeds = {1, 1, 1, 0.5, 0.5, 1, 1, 1};
+        ride(speeds);
+        assertThat(longestLap(speeds)).isLessThan(1.4);
+    }
+
+    @Test
+    void aSmallGainIsNotWorthANewCut() {
+        ride(new double[] {1, 1.02, 0.98, 1, 1, 0.99, 1.01, 1});
+        assertThat(balance.cut()).isEqualTo(Cut.even(8));
+    }
+
+    @Test
+    void noThirdCutIsMadeWhileValuesLieInTheFirst() {
+        alone = false;
+        ride(new double[] {1, 2, 1, 1, 1, 1, 1, 1});
+        assertThat(balance.cut()).isEqualTo(Cut.even(8));
+    }
+
+    @Test
+    void anyCutGivesEachBlockToOneShardWhoseWorkerHoldsIt() {
+        Random random = new Random(1);
+        for (int trial = 0; trial < 500; trial++) {
+            int shards = 1 + random.nextInt(20);
+            long rows = 1 + random.nextInt(1 << (10 + trial % 20));
+            Cut cut = Cut.forSpeeds(random.doubles(shards, 0.01, 1).toArray());
+            int next = 0;
+            for (int index = 0; index < shards; index++) {
+                Shard shard = cut.shard(index);
+                Shard held = Cut.reach(index, shards);
+                assertThat(shard.firstBlock(rows)).isEqualTo(next);
+                next = shard.endBlock(rows);
+                assertThat(List.of(held.firstBlock(rows), shard.firstBlock(rows), next, held.endBlock(rows)))
+                        .isSorted();
+            }
+            assertThat(next).isEqualTo(Shard.WHOLE.blocks(rows));
+        }
+    }
+
+    private void ride(double[] speeds) {
+        for (int lap = 0; lap < 20; lap++) {
+            now += Balance.WATCH.toNanos();
+            balance.timed(
+                    balance.cut(),
+                    Arrays.stream(seconds(speeds))
+                            .mapToLong(s -> (long) (1e9 * s))
+                            .toArray());
+        }
+    }
+
+    private double longestLap(double[] speeds) {
+        return Arrays.stream(seconds(speeds)).max().orElseThrow();
+    }
+
+    private double[] seconds(double[] speeds) {
+        return IntStream.range(0, speeds.length)
+                .mapToDouble(shard -> balance.cut().share(shard) / speeds[shard])
+                .toArray();
+    }
+}

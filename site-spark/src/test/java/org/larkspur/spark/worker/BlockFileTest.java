@@ -1,0 +1,105 @@
+package org.larkspur.spark.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Random;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.site.memory.Shard;
+import org.larkspur.site.store.BlockBuffer;
+import org.larkspur.spark.wire.TableCard;
+
+/** Cells that rot while they are being scanned must never count ({@code journal/0133}). */
+class BlockFileTest {
+    private static final int ROWS = 100;
+
+    private final byte[] cells = new byte[ROWS * Double.BYTES];
+    private final BlockBuffer buffer = new BlockBuffer();
+    private Path path;
+    private BlockFile file;
+
+    @BeforeEach
+    void stock(@TempDir Path folder) throws IOException {
+        new Random(1).nextBytes(cells);
+        CRC32C crc = new CRC32C();
+        crc.update(cells);
+        Holding holding =
+                new Holding(new SiteId("bank"), new DatasetName("loans"), List.of("x"), ROWS, 0, KeyDigest.EMPTY);
+        path = folder.resolve("loans.blocks");
+        file = new BlockFile(
+                new TableCard("loans", holding, List.of(), new int[] {(int) crc.getValue()}), path, _ -> cells);
+        file.stock(Shard.WHOLE, () -> false);
+    }
+
+    @AfterEach
+    void close() {
+        buffer.close();
+        file.close();
+    }
+
+    @Test
+    void aSoundBlockIsScannedInPlace() {
+        assertThat(buffer.holds(file.read(0, buffer))).isFalse();
+        file.confirm(0);
+    }
+
+    @Test
+    void aBlockThatRotsInPlaceFailsItsReader() throws IOException {
+        file.read(0, buffer);
+        rot();
+        assertThatThrownBy(() -> file.confirm(0)).isInstanceOf(UncheckedIOException.class);
+    }
+
+    @Test
+    void soDoesOneThatAnotherReaderHasMendedSince() throws IOException {
+        file.read(0, buffer);
+        rot();
+        readAfterAFailure();
+        assertThat(Files.readAllBytes(path)).isEqualTo(cells);
+        assertThatThrownBy(() -> file.confirm(0)).isInstanceOf(UncheckedIOException.class);
+    }
+
+    @Test
+    void andOneWhoseFileHasBeenGivenUp() {
+        file.read(0, buffer);
+        file.close();
+        assertThatThrownBy(() -> file.confirm(0)).isInstanceOf(UncheckedIOException.class);
+    }
+
+    @Test
+    void afterOneFaultABlockThatIsBeingScannedDoesNotRotWithTheDisk() throws IOException {
+        rot();
+        readAfterAFailure();
+
+        MemorySegment scanned = file.read(0, buffer);
+        rot();
+
+        assertThat(scanned.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
+        assertThat(file.read(0, buffer).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
+    }
+
+    private void readAfterAFailure() {
+        assertThatThrownBy(() -> file.confirm(0)).isInstanceOf(UncheckedIOException.class);
+        assertThat(file.read(0, buffer).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
+    }
+
+    private void rot() throws IOException {
+        Files.write(path, new byte[cells.length], StandardOpenOption.WRITE);
+    }
+}
