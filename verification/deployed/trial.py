@@ -11,11 +11,13 @@ from pathlib import Path
 from ..harness.command import larkspur
 from ..promises.analysts import Analysts
 from ..promises.book import Book
-from ..promises.checks import boundary, ledger, outages, results
+from ..promises.checks import boundary, ledger, memory, outages, results
 from ..promises.checks.findings import Findings
 from ..promises.record import Fault, Publication, Record
 from ..promises.sizes import SIZES
 from ..promises.stage import Stage
+from ..promises.trial import await_idle
+from ..promises.watch import ANONYMOUS, Watch
 from .deployment import Deployment
 
 SEED = 1
@@ -33,17 +35,19 @@ def parse_options() -> argparse.Namespace:
     )
     step = steps.add_parser("record", help="keep jobs coming until the folder has a file named stop")
     step.add_argument("cluster", type=Path, metavar="cluster.json")
+    step.add_argument("--site-memory", type=int, default=64, metavar="MIB", help="each site's budget for rows")
+    step.add_argument("--workers", type=int, default=0, help="of the largest lender")
     step.set_defaults(step=record_load)
     steps.add_parser("check", help="judge the record, given events.jsonl and logs/<site>").set_defaults(step=check)
     return parser.parse_args()
 
 
 def record_load(options: argparse.Namespace, book: Book) -> int:
-    deployment, record = Deployment(options.cluster), Record(book, budget=0)
+    deployment, record = Deployment(options.cluster), Record(book, options.site_memory * memory.MIB, options.workers)
     with deployment.analyst() as api:
         sites = api.request("GET", "/v1/sites").body["sites"]
     record.publications += [Publication(site["name"], 0, site["version"], 0, 0) for site in sites]
-    analysts = Analysts(deployment, record, SEED)
+    analysts, watch = Analysts(deployment, record, SEED), Watch(deployment, record)
     stage = Stage(book, analysts, saboteur=None, watch=None, seed=SEED, random_faults=0)
     stage.start_arrivals()
     long_jobs = []
@@ -54,9 +58,11 @@ def record_load(options: argparse.Namespace, book: Book) -> int:
             long_jobs += record.orders[earlier:]
         with suppress(TimeoutError):
             _read_anchors(deployment, record)
+        watch.read_gauges()
         time.sleep(ANCHOR_GAP_SECONDS)
     stage.await_fresh_results()
     analysts.finish(book.size.patience)
+    await_idle(watch, deployment)
     (options.folder / "anchors.json").write_text(json.dumps(_read_anchors(deployment, record)))
     (options.folder / "record.pickle").write_bytes(pickle.dumps(record))
     return 0
@@ -67,11 +73,14 @@ def check(options: argparse.Namespace, book: Book) -> int:
     events = [json.loads(line) for line in (options.folder / "events.jsonl").read_text().splitlines()]
     record.faults += [Fault(**event["fault"]) for event in events if "fault" in event]
     record.publications += [Publication(**event["publication"]) for event in events if "publication" in event]
+    for event in events:
+        for node, most in event.get("anonymous_bytes", {}).items():
+            record.highest[node, ANONYMOUS] = most
     record.logs = {site: options.folder / "logs" / site for site in book.size.sites}
     for site, log in record.logs.items():
         if (audit := larkspur("audit", log, "--anchor", options.folder / "anchors.json", check=False)).returncode:
             record.failed_audits[site] = audit.stderr + audit.stdout
-    for promise in (ledger, results, outages, boundary):
+    for promise in (ledger, results, outages, boundary, memory):
         promise.check(record, findings)
     print(*findings.lines(), sep="\n")
     return 1 if findings.violations else 0

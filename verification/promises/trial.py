@@ -79,9 +79,7 @@ class Trial:
             try:
                 broken = "recovers" in findings.violations
                 analysts.finish(SECONDS_AFTER_A_BREAKDOWN if broken else self.book.size.patience)
-                with suppress(TimeoutError):
-                    eventually(lambda: _idle(watch, cluster), SETTLING_SECONDS, "the sites to let go")
-                watch.read_gauges()
+                await_idle(watch, cluster)
                 return watch.anchors(SECONDS_AFTER_A_BREAKDOWN)
             except TimeoutError as reason:
                 findings.violate("recovers", str(reason))
@@ -97,6 +95,13 @@ class Trial:
         record.failed_audits = {
             site: each.stderr + each.stdout for site, each in zip(record.logs, audits) if each.returncode
         }
+
+
+def await_idle(watch: Watch, cluster: Cluster) -> None:
+    """Reads the gauges once the sites have let go of everything, or have had their time."""
+    with suppress(TimeoutError):
+        eventually(lambda: _idle(watch, cluster), SETTLING_SECONDS, "the sites to let go")
+    watch.read_gauges()
 
 
 def _idle(watch: Watch, cluster: Cluster) -> bool:

@@ -56,9 +56,9 @@ def counting_job(book: dict, number: int) -> tuple[str, dict, dict]:
 class Load:
     """Each analyst submits one job after another for as long as the block runs. A failed or wrong job fails it."""
 
-    def __init__(self, cluster: Cluster, book: dict, first_number: int):
+    def __init__(self, cluster: Cluster, book: dict, first_number: int, analysts=4):
         self._cluster, self._book, self._first = cluster, book, first_number
-        self._kinds = [carrying_job, carrying_job, carrying_job, counting_job]
+        self._kinds = [counting_job if analyst % 4 == 3 else carrying_job for analyst in range(analysts)]
         self._done = [0] * len(self._kinds)
         self._stop = threading.Event()
 

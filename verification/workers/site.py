@@ -2,17 +2,42 @@
 
 import json
 import os
+import shutil
 import signal
 import urllib.error
 import urllib.request
+from contextlib import contextmanager
 from pathlib import Path
 
-from ..harness.cluster import Cluster, eventually
+from ..harness.cluster import Cluster, eventually, running_cluster
+from ..harness.data import LoanData
 
 SITE = "lender-01"
 MASTER = f"{SITE}-master"
 WORKERS = [f"{SITE}-worker-{number}" for number in (1, 2, 3)]
 PATIENCE = 300
+ROWS = 40_000
+LENDERS = {SITE: 0.24, "lender-02": 0.16}
+
+
+def two_lenders(folder: Path) -> LoanData:
+    data = LoanData.generate(folder, ROWS, seed=1)
+    for site in data.sites.iterdir():
+        if site.name not in LENDERS:
+            shutil.rmtree(site)
+    return data
+
+
+def pooled_rows(data: LoanData) -> dict:
+    """The two lenders hold the book's first rows."""
+    rows = round(ROWS * sum(LENDERS.values()))
+    return {file.stem: data[file.stem][:rows] for file in data.pooled.glob("*.npy")}
+
+
+@contextmanager
+def running_site(folder: Path, data: LoanData):
+    with running_cluster(folder, data.sites, rtt_ms=1, workers=f"{SITE}={len(WORKERS)}") as cluster:
+        yield SparkSite(cluster)
 
 
 class SparkSite:
