@@ -32,7 +32,7 @@ final class SystemScheduler implements Scheduler {
                 task.run();
             } catch (InterruptedException cancelled) {
                 return;
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | OutOfMemoryError e) {
                 LOG.error("A periodic task failed, and will run again", e);
             }
         }

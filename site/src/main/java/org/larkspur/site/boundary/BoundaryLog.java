@@ -193,7 +193,7 @@ public final class BoundaryLog implements AutoCloseable {
     private void commitOrFail(List<Entry> group) {
         try {
             commit(group);
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             if (!failing) {
                 LOG.error("Nothing can leave the site until the boundary log can be written: {}", e.toString());
             }

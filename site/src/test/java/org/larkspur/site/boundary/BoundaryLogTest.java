@@ -13,11 +13,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -105,6 +107,25 @@ class BoundaryLogTest {
             assertThat(log.failing()).isFalse();
         }
         assertWhole(5);
+    }
+
+    @Test
+    void theWriterOutlivesAMomentWithoutMemory() throws Exception {
+        AtomicBoolean tight = new AtomicBoolean(true);
+        LogCopy.Disk disk = (file, bytes, position) -> {
+            if (tight.getAndSet(false)) {
+                throw new OutOfMemoryError("Cannot reserve direct buffer memory");
+            }
+            return file.write(bytes, position);
+        };
+        try (BoundaryLog log = new BoundaryLog(Logs.SITE, first, second, SMALL_FILES, disk)) {
+            assertThat(log.append(List.of(Release.control("coordinator-1", "heartbeat", new byte[1]))))
+                    .failsWithin(Duration.ofSeconds(30))
+                    .withThrowableThat()
+                    .withCauseInstanceOf(OutOfMemoryError.class);
+            Logs.append(log, 2);
+        }
+        assertWhole(2);
     }
 
     @Test
