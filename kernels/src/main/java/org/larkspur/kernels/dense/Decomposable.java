@@ -10,6 +10,9 @@ final class Decomposable {
     /** A product such as {@code t(X) %*% (w * X)} is symmetric only up to its rounding. */
     private static final double ASYMMETRY = 1e-8;
 
+    /** A cell that has cancelled keeps the rounding of its terms, which may be as large as any cell. */
+    private static final double ASYMMETRY_OF_THE_LARGEST = 1e-13;
+
     private Decomposable() {}
 
     /** @throws LarkspurException if a cell is not finite, on which the iterative methods would never converge */
@@ -29,9 +32,11 @@ final class Decomposable {
 
     /** The mean of the matrix and its transpose, if they differ by no more than rounding. */
     static Optional<Matrix> symmetric(Matrix square) {
-        double allowed = ASYMMETRY * largestCell(square);
+        double least = ASYMMETRY_OF_THE_LARGEST * largestCell(square);
         for (int row = 0; row < square.rows(); row++) {
             for (int col = 0; col < row; col++) {
+                double diagonal = Math.sqrt(Math.abs(square.get(row, row))) * Math.sqrt(Math.abs(square.get(col, col)));
+                double allowed = least + ASYMMETRY * Math.max(diagonal, Math.abs(square.get(row, col)));
                 if (Math.abs(square.get(row, col) - square.get(col, row)) > allowed) {
                     return Optional.empty();
                 }

@@ -87,6 +87,18 @@ class DenseAlgebraTest {
     }
 
     @Test
+    void aLargeCellDoesNotHideThatTheSmallOnesAreNotSymmetric() {
+        Matrix lopsided = new Matrix(3, 3, new double[] {1e10, 0, 0, 0, 1, 2, 0, 5, 1});
+        assertThatThrownBy(() -> Spectra.eigen(lopsided)).hasMessageContaining("symmetric");
+    }
+
+    @Test
+    void aSmallCellMayBeOffByTheRoundingOfItsRowAndColumn() {
+        Matrix rounded = new Matrix(3, 3, new double[] {1e10, 1e-6, 0, -1e-6, 1, 2, 0, 2 + 1e-14, 0});
+        assertThat(Spectra.eigen(rounded).values().get(2, 0)).isEqualTo(1e10, within(1e-3));
+    }
+
+    @Test
     void signsDoNotTurnOnRounding() {
         Matrix one = Spectra.eigen(new Matrix(2, 2, new double[] {2 + 1e-14, 1, 1, 2}))
                 .vectors();
