@@ -30,11 +30,16 @@ public record TokenFile(Path file) {
     /** Returns how many tokens the analyst had. */
     public int revoke(AnalystId analyst) throws IOException {
         List<String> lines = Files.readAllLines(file);
-        List<String> kept = lines.stream()
-                .filter(line -> !line.strip().endsWith(" " + analyst.name()))
-                .toList();
+        List<String> kept =
+                lines.stream().filter(line -> !admits(line, analyst)).toList();
         write(kept);
         return lines.size() - kept.size();
+    }
+
+    /** Reads a line as the coordinators do. */
+    private static boolean admits(String line, AnalystId analyst) {
+        String[] fields = line.strip().split("\\s+", 2);
+        return fields.length == 2 && !fields[0].startsWith("#") && fields[1].equals(analyst.name());
     }
 
     private void write(List<String> lines) throws IOException {

@@ -7,6 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,26 @@ class EnrolmentTest {
         Invocation.of("token", "revoke", file, "ada").succeeded();
         assertThat(file).content().matches("[0-9a-f]{64} nevada\n");
         Invocation.of("token", "revoke", file, "ada").failed(Exit.FAILED, "no token");
+    }
+
+    /** The coordinators take any white space between the hash and the name. */
+    @Test
+    void aTokenOnALineWrittenByHandIsRevokedToo() throws IOException {
+        Path file = Files.writeString(scratch.resolve("tokens"), "# asked for by ada\n" + "a".repeat(64) + "\tada\n");
+        Invocation.of("token", "issue", file, "ada").succeeded();
+
+        Invocation.of("token", "revoke", file, "ada").succeeded();
+        assertThat(file).hasContent("# asked for by ada\n");
+    }
+
+    @Test
+    void theAuthorityOutlastsSeveralRenewals() throws IOException {
+        sign("bank").succeeded();
+        Credentials credentials = Credentials.load(keys);
+        Instant end = credentials.certificate().getNotAfter().toInstant();
+        Duration term =
+                Duration.between(credentials.certificate().getNotBefore().toInstant(), end);
+        assertThat(credentials.authority().getNotAfter().toInstant()).isAfter(end.plus(term.multipliedBy(3)));
     }
 
     private Invocation sign(String name) {

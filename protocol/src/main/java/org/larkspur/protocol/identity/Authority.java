@@ -45,6 +45,9 @@ public final class Authority {
     private static final X500Name NAME = new X500Name("CN=Larkspur consortium");
     private static final Duration CLOCK_SKEW = Duration.ofHours(1);
     private static final Duration VALIDITY = Duration.ofDays(825);
+    /** A renewed certificate is of no use once the authority's has run out. */
+    private static final Duration OWN_VALIDITY = Duration.ofDays(3653);
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final X509Certificate certificate;
@@ -58,7 +61,7 @@ public final class Authority {
     public static Authority create() {
         try {
             KeyPair keys = newKeys();
-            X509v3CertificateBuilder draft = draft(NAME, keys.getPublic(), keys.getPublic())
+            X509v3CertificateBuilder draft = draft(NAME, keys.getPublic(), keys.getPublic(), OWN_VALIDITY)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
             return new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
@@ -115,7 +118,7 @@ public final class Authority {
                         new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
                 .toArray(GeneralName[]::new);
         try {
-            X509v3CertificateBuilder draft = draft(subject, nodeKey, certificate.getPublicKey())
+            X509v3CertificateBuilder draft = draft(subject, nodeKey, certificate.getPublicKey(), VALIDITY)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(BOTH_ENDS))
@@ -136,7 +139,8 @@ public final class Authority {
         }
     }
 
-    private static X509v3CertificateBuilder draft(X500Name subject, PublicKey subjectKey, PublicKey issuerKey)
+    private static X509v3CertificateBuilder draft(
+            X500Name subject, PublicKey subjectKey, PublicKey issuerKey, Duration validity)
             throws GeneralSecurityException, IOException {
         Instant now = Instant.now();
         JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
@@ -144,7 +148,7 @@ public final class Authority {
                         NAME,
                         new BigInteger(127, RANDOM).add(BigInteger.ONE),
                         Date.from(now.minus(CLOCK_SKEW)),
-                        Date.from(now.plus(VALIDITY)),
+                        Date.from(now.plus(validity)),
                         subject,
                         subjectKey)
                 .addExtension(Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(subjectKey))
