@@ -20,6 +20,9 @@ public final class Elementwise {
             case NEGATE, ABS, SQRT -> algebraic(function, in, out, count);
             case EXP -> exp(in, out, count);
             case LOG -> log(in, out, count);
+            case SIN -> sin(in, out, count);
+            case COS -> cos(in, out, count);
+            case TANH -> tanh(in, out, count);
             case SIGMOID -> sigmoid(in, out, count);
             default -> mapByDefinition(function, in, out, count);
         }
@@ -96,6 +99,24 @@ public final class Elementwise {
     private static void log(double[] in, double[] out, int count) {
         for (int i = 0; i < count; i += LANES) {
             at(in, i).lanewise(VectorOperators.LOG).intoArray(out, i);
+        }
+    }
+
+    private static void sin(double[] in, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(in, i).lanewise(VectorOperators.SIN).intoArray(out, i);
+        }
+    }
+
+    private static void cos(double[] in, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(in, i).lanewise(VectorOperators.COS).intoArray(out, i);
+        }
+    }
+
+    private static void tanh(double[] in, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(in, i).lanewise(VectorOperators.TANH).intoArray(out, i);
         }
     }
 
