@@ -35,6 +35,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Matrices;
+import org.larkspur.site.memory.Quota;
 
 /** A result is made of one try's answers, each from its site's pinned version. */
 @Timeout(120)
@@ -94,17 +95,41 @@ class StampsTest {
     }
 
     @Test
-    void aBusySiteIsAskedAgain() throws Exception {
+    void aBusySiteIsAskedAgainWhileTheAnswersOfTheOthersStand() throws Exception {
         Federation job = world.open("job", LOANS);
-        alterReplies(reply -> List.of(
-                reply.getStamp().getTryNumber() > 1
-                        ? reply
-                        : reply.toBuilder()
-                                .setBusy(Wire.Nothing.getDefaultInstance())
-                                .build()));
+        Quota steps = world.lender1.evaluator.workMemory().steps;
+        steps.take(steps.limit());
         Future<List<Answer>> step = world.asking(job, firstColumnOf(LOANS));
         world.until(() -> world.hub().waitingFor(Questions.attempt("job")).isPresent());
-        world.advance(1);
+        world.advance(2);
+        assertThat(world.hub().waitingFor(Questions.attempt("job")))
+                .hasValue("lender-1, which has too much work in hand");
+
+        steps.giveBack(steps.limit());
+        world.advance(4);
+
+        assertThat(world.finish(step)).containsExactly(SUM, SUM);
+        assertThat(world.lender1.lines("busy")).hasSizeGreaterThan(1);
+        for (TestSite site : List.of(world.lender1, world.lender2)) {
+            assertThat(site.lines("partial"))
+                    .map(line -> line.get("try").asInt())
+                    .containsExactly(1);
+        }
+    }
+
+    @Test
+    void sitesThatNeverHaveRoomAtTheSameTimeStillAnswer() throws Exception {
+        Federation job = world.open("job", LOANS);
+        Quota first = world.lender1.evaluator.workMemory().steps;
+        Quota second = world.lender2.evaluator.workMemory().steps;
+        first.take(first.limit());
+        Future<List<Answer>> step = world.asking(job, firstColumnOf(LOANS));
+        world.until(() -> world.hub().waitingFor(Questions.attempt("job")).isPresent());
+
+        second.take(second.limit());
+        first.giveBack(first.limit());
+        world.advance(4);
+
         assertThat(world.finish(step)).containsExactly(SUM, SUM);
     }
 

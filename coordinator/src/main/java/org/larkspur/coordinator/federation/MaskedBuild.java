@@ -92,7 +92,7 @@ final class MaskedBuild {
         Map<SiteId, Work> work = new HashMap<>();
         parties.forEach((site, party) -> work.put(site, new Work(List.of(party.side()), Set.of())));
         Map<SiteId, EncodedWork> encoded = new WorkEncoder().encode(work);
-        Map<SiteId, Reply.Outcome> replies = trips.make(
+        Map<SiteId, Reply.Outcome> replies = trips.makeTogether(
                         parties.keySet(),
                         (site, stamp, _, mirror) -> encoded.get(site).message(head(parties.get(site), stamp), mirror))
                 .outcomes();

@@ -38,7 +38,6 @@ final class RoundTrips {
     private final LongAdder bytesTo = new LongAdder();
     private long nextStep;
     private volatile Tally open;
-    private volatile List<SiteId> busy = List.of();
 
     RoundTrips(Hub hub, AttemptId attempt, long term, long firstStep) {
         this.nextStep = firstStep;
@@ -74,31 +73,41 @@ final class RoundTrips {
         open.offer(reply);
     }
 
-    /** No outcome in the result is {@link Reply.Busy}, {@link Reply.Rotten} or {@link Reply.CopyLost}. */
+    /**
+     * A site that is busy is asked again under the same try, while the others work. A new try would have them all compute
+     * again, and would end only if all happened to have room at once.
+     *
+     * <p>No outcome in the result is {@link Reply.Busy}, {@link Reply.Rotten} or {@link Reply.CopyLost}.
+     */
     Tally.Complete make(Set<SiteId> sites, Request request) throws InterruptedException {
+        return make(sites, request, false);
+    }
+
+    /** The same for sites that work with each other, and so must all start again if one is busy. */
+    Tally.Complete makeTogether(Set<SiteId> sites, Request request) throws InterruptedException {
+        return make(sites, request, true);
+    }
+
+    private Tally.Complete make(Set<SiteId> sites, Request request, boolean together) throws InterruptedException {
         long step = nextStep++;
         asked.addAll(sites);
         Set<SiteId> inFull = new HashSet<>();
         int broken = 0;
         for (int tryNumber = 1; ; tryNumber++) {
-            switch (send(new Stamp(attempt, step, tryNumber), sites, request, inFull)
-                    .await()) {
+            Stamp stamp = new Stamp(attempt, step, tryNumber);
+            Tally tally = begin(stamp, sites);
+            send(stamp, sites, request, inFull);
+            for (int asks = 1; !together && tally.await() instanceof Tally.Deferred; asks++) {
+                backOff(asks);
+                send(stamp, tally.takeTurnedAway(), request, inFull);
+            }
+            switch (tally.await()) {
                 case Tally.Complete complete -> {
-                    List<SiteId> rotten = sitesThatSaid(Reply.Rotten.class, complete);
-                    if (!rotten.isEmpty()) {
-                        throw new Spoiled(rotten.getFirst());
-                    }
-                    busy = sitesThatSaid(Reply.Busy.class, complete);
-                    List<SiteId> lost = sitesThatSaid(Reply.CopyLost.class, complete);
-                    if (!busy.isEmpty()) {
-                        backOff(tryNumber);
-                    } else if (lost.isEmpty()) {
+                    if (stands(complete, inFull)) {
                         return complete;
-                    } else if (inFull.containsAll(lost)) {
-                        throw Mishaps.misbehaved(lost.getFirst());
                     }
-                    inFull.addAll(lost);
                 }
+                case Tally.Deferred _ -> backOff(tryNumber);
                 case Tally.Broken _ -> {
                     if (++broken == MAX_BROKEN_TRIES) {
                         throw new LarkspurException(
@@ -113,17 +122,32 @@ final class RoundTrips {
         }
     }
 
+    /** Unless it stands, the sites whose tables must come in full next time are added. */
+    private static boolean stands(Tally.Complete complete, Set<SiteId> inFull) {
+        List<SiteId> rotten = sitesThatSaid(Reply.Rotten.class, complete);
+        if (!rotten.isEmpty()) {
+            throw new Spoiled(rotten.getFirst());
+        }
+        List<SiteId> lost = sitesThatSaid(Reply.CopyLost.class, complete);
+        if (!lost.isEmpty() && !inFull.addAll(lost)) {
+            throw Mishaps.misbehaved(lost.getFirst());
+        }
+        return lost.isEmpty();
+    }
+
     /** Why the attempt is held up, if it is for more than a pass and a round trip. */
     Optional<String> waitingFor() {
         List<String> reasons = new ArrayList<>();
-        for (SiteId site : open.owing()) {
+        Tally tally = open;
+        for (SiteId site : tally.owing()) {
             SiteHealth health = hub.member(site).health();
             if (!health.reachable()) {
                 reasons.add("%s, last heard %d s ago"
                         .formatted(site, health.silence().toSeconds()));
+            } else if (tally.wasBusy(site)) {
+                reasons.add(site + ", which has too much work in hand");
             }
         }
-        busy.forEach(site -> reasons.add(site + ", which has too much work in hand"));
         return reasons.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", reasons));
     }
 
@@ -141,8 +165,7 @@ final class RoundTrips {
      * The tally is in place before anything is checked or sent. So whatever happens to a link, a site or the leadership
      * is either seen here, or reported to the tally.
      */
-    private Tally send(Stamp stamp, Set<SiteId> sites, Request request, Set<SiteId> inFull)
-            throws InterruptedException {
+    private Tally begin(Stamp stamp, Set<SiteId> sites) throws InterruptedException {
         Tally tally = new Tally(stamp, sites);
         open = tally;
         if (Thread.interrupted() || hub.term() != term) {
@@ -154,15 +177,18 @@ final class RoundTrips {
             }
         }
         tries.increment();
+        return tally;
+    }
+
+    private void send(Stamp stamp, Set<SiteId> sites, Request request, Set<SiteId> inFull) {
         Wire.Stamp wireStamp = Identifiers.encode(stamp);
         for (SiteId site : sites) {
             bytesTo.add(hub.member(site).send(mirror -> request.to(site, wireStamp, inFull.contains(site), mirror)));
         }
-        return tally;
     }
 
-    private void backOff(int tryNumber) throws InterruptedException {
-        for (int tick = Math.min(tryNumber, MAX_BACKOFF_TICKS); tick > 0; tick--) {
+    private void backOff(int asks) throws InterruptedException {
+        for (int tick = Math.min(asks, MAX_BACKOFF_TICKS); tick > 0; tick--) {
             hub.awaitTick();
         }
     }

@@ -1,7 +1,9 @@
 package org.larkspur.coordinator.federation;
 
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,6 +34,9 @@ final class Tally {
     /** A site came back on a new link, so its request or its reply may be lost. */
     record Broken() implements End {}
 
+    /** Not the end yet: some sites had no room for the request. See {@link #takeTurnedAway}. */
+    record Deferred() implements End {}
+
     record Unreachable(SiteId site) implements End {}
 
     record Deposed() implements End {}
@@ -39,7 +44,10 @@ final class Tally {
     private final Stamp stamp;
     private final Set<SiteId> sites;
     private final SortedMap<SiteId, Reply.Outcome> outcomes = new TreeMap<>();
-    private final CompletableFuture<End> end = new CompletableFuture<>();
+    private final Set<SiteId> busy = new HashSet<>();
+    private final Set<SiteId> turnedAway = new HashSet<>();
+    private Optional<End> end = Optional.empty();
+    private volatile CompletableFuture<End> news = new CompletableFuture<>();
 
     Tally(Stamp stamp, Set<SiteId> sites) {
         this.stamp = stamp;
@@ -48,42 +56,73 @@ final class Tally {
 
     synchronized void offer(Reply reply) {
         if (reply.stamp().equals(stamp) && owes(reply.site())) {
-            outcomes.put(reply.site(), reply.outcome());
-            if (outcomes.size() == sites.size()) {
-                end.complete(new Complete(outcomes));
-            }
+            take(reply.site(), reply.outcome());
         }
+    }
+
+    /** The sites that must be sent the request again. What the others have answered stands. */
+    synchronized Set<SiteId> takeTurnedAway() {
+        Set<SiteId> again = end.isPresent() ? Set.of() : Set.copyOf(turnedAway);
+        turnedAway.clear();
+        news = new CompletableFuture<>();
+        end.ifPresent(news::complete);
+        return again;
     }
 
     synchronized void reconnected(SiteId site) {
         if (owes(site)) {
-            end.complete(new Broken());
+            finish(new Broken());
         }
     }
 
     void unreachable(SiteId site) {
         if (sites.contains(site)) {
-            end.complete(new Unreachable(site));
+            finish(new Unreachable(site));
         }
     }
 
     void deposed() {
-        end.complete(new Deposed());
+        finish(new Deposed());
     }
 
     synchronized List<SiteId> owing() {
         return sites.stream().filter(this::owes).sorted().toList();
     }
 
+    /** Whether the site has had no room at some time during this try. */
+    synchronized boolean wasBusy(SiteId site) {
+        return busy.contains(site);
+    }
+
     End await() throws InterruptedException {
         try {
-            return end.get();
+            return news.get();
         } catch (ExecutionException e) {
             throw new AssertionError(e);
         }
     }
 
+    private void take(SiteId site, Reply.Outcome outcome) {
+        if (outcome instanceof Reply.Busy) {
+            busy.add(site);
+            turnedAway.add(site);
+            news.complete(new Deferred());
+        } else {
+            outcomes.put(site, outcome);
+            if (outcomes.size() == sites.size()) {
+                finish(new Complete(outcomes));
+            }
+        }
+    }
+
+    private synchronized void finish(End how) {
+        if (end.isEmpty()) {
+            end = Optional.of(how);
+            news.complete(how);
+        }
+    }
+
     private boolean owes(SiteId site) {
-        return !end.isDone() && sites.contains(site) && !outcomes.containsKey(site);
+        return end.isEmpty() && sites.contains(site) && !outcomes.containsKey(site);
     }
 }
