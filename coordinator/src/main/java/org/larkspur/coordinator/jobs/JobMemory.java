@@ -1,18 +1,22 @@
 package org.larkspur.coordinator.jobs;
 
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.larkspur.language.value.Space;
 
 /**
  * The heap that jobs share for their matrices and their sites' answers. A job that needs more than is left waits. Since
  * it waits while it holds some, one job at a time may overdraw: that one never waits, and frees its memory in the end.
+ * The overdraft goes to the job that has waited longest, so none starves.
  */
 final class JobMemory {
     /** A job that holds more than so small a part of the whole leaves a third to those that hold less. */
     private static final int SMALL_JOBS_THAT_FIT = 64;
 
     private final long limit;
+    private final SequencedSet<Account> waiting = new LinkedHashSet<>();
     private long used;
     private Account overdrawn;
 
@@ -24,7 +28,6 @@ final class JobMemory {
     final class Account implements Space, AutoCloseable {
         private final Map<Object, Long> parts = new IdentityHashMap<>();
         private long held;
-        private volatile boolean waiting;
 
         @Override
         public void hold(Object part, long cells) throws InterruptedException {
@@ -36,7 +39,9 @@ final class JobMemory {
         }
 
         boolean isWaiting() {
-            return waiting;
+            synchronized (JobMemory.this) {
+                return waiting.contains(this);
+            }
         }
 
         @Override
@@ -54,15 +59,17 @@ final class JobMemory {
     private synchronized void change(Account account, long more) throws InterruptedException {
         try {
             while (more > 0 && account != overdrawn && !fits(account.held + more, more)) {
-                if (overdrawn == null) {
+                waiting.add(account);
+                if (overdrawn == null && waiting.getFirst() == account) {
                     overdrawn = account;
                 } else {
-                    account.waiting = true;
                     wait();
                 }
             }
         } finally {
-            account.waiting = false;
+            if (waiting.remove(account) && overdrawn == null) {
+                notifyAll();
+            }
         }
         add(account, more);
     }
