@@ -11,7 +11,7 @@ from .findings import Findings
 
 THRESHOLD = 50
 STEPS_BESIDE_THE_LOOP = 2
-ITERATIONS_A_CHECKPOINT = 45  # of a Chain, whose recipe grows by 23 kB in each, and its twin's by as much
+ITERATIONS_A_CHECKPOINT = 90  # of a Chain, whose 8 columns grow its recipe as much as 600 do that of a vector
 FIRST_STEP_OF_A_BUILD = 1_000_000
 LEASE_SECONDS = 30
 SECONDS_BETWEEN_RENEWALS = 2
@@ -35,7 +35,7 @@ def check(record: Record, findings: Findings) -> None:
                 stamps.add(site, line)
     for order in record.orders:
         if order.completed:
-            stamps.check_result(order, sites_of(order.work, record.book), _stages(record, order))
+            stamps.check_result(order, sites_of(order.work, record.book), _stages_by_site(record, order))
             _check_rows_behind_result(record, order, findings)
             _check_that_it_carried_on(record, order, stamps.last_step(order), findings)
     for site, complaint in record.failed_audits.items():
@@ -119,13 +119,17 @@ def _check_rows_behind_result(record: Record, order: Order, findings: Findings) 
 def _check_that_it_carried_on(record: Record, order: Order, steps: int, findings: Findings) -> None:
     """A site that has lost a vector may cost one step, in which it is told the recipe. Starting over costs many."""
     if isinstance(order.work, Carrier | Chain):
-        if steps > order.work.iterations + STEPS_BESIDE_THE_LOOP + _losses(record, order) + _stages(record, order):
+        stages = _stages_by_site(record, order).total()
+        if steps > order.work.iterations + STEPS_BESIDE_THE_LOOP + _losses(record, order).total() + stages:
             findings.violate("carries-on", f"{order} took {steps} steps for {order.work.iterations} iterations")
 
 
-def _losses(record: Record, order: Order) -> int:
-    sites = sites_of(order.work, record.book)
-    return sum(_replays(record, fault) for fault in record.faults if fault.site in sites and order.met(fault))
+def _losses(record: Record, order: Order) -> Counter[str]:
+    sites, losses = sites_of(order.work, record.book), Counter()
+    for fault in record.faults:
+        if fault.site in sites and order.met(fault):
+            losses[fault.site] += _replays(record, fault)
+    return losses
 
 
 def _replays(record: Record, fault: Fault) -> int:
@@ -137,10 +141,10 @@ def _replays(record: Record, fault: Fault) -> int:
     return _can_lose_vectors(fault)
 
 
-def _stages(record: Record, order: Order) -> int:
+def _stages_by_site(record: Record, order: Order) -> Counter[str]:
     """How many steps may go to rebuilding checkpoints. Only the site that lost them takes part in those."""
-    is_long = isinstance(order.work, Chain)
-    return _losses(record, order) * (order.work.iterations // ITERATIONS_A_CHECKPOINT) if is_long else 0
+    checkpoints = order.work.iterations // ITERATIONS_A_CHECKPOINT if isinstance(order.work, Chain) else 0
+    return Counter({site: losses * checkpoints for site, losses in _losses(record, order).items()})
 
 
 def _can_lose_vectors(fault: Fault) -> bool:
@@ -153,8 +157,9 @@ def _can_lose_vectors(fault: Fault) -> bool:
 class _Stamps:
     def __init__(self, findings: Findings):
         self._findings = findings
-        self._tries = defaultdict(lambda: defaultdict(lambda: defaultdict(set)))  # by attempt, step and site
+        self._tries = defaultdict(lambda: defaultdict(lambda: defaultdict(dict)))  # times, by attempt, step, site and try
         self._versions = defaultdict(set)  # by attempt and site
+        self._newest_tries = {}  # by attempt, step and site
         self._receivers = {}  # by attempt
         self._furthest = {}  # attempt and step, by job and site
 
@@ -164,22 +169,24 @@ class _Stamps:
             self._findings.violate("one-attempt", f"attempt {attempt} of job {job} went to two coordinators")
         furthest = self._furthest.get((job, site), (0, 0))
         # The reply to a try that was given up may lawfully come after that to the next step.
-        given_up = (attempt, step + 1) == furthest and line["try"] < max(
-            self._tries[job, attempt][step][site], default=0
+        newest_try = self._newest_tries[job, attempt, step, site] = max(
+            line["try"], self._newest_tries.get((job, attempt, step, site), 0)
         )
+        given_up = (attempt, step + 1) == furthest and line["try"] < newest_try
         if line["kind"] == "aggregate" and (attempt, step) < furthest and not given_up:
             claim = "fenced" if attempt < furthest[0] else "carries-on"
             self._findings.violate(claim, f"line {line['seq']} of {site} goes back from {furthest} to {attempt, step}")
         self._furthest[job, site] = max(furthest, (attempt, step))
-        self._tries[job, attempt][step][site].add(line["try"])
+        if line.get("what") != "busy":
+            self._tries[job, attempt][step][site].setdefault(line["try"], line["time"])
         if step > 0 and line["version"] is not None:
             self._versions[job, attempt, site].add(line["version"])
 
     def last_step(self, order: Order) -> int:
         return max(self._tries[order.job_id, order.result["attempt"]], default=0)
 
-    def check_result(self, order: Order, sites: set[str], stages: int) -> None:
-        """Every step of the attempt that counted needs one try that all of its sites answered."""
+    def check_result(self, order: Order, sites: set[str], stages: Counter[str]) -> None:
+        """Every step of the attempt that counted needs one try that all of its sites answered, before the next began."""
         job, attempt = order.job_id, order.result["attempt"]
         steps = self._tries[job, attempt]
         for site in sites:
@@ -187,13 +194,21 @@ class _Stamps:
                 self._findings.violate("whole-log", f"{site} has no line for attempt {attempt} of {order}")
             if others := self._versions[job, attempt, site] - {order.result["versions"].get(site)}:
                 self._findings.violate("pinned-version", f"{site} also answered {order} from {sorted(others)}")
-        lone = [step for step, answers in steps.items() if len(answers) == 1][:stages]
-        for step, answers in steps.items():
-            if step in lone:
+        for step, answers in sorted(steps.items()):
+            if len(answers) == 1 and stages[lone := next(iter(answers))] > 0:
+                stages[lone] -= 1
                 continue
             if step > 0 and len(order.work.datasets) == 1 and set(answers) != sites:
                 self._findings.violate(
                     "one-attempt", f"{sorted(sites - set(answers))} never logged step {step} of {order}"
                 )
-            elif step > 0 and not set.intersection(*answers.values()):
+            elif step > 0 and not (ends := _ends_of_whole_tries(answers)):
                 self._findings.violate("one-attempt", f"no try of step {step} of {order} was answered by all its sites")
+            elif step > 0 and any(time < min(ends) for tries in steps.get(step + 1, {}).values() for time in tries.values()):
+                self._findings.violate("one-attempt", f"{order} went on before any try of step {step} was whole")
+
+
+def _ends_of_whole_tries(answers: dict[str, dict[int, str]]) -> list[str]:
+    """A line is written before its reply is sent, so no coordinator can have had a whole try earlier than this."""
+    whole = set.intersection(*map(set, answers.values()))
+    return [max(tries[number] for tries in answers.values()) for number in whole]
