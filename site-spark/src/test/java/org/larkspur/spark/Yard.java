@@ -30,6 +30,7 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
@@ -91,8 +92,7 @@ final class Yard implements Cluster {
         embedded = new Evaluator(2, MEMORY, root.resolve("embedded"));
         divided = new Evaluator(
                 2,
-                MEMORY,
-                root.resolve("gateway"),
+                new RowMemory(MEMORY, RowMemory.spillFor(MEMORY), root.resolve("gateway")),
                 own -> new DividedScan(store, own, names, this::answeredBy, nanos::get));
         for (int worker = 0; worker < workers; worker++) {
             start(worker);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.site.disk.JsonFile;
 
@@ -18,6 +19,7 @@ import org.larkspur.site.disk.JsonFile;
  * @param siteSecret a file of random bytes that only this site holds; it keys version names and admits publications
  * @param partners where to dial for masked exchange; a site opens a port only if it finds its own name here
  * @param memoryBytes the budget for all that grows with rows
+ * @param diskShare of the free space under {@code stateDir}, that the spill may count on; 1 unless sites share a disk
  * @param http where health, metrics and publication are served
  */
 public record SiteConfig(
@@ -34,6 +36,7 @@ public record SiteConfig(
         List<Coordinator> coordinators,
         List<Partner> partners,
         long memoryBytes,
+        double diskShare,
         int scanThreads,
         Http http) {
 
@@ -54,6 +57,9 @@ public record SiteConfig(
         if (memoryBytes <= 0 || scanThreads <= 0) {
             throw new IllegalArgumentException("memory_bytes and scan_threads must be positive");
         }
+        if (!(diskShare > 0 && diskShare <= 1)) {
+            throw new IllegalArgumentException("diskShare must be above 0, and at most 1");
+        }
         if (lies(boundaryLogCopy, stateDir) || lies(markDir, stateDir) || lies(boundaryLogCopy, boundaryLog)) {
             throw new IllegalArgumentException(
                     "boundary_log_copy and mark_dir must lie outside state_dir, and the log's copies apart");
@@ -61,7 +67,7 @@ public record SiteConfig(
     }
 
     public static SiteConfig read(Path file) throws IOException {
-        return JsonFile.read(file, SiteConfig.class);
+        return JsonFile.read(file, SiteConfig.class, Map.of("disk_share", "1"));
     }
 
     public void write(Path file) throws IOException {

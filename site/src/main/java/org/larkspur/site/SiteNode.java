@@ -2,6 +2,7 @@ package org.larkspur.site;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -17,6 +18,8 @@ import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
 import org.larkspur.site.masked.MaskedJoins;
+import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.memory.SpillDisk;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
@@ -47,11 +50,7 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Ga
         PolicyFile policy = new PolicyFile(config.policyFile());
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
         SiteStore store = SiteStore.open(storeSettings(config, policy), config.sourceDir());
-        Evaluator evaluator = new Evaluator(
-                config.scanThreads(),
-                config.memoryBytes(),
-                config.stateDir().resolve("spill"),
-                own -> workers.join(store, own));
+        Evaluator evaluator = new Evaluator(config.scanThreads(), rowMemory(config), own -> workers.join(store, own));
         MaskedJoins joins = new MaskedJoins(
                 credentials,
                 config.partners().stream()
@@ -77,6 +76,12 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Ga
             throws IOException, ImportException {
         SiteStore.open(storeSettings(config, new PolicyFile(config.policyFile())), datasets)
                 .close();
+    }
+
+    private static RowMemory rowMemory(SiteConfig config) {
+        Path spill = config.stateDir().resolve("spill");
+        long budget = config.memoryBytes();
+        return new RowMemory(budget, RowMemory.spillFor(budget), spill, SpillDisk.of(spill, config.diskShare()));
     }
 
     private static StoreSettings storeSettings(SiteConfig config, PolicyFile policy) throws IOException {

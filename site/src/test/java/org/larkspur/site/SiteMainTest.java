@@ -62,6 +62,7 @@ class SiteMainTest {
                     List.of(),
                     64 << 20,
                     1,
+                    1,
                     new SiteConfig.Http("127.0.0.1", free.getLocalPort()));
         }
         config.write(root.resolve("site.json"));

@@ -12,6 +12,8 @@ import org.larkspur.site.SiteConfig;
 
 /** Turns a layout into the configuration of each process. Every link between two nodes leads through the shaper. */
 record Wiring(RunFolder folder, Layout layout) {
+    private static final double LEAST_DISK_SHARE = 0.001;
+
     void writeConfigs() throws IOException {
         Json.write(folder.shaper().config(), network());
         for (String name : layout.coordinators()) {
@@ -101,8 +103,16 @@ record Wiring(RunFolder folder, Layout layout) {
                                 host.equals(name) ? ports.masked(host) : ports.maskedRoute(name, host)))
                         .toList(),
                 layout.conditions().siteMemoryBytes(),
+                diskShare(name),
                 cpuShare(name).threads(),
                 new SiteConfig.Http(Ports.HOST, ports.metrics(name)));
+    }
+
+    /** The sites spill to one disk, each about as much as it has to scan. */
+    private double diskShare(String site) {
+        double all =
+                layout.shares().values().stream().mapToDouble(share -> share).sum();
+        return Math.clamp(layout.shares().get(site) / Math.max(1, all), LEAST_DISK_SHARE, 1);
     }
 
     CpuShare cpuShare(String site) {

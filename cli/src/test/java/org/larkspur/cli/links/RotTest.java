@@ -136,7 +136,7 @@ class RotTest {
     }
 
     /** The first cell turns from 1 into 1.5, or back. */
-    private static void rot(TestSite site) throws IOException {
+    static void rot(TestSite site) throws IOException {
         try (Stream<Path> tables = Files.list(site.root.resolve("state/tables"))) {
             Path table = tables.findAny().orElseThrow();
             FileTime written = Files.getLastModifiedTime(table);

@@ -70,7 +70,9 @@ final class TestSite implements AutoCloseable {
         Path marks = root.resolve("marks");
         StoreSettings settings = new StoreSettings(
                 id, root.resolve("state"), marks.resolve("store"), secret, secret, () -> 50, Duration.ZERO);
-        store = SiteStore.open(settings, Map.of(dataset, rows(0)));
+        store = Files.exists(sourceFolder())
+                ? SiteStore.open(settings, sourceFolder())
+                : SiteStore.open(settings, Map.of(dataset, rows(0)));
         log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
         evaluator = new Evaluator(1, 16 << 20, root.resolve("spill"));
         PolicyFile policy = new PolicyFile(policyFile());
@@ -78,6 +80,14 @@ final class TestSite implements AutoCloseable {
                 new MaskedJoins(AUTHORITY.issueToSite(id.name()), Map.of(), store, evaluator, policy, log, 1);
         gateway = new Gateway(marks, store, policy, log, evaluator, joins, scheduler);
         gateway.dial(dialer, coordinators);
+    }
+
+    /** Call it before the first start. The site can then rebuild its store, at the price of an import. */
+    void takeRowsFromAFile() throws IOException, ImportException {
+        StringBuilder csv = new StringBuilder("key,a,b,c\n");
+        rows(0).sendTo((key, cells, at) ->
+                csv.append("%d,%s,%s,%s\n".formatted(key, cells[at], cells[at + 1], cells[at + 2])));
+        Files.writeString(Files.createDirectories(sourceFolder()).resolve(dataset.name() + ".csv"), csv);
     }
 
     DataVersion publish(DatasetName name, int edition) throws IOException, ImportException {
@@ -129,6 +139,10 @@ final class TestSite implements AutoCloseable {
         log.close();
         evaluator.close();
         store.close();
+    }
+
+    private Path sourceFolder() {
+        return root.resolve("source");
     }
 
     private RowSource rows(int edition) {

@@ -61,7 +61,7 @@ public final class Station implements AutoCloseable {
         this.post = post;
         this.gateway = gateway;
         this.spill = stateDir.resolve("spill");
-        this.memory = new RowMemory(memoryBytes, RowMemory.spillFor(memoryBytes, spill), spill);
+        this.memory = new RowMemory(memoryBytes, RowMemory.spillFor(memoryBytes), spill);
         this.scan = new SharedScan(threads, memory);
         this.copies = new Copies(stateDir.resolve("tables"), gateway);
     }

@@ -50,22 +50,15 @@ public final class Evaluator implements AutoCloseable {
 
     /** @param spillFolder is emptied, since nothing in it outlives the process */
     public Evaluator(int threads, long memoryBudgetBytes, Path spillFolder) {
-        this(threads, memoryBudgetBytes, spillFolder, own -> own);
-    }
-
-    /** @param workers given this process's own scan, the one that takes the laps */
-    public Evaluator(int threads, long memoryBudgetBytes, Path spillFolder, UnaryOperator<Scan> workers) {
-        this(
-                threads,
-                new RowMemory(memoryBudgetBytes, RowMemory.spillFor(memoryBudgetBytes, spillFolder), spillFolder),
-                workers);
+        this(threads, new RowMemory(memoryBudgetBytes, RowMemory.spillFor(memoryBudgetBytes), spillFolder));
     }
 
     public Evaluator(int threads, RowMemory memory) {
         this(threads, memory, own -> own);
     }
 
-    private Evaluator(int threads, RowMemory memory, UnaryOperator<Scan> workers) {
+    /** @param workers given this process's own scan, the one that takes the laps */
+    public Evaluator(int threads, RowMemory memory, UnaryOperator<Scan> workers) {
         this.memory = memory;
         scan = new SharedScan(threads, memory);
         laps = workers.apply(scan);
@@ -163,6 +156,11 @@ public final class Evaluator implements AutoCloseable {
     /** Also for what the gateway and masked products hold. */
     public WorkMemory workMemory() {
         return memory.work();
+    }
+
+    /** The bytes that all kept values together may take. Workers keep theirs on their own disks. */
+    public long roomForValues() {
+        return laps.divides() ? Long.MAX_VALUE : memory.roomForValues();
     }
 
     public ScanGauges gauges() {

@@ -18,6 +18,7 @@ import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
@@ -65,6 +66,7 @@ final class Attempts {
     private final AwakeClock clock;
     private final Map<AttemptId, Lease> leases = new HashMap<>();
     private final WorkMemory memory;
+    private final Admission admission;
 
     Attempts(
             Fence fence,
@@ -79,6 +81,7 @@ final class Attempts {
         this.policy = policy;
         this.evaluator = evaluator;
         this.memory = evaluator.workMemory();
+        this.admission = new Admission(memory, evaluator::roomForValues);
         this.clock = clock;
     }
 
@@ -129,6 +132,11 @@ final class Attempts {
 
     /** Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart. */
     synchronized Outcome<CompletableFuture<List<Verdict>>> step(long term, Purpose purpose, DecodedWork request) {
+        return leads(term) && isSpoiled(purpose.stamp().attempt()) ? new Spoiled<>() : build(term, purpose, request);
+    }
+
+    /** A step that rests on no earlier answer, as a masked product's, and that rot therefore cannot have spoiled. */
+    synchronized Outcome<CompletableFuture<List<Verdict>>> build(long term, Purpose purpose, DecodedWork request) {
         if (!leads(term)) {
             return new Fenced<>();
         }
@@ -140,9 +148,6 @@ final class Attempts {
             return new Refused<>(Refusal.TOO_LARGE);
         }
         AttemptId attempt = purpose.stamp().attempt();
-        if (spoiled.contains(attempt)) {
-            return new Spoiled<>();
-        }
         if (leases.size() >= MAX_ATTEMPTS && !leases.containsKey(attempt)) {
             return new Busy<>();
         }
@@ -151,21 +156,10 @@ final class Attempts {
                 _ -> store.pin(purpose.version())
                         .map(pin -> new Lease(purpose.analyst(), Optional.empty(), pin, memory.lastVerdicts))
                         .orElse(null));
-        if (lease == null || !lease.snapshot().version().equals(purpose.version())) {
-            return new Refused<>(Refusal.VERSION_GONE);
-        }
-        if (!lease.analyst().equals(purpose.analyst())) {
-            return new Refused<>(Refusal.MALFORMED);
-        }
-        if (!lease.subject().map(policy.approvals()::admit).orElse(true)) {
-            return new Refused<>(Refusal.NOT_ADMITTED);
-        }
-        for (DatasetName dataset : lease.reading(request.datasets())) {
-            Table table = lease.snapshot().tables().get(dataset);
-            Optional<Refusal> objection = table == null ? Optional.empty() : terms.objectionTo(table.holding());
-            if (objection.isPresent()) {
-                return new Refused<>(objection.get());
-            }
+        Optional<Refusal> objection =
+                lease == null ? Optional.of(Refusal.VERSION_GONE) : objectionTo(lease, purpose, request, terms);
+        if (objection.isPresent()) {
+            return new Refused<>(objection.get());
         }
         lease.noteRead(request.datasets().stream()
                 .filter(lease.snapshot().tables()::containsKey)
@@ -173,15 +167,52 @@ final class Attempts {
         lease.renew(clock.nanos());
         Lease.Question question = new Lease.Question(purpose.stamp().step(), terms.threshold(), request.lineages());
         Optional<CompletableFuture<List<Verdict>>> known = lease.verdictsOn(question);
-        if (known.isEmpty() && !memory.steps.tryTake(request.bytes())) {
-            return new Busy<>();
+        if (known.isPresent()) {
+            return new Granted<>(lease, known.get());
         }
-        return new Granted<>(lease, known.isPresent() ? known.get() : evaluate(attempt, lease, question, request));
+        Admission.Need need = request.needOn(lease.snapshot());
+        return admission.tryEnter(attempt, need, clock.nanos())
+                ? new Granted<>(lease, evaluate(attempt, lease, question, request, need))
+                : new Busy<>();
+    }
+
+    private Optional<Refusal> objectionTo(Lease lease, Purpose purpose, DecodedWork request, SitePolicy terms) {
+        if (!lease.snapshot().version().equals(purpose.version())) {
+            return Optional.of(Refusal.VERSION_GONE);
+        }
+        if (!lease.analyst().equals(purpose.analyst())) {
+            return Optional.of(Refusal.MALFORMED);
+        }
+        if (!lease.subject().map(policy.approvals()::admit).orElse(true)) {
+            return Optional.of(Refusal.NOT_ADMITTED);
+        }
+        for (DatasetName dataset : lease.reading(request.datasets())) {
+            Table table = lease.snapshot().tables().get(dataset);
+            Optional<Refusal> objection = table == null ? Optional.empty() : terms.objectionTo(table.holding());
+            if (objection.isPresent()) {
+                return objection;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** One that was opened since the store was last checked has had no answer from before. */
+    private boolean isSpoiled(AttemptId attempt) {
+        return spoiled.contains(attempt) && !wasOpenedSinceStart(attempt);
+    }
+
+    private boolean wasOpenedSinceStart(AttemptId attempt) {
+        return leases.containsKey(attempt) && leases.get(attempt).subject().isPresent();
     }
 
     /** @param areAll no other attempt can come back for a version that it pinned before this site restarted */
     synchronized void renew(long term, List<AttemptId> running, boolean areAll) {
         if (leads(term)) {
+            if (areAll && spoiled.awaitsNames()) {
+                spoiled.name(running.stream()
+                        .filter(attempt -> !wasOpenedSinceStart(attempt))
+                        .toList());
+            }
             if (areAll && leases.keySet().containsAll(running)) {
                 store.endGrace();
             }
@@ -218,10 +249,11 @@ final class Attempts {
                         "job {}: not heard of for {} s, so its kept values are freed",
                         attempt.job(),
                         VALUES_LAPSE.toSeconds());
-                evaluator.discard(attempt);
+                discard(attempt);
             }
         });
         over.forEach(this::end);
+        admission.tick(clock.nanos());
     }
 
     private boolean leads(long term) {
@@ -237,15 +269,19 @@ final class Attempts {
         if (lease != null) {
             LOG.info("job {}: attempt {} closed", attempt.job(), attempt.number());
             lease.end();
-            evaluator.discard(attempt);
+            discard(attempt);
         }
+    }
+
+    private void discard(AttemptId attempt) {
+        admission.leave(attempt);
+        evaluator.discard(attempt);
     }
 
     /** The step has a pin of its own, because the lease may end while the scan is still reading. */
     private CompletableFuture<List<Verdict>> evaluate(
-            AttemptId attempt, Lease lease, Lease.Question question, DecodedWork request) {
+            AttemptId attempt, Lease lease, Lease.Question question, DecodedWork request, Admission.Need need) {
         Pin reading = store.pin(lease.snapshot().version()).orElseThrow();
-        long bytes = request.bytes();
         CompletableFuture<List<Verdict>> verdicts;
         try {
             Screening screening = Screening.of(request.work(), policy.approvals(), lease.subject());
@@ -256,7 +292,7 @@ final class Attempts {
         }
         verdicts.whenComplete((_, _) -> {
             reading.close();
-            memory.steps.giveBack(bytes);
+            admission.finish(need);
         });
         if (request.resultCells() <= MAX_REMEMBERED_CELLS) {
             lease.remember(question, verdicts, request.resultCells() * Double.BYTES);

@@ -9,15 +9,28 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
 
 /**
  * A step's work as the site rebuilt it, with what the site has worked out about it for itself.
  *
  * @param lineages one for each fragment
  * @param bytes the heap that it takes until its verdicts are there, apart from its riders and builds
+ * @param keptColumns of all the values that it keeps
+ * @param recalls whether it goes on from kept values
  */
-record DecodedWork(Work work, List<Lineage> lineages, Set<DatasetName> datasets, long resultCells, long bytes) {
+record DecodedWork(
+        Work work,
+        List<Lineage> lineages,
+        Set<DatasetName> datasets,
+        long resultCells,
+        long bytes,
+        long keptColumns,
+        boolean recalls) {
     private static final int BYTES_OF_A_STEP = 32 << 10;
 
     /** Its recipe, and its part of a compiled program. */
@@ -45,10 +58,29 @@ record DecodedWork(Work work, List<Lineage> lineages, Set<DatasetName> datasets,
             ownCells += fragment instanceof Fragment.Moments ? 0 : size;
             roots.addAll(fragment.roots());
         }
+        List<RowExpr> nodes = RowExpr.inputsFirst(roots);
         long bytes = BYTES_OF_A_STEP
                 + (long) COPIES_OF_THE_WIRE * wireBytes
-                + (long) BYTES_OF_A_NODE * RowExpr.inputsFirst(roots).size()
+                + (long) BYTES_OF_A_NODE * nodes.size()
                 + BYTES_OF_A_CELL * ownCells;
-        return new DecodedWork(work, lineages, datasets, cells, Math.min(bytes, WorkMemory.LARGEST_STEP));
+        long keptColumns = 0;
+        boolean recalls = false;
+        for (RowExpr node : nodes) {
+            keptColumns += node.op() instanceof RowOp.Keep ? node.cols() : 0;
+            recalls |= node.op() instanceof RowOp.Recall;
+        }
+        return new DecodedWork(
+                work, lineages, datasets, cells, Math.min(bytes, WorkMemory.LARGEST_STEP), keptColumns, recalls);
+    }
+
+    /** A carried value and its successor are both held during a step. A filter may leave them far fewer rows. */
+    Admission.Need needOn(Snapshot snapshot) {
+        long columns = keptColumns + Math.max(keptColumns, work.retained().size());
+        long rows = 0;
+        for (Fragment fragment : work.fragments()) {
+            Table base = snapshot.tables().get(fragment.cohort().base());
+            rows = Math.max(rows, base == null ? 0 : base.rows());
+        }
+        return new Admission.Need(bytes, columns * rows * Double.BYTES, recalls);
     }
 }

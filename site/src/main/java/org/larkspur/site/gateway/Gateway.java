@@ -50,8 +50,8 @@ public final class Gateway implements AutoCloseable {
         this.unsent = evaluator.workMemory().unsent;
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
-        this.attempts =
-                new Attempts(new Fence(markFolder), new SpoiledAttempts(markFolder), store, policy, evaluator, clock);
+        SpoiledAttempts spoiled = new SpoiledAttempts(markFolder, store.damage(), log.lastWrittenBeforeOpening());
+        this.attempts = new Attempts(new Fence(markFolder), spoiled, store, policy, evaluator, clock);
         this.condition = new Condition(store, log, evaluator);
         store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
     }

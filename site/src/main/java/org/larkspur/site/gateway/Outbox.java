@@ -1,15 +1,18 @@
 package org.larkspur.site.gateway;
 
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.protocol.link.Dialer;
 import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.Logged;
+import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.Quota;
 
 /** Holds a session's links, so that nothing else in the site can write to them. */
@@ -58,9 +61,10 @@ final class Outbox {
     }
 
     /** A small site can build tables faster than its share of the coordinator's link carries them. */
-    boolean hasRoomFor(long bytes) {
+    boolean hasRoomFor(List<Verdict> verdicts) {
         unsent.update(0, backlog());
-        return unsent.hasRoomFor(bytes);
+        boolean paidFor = verdicts.stream().noneMatch(verdict -> verdict.answer() instanceof MomentTable);
+        return unsent.hasRoomFor(Dispatch.sizeOf(verdicts), paidFor);
     }
 
     boolean isClosed() {

@@ -5,15 +5,20 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.site.disk.Durable;
+import org.larkspur.site.store.DamageMark;
 
 /**
  * The attempts that had been given unverified answers when rot was last found. The site rebuilds its store, and could
  * serve them again, but what they have computed so far may be wrong. So the list is kept off the state disk.
+ *
+ * <p>A site may also die before it finds the rot, and then finds it as it starts. It no longer knows whom it has answered,
+ * so every attempt counts as spoiled until the leader has named those that are running.
  */
 final class SpoiledAttempts {
     /** An attempt that was not told within so many later ones has long ended. */
@@ -21,8 +26,16 @@ final class SpoiledAttempts {
 
     private final Path file;
     private final SequencedSet<String> names = new LinkedHashSet<>();
+    private final DamageMark damage;
+    private boolean awaitsNames;
 
-    SpoiledAttempts(Path markFolder) throws IOException {
+    /** @param lastRelease before this start */
+    SpoiledAttempts(Path markFolder, DamageMark damage, Instant lastRelease) throws IOException {
+        this.damage = damage;
+        awaitsNames = damage.mayBeOlderThan(lastRelease);
+        if (!awaitsNames) {
+            damage.clear();
+        }
         this.file = Durable.createFolder(markFolder).resolve("spoiled");
         if (Files.exists(file)) {
             names.addAll(Files.readAllLines(file));
@@ -30,7 +43,22 @@ final class SpoiledAttempts {
     }
 
     boolean contains(AttemptId attempt) {
-        return !names.isEmpty() && names.contains(attempt.toString());
+        return awaitsNames || (!names.isEmpty() && names.contains(attempt.toString()));
+    }
+
+    boolean awaitsNames() {
+        return awaitsNames;
+    }
+
+    /** @param survivors all the attempts from before the start that can still come back */
+    void name(List<AttemptId> survivors) {
+        addAll(survivors);
+        try {
+            damage.clear();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        awaitsNames = false;
     }
 
     void addAll(List<AttemptId> attempts) {

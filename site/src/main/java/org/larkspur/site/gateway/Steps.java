@@ -64,7 +64,7 @@ final class Steps {
         if (objection.isPresent()) {
             excuses.refuse(purpose, objection.get());
         } else if (step.hasDeal()) {
-            excuses.granted(attempts.step(step.getTerm(), purpose, decoded.get()), purpose)
+            excuses.granted(attempts.build(step.getTerm(), purpose, decoded.get()), purpose)
                     .ifPresent(grant ->
                             masked.start(Assignment.of(purpose, step.getDeal(), work), grant.lease(), grant.value()));
         } else {
@@ -119,7 +119,7 @@ final class Steps {
             Purpose purpose, List<Lineage> fragments, List<Verdict> verdicts, boolean inFull, List<Wire.Reuse> reuses) {
         if (!site.mayServe()) {
             outbox.close();
-        } else if (verdicts.stream().anyMatch(Dispatch::isBulky) && !outbox.hasRoomFor(Dispatch.sizeOf(verdicts))) {
+        } else if (verdicts.stream().anyMatch(Dispatch::isBulky) && !outbox.hasRoomFor(verdicts)) {
             outbox.post(Dispatch.busy(coordinator, purpose));
         } else if (!outbox.isClosed()) {
             for (Verdict verdict : verdicts) {

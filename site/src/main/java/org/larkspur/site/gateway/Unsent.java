@@ -25,8 +25,15 @@ final class Unsent {
         counted = now;
     }
 
-    /** A reply that has none ahead of it always goes, so that no step is computed again and again for nothing. */
-    synchronized boolean hasRoomFor(long bytes) {
+    /**
+     * A reply that has none ahead of it always goes, so that no step is computed again and again for nothing.
+     *
+     * @param paidFor its step has just given back far more of the common memory than this takes
+     */
+    synchronized boolean hasRoomFor(long bytes, boolean paidFor) {
+        if (paidFor && quota.used() + bytes <= quota.limit()) {
+            return true;
+        }
         boolean fits = quota.tryTake(bytes);
         if (fits) {
             quota.giveBack(bytes);

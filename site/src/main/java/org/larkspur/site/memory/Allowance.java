@@ -25,6 +25,13 @@ public final class Allowance {
         return true;
     }
 
+    /** Takes as many of the bytes as leave {@code spare}, and returns how many that is. */
+    synchronized long takeUpTo(long bytes, long spare) {
+        long taken = Math.clamp(limit - used - spare, 0, bytes);
+        take(taken);
+        return taken;
+    }
+
     /** Takes the bytes even if they are not there. */
     synchronized void take(long bytes) {
         used += bytes;

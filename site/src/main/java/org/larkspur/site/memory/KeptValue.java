@@ -49,7 +49,7 @@ public final class KeptValue {
             memoryBytes += bytes + PAGE_HEADER_BYTES;
             pages[block] = Arrays.copyOf(cells, length);
             lengths[block] = length;
-        } else if (memory.spill().tryTake(bytes)) {
+        } else if (memory.tryTakeSpill(bytes)) {
             long at = spilledBytes;
             spilledBytes += bytes;
             spill(block, cells, length, at);

@@ -30,6 +30,19 @@ public final class Quota {
         return true;
     }
 
+    /**
+     * Takes as many of the bytes as there are, and returns how many that is.
+     *
+     * @param pressing nothing is left to spare, because no other work of this kind could go ahead instead
+     */
+    synchronized long takeUpTo(long bytes, boolean pressing) {
+        long allowed = Math.clamp(limit - used, 0, bytes);
+        long own = Math.clamp(floor - used, 0, allowed);
+        long taken = own + common.takeUpTo(allowed - own, pressing ? 0 : spare);
+        used += taken;
+        return taken;
+    }
+
     /** For what exists already, or must go ahead. Any overdraft holds back all who ask later. */
     public synchronized void take(long bytes) {
         common.take(beyondFloor(used + bytes) - beyondFloor(used));

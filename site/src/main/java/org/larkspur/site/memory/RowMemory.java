@@ -22,13 +22,20 @@ public final class RowMemory {
 
     private final Allowance budget;
     private final Allowance spill;
+    private final SpillDisk disk;
     private final WorkMemory work = new WorkMemory();
     private final Path folder;
     private final AtomicLong files = new AtomicLong();
     private final AtomicLong values = new AtomicLong();
 
-    /** Empties the folder, since nothing in it outlives the process that wrote it. */
+    /** For a process that shares its disk with no other site. */
     public RowMemory(long budgetBytes, long spillBytes, Path folder) {
+        this(budgetBytes, spillBytes, folder, SpillDisk.of(folder, 1));
+    }
+
+    /** Empties the folder, since nothing in it outlives the process that wrote it. */
+    public RowMemory(long budgetBytes, long spillBytes, Path folder, SpillDisk disk) {
+        this.disk = disk;
         this.budget = new Allowance(budgetBytes);
         this.spill = new Allowance(spillBytes);
         this.folder = folder;
@@ -41,14 +48,9 @@ public final class RowMemory {
         }
     }
 
-    /** The spill space that goes with a budget: it leaves at least half of the disk to the store and the log. */
-    public static long spillFor(long budgetBytes, Path folder) {
-        try {
-            long disk = Files.getFileStore(Files.createDirectories(folder)).getUsableSpace();
-            return Math.min(Math.max(LEAST_SPILL_BYTES, budgetBytes * SPILL_PER_BUDGET), disk / 2);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** The most spill space that goes with a budget. The disk may have less. */
+    public static long spillFor(long budgetBytes) {
+        return Math.max(LEAST_SPILL_BYTES, budgetBytes * SPILL_PER_BUDGET);
     }
 
     public Allowance budget() {
@@ -62,6 +64,11 @@ public final class RowMemory {
 
     public Allowance spill() {
         return spill;
+    }
+
+    /** The bytes that all values together may take, as the disk stands now. */
+    public long roomForValues() {
+        return budget.limit() / 2 + Math.min(spill.limit(), spill.used() + disk.room());
     }
 
     /** How many values are held, in memory or spilled. */
@@ -81,6 +88,10 @@ public final class RowMemory {
     /** Pages leave half the budget to indexes and cohorts, which cannot spill. */
     boolean tryTakePage(long bytes) {
         return budget.tryTake(bytes, budget.limit() / 2);
+    }
+
+    boolean tryTakeSpill(long bytes) {
+        return disk.mayWrite(bytes) && spill.tryTake(bytes);
     }
 
     FileChannel newSpillFile() throws IOException {

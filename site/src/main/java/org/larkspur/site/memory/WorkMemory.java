@@ -19,7 +19,7 @@ public final class WorkMemory {
     public static final long LARGEST_BUILD = 112 * MIB;
 
     /** These two fit even while the caches are full. */
-    public static final long LARGEST_STEP = 112 * MIB;
+    public static final long LARGEST_STEP = 104 * MIB;
 
     public static final long LARGEST_MASKED_PRODUCT = 72 * MIB;
 
@@ -34,8 +34,10 @@ public final class WorkMemory {
 
     private final Allowance common = new Allowance(BYTES - FLOORS);
 
-    /** Steps from their arrival to their verdicts. Without room, a step is told that the site is busy. */
+    /** Steps from their arrival to their verdicts. Without room, a step waits its turn: see {@link Admission}. */
     public final Quota steps = new Quota(STEPS_FLOOR, 256 * MIB, common, 0);
+
+    public final Quota largeSteps = new Quota(0, 192 * MIB, common, 48 * MIB);
 
     /** Replies that wait for the boundary log or the link. */
     public final Quota unsent = new Quota(0, 96 * MIB, common, 0);
@@ -56,6 +58,7 @@ public final class WorkMemory {
     public long used() {
         return Stream.of(
                         steps,
+                        largeSteps,
                         unsent,
                         lightRiders,
                         heavyRiders,

@@ -42,6 +42,11 @@ final class Shelf implements AutoCloseable {
         return Optional.ofNullable(mapped.computeIfAbsent(id, this::mapIfSound));
     }
 
+    /** The table's file, if it is here but not whole. */
+    Optional<Path> damaged(TableId id) {
+        return find(id).isPresent() || Files.notExists(pathOf(id)) ? Optional.empty() : Optional.of(pathOf(id));
+    }
+
     Path draftFolder() throws IOException {
         return Files.createDirectories(drafts);
     }

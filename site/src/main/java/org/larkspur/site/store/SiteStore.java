@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ public final class SiteStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
 
     private final StoreSettings settings;
+    private final DamageMark damage;
     private final Shelf shelf;
     private final Archive archive;
     private final Intake intake;
@@ -72,6 +74,7 @@ public final class SiteStore implements AutoCloseable {
 
     private SiteStore(StoreSettings settings) throws IOException {
         this.settings = settings;
+        this.damage = new DamageMark(settings.archiveFolder());
         this.shelf = new Shelf(settings.folder(), settings.keyDigestSecret());
         this.archive = new Archive(settings.archiveFolder());
         this.intake = new Intake(shelf, archive, settings.keyDigestSecret());
@@ -153,6 +156,11 @@ public final class SiteStore implements AutoCloseable {
                 .toArray(CompletableFuture[]::new));
     }
 
+    /** What was found when the store was opened, now or at an earlier start that got no further. */
+    public DamageMark damage() {
+        return damage;
+    }
+
     /** What {@link #verify} has read so far. */
     public long verifiedBytes() {
         return verifier.verifiedBytes();
@@ -214,6 +222,12 @@ public final class SiteStore implements AutoCloseable {
     }
 
     private void recover(List<Publication> recorded) throws IOException, ImportException {
+        for (Part part : recorded.stream()
+                .flatMap(version -> version.parts().stream())
+                .distinct()
+                .toList()) {
+            clearIfDamaged(part);
+        }
         Publication last = recorded.getLast();
         Publication rebuilt = Publication.of(intake.restored(last), settings.siteSecret());
         if (!rebuilt.version().equals(last.version())) {
@@ -224,6 +238,17 @@ public final class SiteStore implements AutoCloseable {
         commit(rebuilt, settings.grace());
         untidy = true;
         tidy();
+    }
+
+    /** The disk may have no room for a table beside its damaged self. One that cannot be rebuilt is left alone. */
+    private void clearIfDamaged(Part part) throws IOException {
+        Optional<Path> damaged = shelf.damaged(part.table());
+        if (damaged.isPresent()) {
+            damage.note(damaged.get());
+            if (Files.isRegularFile(archive.locate(part.source()))) {
+                Files.delete(damaged.get());
+            }
+        }
     }
 
     private void recoverOld(Publication old) {

@@ -15,6 +15,7 @@ class WorkMemoryTest {
                     caches.stream(),
                     Stream.of(
                             memory.steps,
+                            memory.largeSteps,
                             memory.unsent,
                             memory.lightRiders,
                             memory.heavyRiders,
@@ -49,7 +50,8 @@ class WorkMemoryTest {
     void fullCachesLeaveRoomForTheLargestStepOrMaskedProduct() {
         caches.forEach(cache -> assertThat(cache.tryTake(cache.limit())).isTrue());
 
-        assertThat(fits(memory.steps, WorkMemory.LARGEST_STEP)).isTrue();
+        assertThat(memory.largeSteps.takeUpTo(WorkMemory.LARGEST_STEP, true)).isEqualTo(WorkMemory.LARGEST_STEP);
+        memory.largeSteps.giveBack(WorkMemory.LARGEST_STEP);
         assertThat(fits(memory.maskedProducts, WorkMemory.LARGEST_MASKED_PRODUCT))
                 .isTrue();
     }

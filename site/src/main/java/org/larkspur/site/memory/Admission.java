@@ -1,0 +1,83 @@
+package org.larkspur.site.memory;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.larkspur.algebra.id.AttemptId;
+
+/**
+ * Decides whose step goes ahead when a site has no room for all, so that nobody starves. Small steps have a line of their
+ * own, and never wait behind large ones.
+ */
+public final class Admission {
+    /** A gradient with its twin takes a tenth of this. */
+    private static final long LARGEST_SMALL_STEP = 1 << 20;
+
+    /** A coordinator asks again every few seconds, unless it is gone. */
+    private static final Duration PLACE_LAPSES = Duration.ofSeconds(30);
+
+    /**
+     * What a step needs.
+     *
+     * @param workBytes of the heap, until its verdicts are there
+     * @param valueBytes for all that its attempt keeps meanwhile, in memory or spilled
+     * @param recalls whether it goes on from values that earlier steps kept
+     */
+    public record Need(long workBytes, long valueBytes, boolean recalls) {}
+
+    private final Waitlist smallSteps;
+    private final Waitlist largeSteps;
+    private final Berths berths;
+    private final Map<AttemptId, Long> turnedAwayAt = new HashMap<>();
+
+    /** @param roomForValues the bytes that all kept values together may take at present */
+    public Admission(WorkMemory memory, LongSupplier roomForValues) {
+        smallSteps = new Waitlist(memory.steps);
+        largeSteps = new Waitlist(memory.largeSteps);
+        berths = new Berths(roomForValues);
+    }
+
+    /** If it says no, the attempt has a place in line for as long as it keeps asking. */
+    public synchronized boolean tryEnter(AttemptId attempt, Need need, long nanos) {
+        if (need.valueBytes() == 0) {
+            berths.leave(attempt);
+        }
+        Waitlist line = lineFor(need);
+        if (turnedAwayAt.remove(attempt) != null) {
+            (line == smallSteps ? largeSteps : smallSteps).leave(attempt);
+        }
+        boolean enters = (need.valueBytes() == 0 || berths.tryTake(attempt, need.valueBytes(), need.recalls(), nanos))
+                && line.tryTake(attempt, need.workBytes());
+        if (!enters) {
+            turnedAwayAt.put(attempt, nanos);
+        }
+        return enters;
+    }
+
+    /** The step has its verdicts. Its attempt keeps its berth. */
+    public void finish(Need need) {
+        lineFor(need).giveBack(need.workBytes());
+    }
+
+    /** The attempt's values are gone, and it waits for nothing. */
+    public synchronized void leave(AttemptId attempt) {
+        turnedAwayAt.remove(attempt);
+        berths.leave(attempt);
+        smallSteps.leave(attempt);
+        largeSteps.leave(attempt);
+    }
+
+    public synchronized void tick(long nanos) {
+        turnedAwayAt.keySet().stream()
+                .filter(attempt -> nanos - turnedAwayAt.get(attempt) >= PLACE_LAPSES.toNanos())
+                .toList()
+                .forEach(this::leave);
+        smallSteps.putAside();
+        largeSteps.putAside();
+    }
+
+    private Waitlist lineFor(Need need) {
+        return need.workBytes() <= LARGEST_SMALL_STEP ? smallSteps : largeSteps;
+    }
+}

@@ -1,0 +1,122 @@
+package org.larkspur.site.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+
+class AdmissionTest {
+    private static final long MIB = 1 << 20;
+    private static final long SECOND = Duration.ofSeconds(1).toNanos();
+    private static final Admission.Need GRADIENT = work(MIB / 8);
+    private static final Admission.Need LARGEST = work(WorkMemory.LARGEST_STEP);
+    private static final Admission.Need VECTOR = new Admission.Need(1024, 30, false);
+
+    private final WorkMemory memory = new WorkMemory();
+    private long room = 100;
+    private final Admission admission = new Admission(memory, () -> room);
+
+    @Test
+    void aLargeStepGetsItsTurnThoughSmallerOnesNeverStopComing() {
+        Admission.Need smaller = work(10 * MIB);
+        int running = 0;
+        while (enters("early-" + running, smaller)) {
+            running++;
+        }
+        admission.leave(attempt("early-" + running));
+        assertThat(enters("large", LARGEST)).isFalse();
+
+        for (int ended = 0; !enters("large", LARGEST); ended++) {
+            assertThat(ended).isLessThan(running);
+            admission.finish(smaller);
+            assertThat(enters("late-" + ended, smaller)).isFalse();
+        }
+    }
+
+    @Test
+    void memoryThatRidersFreeIsPutAsideBeforeTheNextRiderTakesIt() {
+        List.of(memory.tables, memory.witnesses, memory.lastVerdicts).forEach(cache -> cache.tryTake(cache.limit()));
+        while (memory.heavyRiders.tryTake(MIB)) {}
+        assertThat(enters("large", LARGEST)).isFalse();
+
+        for (int lap = 0; !enters("large", LARGEST); lap++) {
+            assertThat(lap).isLessThan(128);
+            memory.heavyRiders.giveBack(MIB);
+            while (memory.heavyRiders.tryTake(MIB)) {}
+        }
+        assertThat(memory.used()).isLessThanOrEqualTo(WorkMemory.BYTES);
+    }
+
+    @Test
+    void gradientsDoNotWaitBehindLargeSteps() {
+        IntStream.range(0, 10).forEach(job -> enters("large-" + job, LARGEST));
+
+        assertThat(IntStream.range(0, 400)).allMatch(job -> enters("gradient-" + job, GRADIENT));
+    }
+
+    @Test
+    void aPlaceThatNobodyAsksForLapsesWithItsMemory() {
+        enters("running", LARGEST);
+        enters("gone", LARGEST);
+        admission.finish(LARGEST);
+        assertThat(memory.used()).isEqualTo(WorkMemory.LARGEST_STEP);
+
+        admission.tick(30 * SECOND);
+
+        assertThat(memory.used()).isZero();
+    }
+
+    @Test
+    void jobsBeginToKeepValuesOnlyWhenThereIsRoomAndInTheOrderOfAsking() {
+        assertThat(Stream.of("a", "b", "c", "d").map(job -> enters(job, VECTOR)))
+                .containsExactly(true, true, false, false);
+        assertThat(enters("a", VECTOR)).as("its next step").isTrue();
+        assertThat(enters("keeps-nothing", GRADIENT)).isTrue();
+
+        admission.leave(attempt("a"));
+        assertThat(Stream.of("e", "d", "c").map(job -> enters(job, VECTOR))).containsExactly(false, false, true);
+
+        enters("b", GRADIENT);
+        assertThat(enters("d", VECTOR)).as("b has let go of its vector").isTrue();
+
+        room = 120;
+        assertThat(enters("e", VECTOR)).isTrue();
+    }
+
+    @Test
+    void aLineThatHasStoodStillLetsItsFirstInAnyway() {
+        Stream.of("a", "b", "c", "d").forEach(job -> enters(job, VECTOR));
+        long due = Berths.PATIENCE.toNanos();
+
+        assertThat(admission.tryEnter(attempt("c"), VECTOR, due - 1)).isFalse();
+        assertThat(admission.tryEnter(attempt("d"), VECTOR, due)).isFalse();
+        assertThat(admission.tryEnter(attempt("c"), VECTOR, due)).isTrue();
+        assertThat(admission.tryEnter(attempt("d"), VECTOR, due)).isFalse();
+        assertThat(admission.tryEnter(attempt("d"), VECTOR, 2 * due)).isTrue();
+    }
+
+    @Test
+    void aJobThatIsUnderWayElsewhereOrAloneNeverWaitsForABerth() {
+        room = 0;
+
+        assertThat(enters("alone", VECTOR)).isTrue();
+        assertThat(enters("restarted", new Admission.Need(1024, 30, true))).isTrue();
+    }
+
+    private boolean enters(String job, Admission.Need need) {
+        return admission.tryEnter(attempt(job), need, 0);
+    }
+
+    private static AttemptId attempt(String job) {
+        return new AttemptId(new JobId(job), 1);
+    }
+
+    private static Admission.Need work(long bytes) {
+        return new Admission.Need(bytes, 0, false);
+    }
+}
