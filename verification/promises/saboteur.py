@@ -43,7 +43,7 @@ class Saboteur:
     def back_up(self, node: str) -> None:
         """Copies its disk as a crash would leave it. The node may later come back on that copy."""
         shutil.rmtree(self._backup(node), ignore_errors=True)
-        with self._stopped(node):
+        with stopped(self._pid(node)):
             shutil.copytree(self._disk(node), self._backup(node) / "disk")
             if node in self._watch.coordinators:
                 shutil.copytree(self._marks(node), self._backup(node) / "marks")
@@ -51,9 +51,9 @@ class Saboteur:
     def rot(self, site: str, byte_of_cell: int) -> None:
         """Changes cells all over the largest file of a site that runs on. It stands still, so it sees no new time."""
         in_flight, ordered = len(self._analysts.in_flight()), time.time()
-        with self._stopped(site):
+        with stopped(self._pid(site)):
             file = max(filter(Path.is_file, self._disk(site).rglob("*")), key=lambda each: each.stat().st_size)
-            _flip(file, range(byte_of_cell, file.stat().st_size, 8 * CELLS_BETWEEN_FLIPS))
+            flip(file, range(byte_of_cell, file.stat().st_size, 8 * CELLS_BETWEEN_FLIPS))
         self._record.faults.append(Fault("rot", site, ordered, time.time(), in_flight, lifted=time.time()))
 
     def strike(self, kind: str, node: str) -> Fault:
@@ -130,16 +130,6 @@ class Saboteur:
         for fault in returning:
             fault.recovered = time.time()
 
-    @contextmanager
-    def _stopped(self, node: str) -> Iterator[None]:
-        pid = self._pid(node)
-        os.kill(pid, signal.SIGSTOP)
-        try:
-            eventually(lambda: _stands_still(pid), 60, f"{node} to stop")
-            yield
-        finally:
-            os.kill(pid, signal.SIGCONT)
-
     def _pid(self, node: str) -> int:
         description = self._cluster.description
         return (description["nodes"] | description["masters"])[node]["pid"]
@@ -167,7 +157,7 @@ class Saboteur:
         if disk == "corrupt":
             for file in sorted(folder.rglob("*")):
                 if file.is_file() and file.stat().st_size:
-                    _flip(file, {Random(place).randrange(file.stat().st_size) for place in range(5)})
+                    flip(file, {Random(place).randrange(file.stat().st_size) for place in range(5)})
         elif disk == "empty":
             # Spark may already have started a worker's next process, which is filling the folder again.
             shutil.rmtree(folder, ignore_errors="-worker-" in node)
@@ -185,6 +175,16 @@ class Saboteur:
 
     def _backup(self, node: str) -> Path:
         return self._cluster.folder.parent / "backups" / node
+
+
+@contextmanager
+def stopped(pid: int) -> Iterator[None]:
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        eventually(lambda: _stands_still(pid), 60, f"process {pid} to stop")
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
 
 
 def _replace(folder: Path, copy: Path) -> None:
@@ -206,7 +206,7 @@ def _life(pid: int) -> str | None:
     return None if (state, threads) == ("Z", "1") else started
 
 
-def _flip(file: Path, offsets: Iterable[int]) -> None:
+def flip(file: Path, offsets: Iterable[int]) -> None:
     """Changes these bytes, and neither the size nor the time."""
     before = file.stat()
     with open(file, "r+b") as content:

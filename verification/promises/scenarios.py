@@ -18,6 +18,7 @@ PAUSE_SECONDS = 30
 OUTAGE_SECONDS = 150
 LEADER_CHANGE_SECONDS = 60
 MINORITY_SECONDS = 20
+ROT_SECONDS = 10
 WITNESS_SECONDS = 3  # for its peers to hear that a coordinator has moved on since its backup
 
 
@@ -63,6 +64,18 @@ def site_rot(stage: Stage) -> None:
         stage.saboteur.rot(site, byte_of_cell)
         stage.await_end(stage.carriers(1, 5))
         stage.saboteur.await_recovery()
+
+
+def rot_then_death(stage: Stage) -> None:
+    """Cells change on a lender's disk, and it is killed just after it has answered from them. At three lenders."""
+    stage.await_round_trips(stage.burst(), 10)
+    stage.saboteur.publish(stage.book.publishers[0])
+    for site in [lender for lender in stage.book.size.lenders if lender != stage.book.publishers[0]][:3]:
+        carriers = stage.carriers(4, 60)
+        stage.await_round_trips(carriers, 10)
+        stage.saboteur.rot(site, 5)
+        stage.await_further_round_trips(carriers[0], 2, ROT_SECONDS)
+        _hold(stage, stage.saboteur.strike("kill", site), 0)
 
 
 def late_replies(stage: Stage) -> None:
@@ -305,6 +318,7 @@ SCENARIOS = {
     "coordinator-restored": Scenario(coordinator_restored),
     "site-disks": Scenario(site_disks, coordinators=1),
     "site-rot": Scenario(site_rot, coordinators=1),
+    "rot-then-death": Scenario(rot_then_death, coordinators=1),
     "crowd": Scenario(crowd, coordinators=1),
     "long-chain": Scenario(long_chain, coordinators=1),
     "late-replies": Scenario(late_replies, coordinators=1),

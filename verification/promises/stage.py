@@ -63,6 +63,14 @@ class Stage:
             time.sleep(0.1)
         raise Inconclusive(f"{orders[0]} was {job['state']} too early: {job.get('error', '')}")
 
+    def await_further_round_trips(self, order: Order, trips: int, at_most_seconds: float) -> None:
+        def made() -> int:
+            return self.analysts.look(order).get("stats", {}).get("round_trips", 0)
+
+        deadline, goal = time.monotonic() + at_most_seconds, made() + trips
+        while made() < goal and time.monotonic() < deadline:
+            time.sleep(0.02)
+
     def await_fresh_results(self) -> None:
         """Until the cluster has accepted and completed something new, at every site."""
         self.await_end([self.analysts.place(Products(("loans", *self._partner_datasets()), 1))])
