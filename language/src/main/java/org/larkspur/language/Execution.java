@@ -1,6 +1,7 @@
 package org.larkspur.language;
 
 import java.util.Collection;
+import java.util.List;
 import org.larkspur.algebra.rows.RowExpr;
 
 /**
@@ -17,4 +18,7 @@ public interface Execution {
 
     /** The row-length values that the script may use again, as far as their broadcast values are known yet. */
     Collection<RowExpr> liveRows();
+
+    /** The lines so far that took a size, an index or a loop's count from the data, each once and in the order met. */
+    List<Integer> linesSizedByData();
 }

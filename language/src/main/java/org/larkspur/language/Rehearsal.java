@@ -5,7 +5,7 @@ import java.util.Optional;
 import org.larkspur.algebra.rows.RowExpr;
 
 /**
- * A run in which no aggregate is ever known. What is supplied for a demand is ignored, undecided branches are guessed,
+ * A run in which no aggregate is ever known, unless it was given beforehand. What is supplied for a demand is ignored, undecided branches are guessed,
  * and broadcast values that depend on an aggregate are placeholders. It fails only where the real run would.
  */
 public interface Rehearsal extends Execution {

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.language.SmallConsortium.ARGS;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.machine.Script;
@@ -76,6 +79,34 @@ class RehearsalTest {
         assertThat(trips.getLast().getFirst().fragment().operands())
                 .extracting(rehearsal::lineOf)
                 .containsExactly(1, 3);
+    }
+
+    @Test
+    void itNamesTheLinesWhoseSizeOrCountTheDataDecides() {
+        String count = "k = round(mean(X) ^ 2) + 3\n";
+        assertThat(linesSized(count + "for (j in 1:k) {" + STEP + "}")).containsExactly(3);
+        assertThat(linesSized(count + "while (i < k) {" + STEP + "}")).containsExactly(3);
+        assertThat(linesSized(count + STEP + "w = colSums(X[, 1:k])")).containsExactly(4);
+        assertThat(linesSized("while (size > 0 & i < 30) {" + STEP + "}")).isEmpty();
+        assertThat(linesSized(count + "for (j in 1:30) {" + STEP + "w = w / k }"))
+                .isEmpty();
+    }
+
+    @Test
+    void givenARunsAnswersItRehearsesOnlyTheRest() {
+        Script script = Script.compile(START + "for (j in 1:sum(X > 0)) {" + STEP + "}\nwrite(w, $B)");
+        Progress.Waiting first =
+                (Progress.Waiting) script.start(ARGS, FULL_SIZE, Rounding.NONE).advance();
+        Map<Lineage, Matrix> answers =
+                Map.of(first.demands().getFirst().fragment().lineage(), Matrix.filled(1, 1, 77));
+        Rehearsal rest = script.rehearseRest(ARGS, FULL_SIZE, Speculation.ON, answers);
+        assertThat(SmallConsortium.rehearse(rest).trips()).hasSize(77);
+    }
+
+    private static List<Integer> linesSized(String body) {
+        Rehearsal rehearsal = rehearse(body);
+        SmallConsortium.rehearse(rehearsal);
+        return rehearsal.linesSizedByData();
     }
 
     private static int trips(String loop) {

@@ -65,7 +65,7 @@ final class DryRun {
         }
         Map<Residence, Integer> columnsKept = new EnumMap<>(Residence.class);
         trials.forEach((residence, trial) -> columnsKept.put(residence, trial.mostColumns));
-        return new Forecast(rounds, columnsKept);
+        return new Forecast(rounds, columnsKept, rehearsal.linesSizedByData());
     }
 
     /** For each call site, its aggregate in the second iteration, where a loop has settled into its shape. */

@@ -60,6 +60,10 @@ public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolea
         return new Forcing(Optional.of(GramPlace.SCAN), Optional.of(Residence.KEEP), false, cautions);
     }
 
+    Forcing with(Residence residence) {
+        return new Forcing(gram, Optional.of(residence), naive, cautions);
+    }
+
     public boolean leavesThePlanOpen() {
         return gram.isEmpty() && rows.isEmpty();
     }

@@ -7,14 +7,19 @@ import org.larkspur.planner.cost.Estimate;
 import org.larkspur.planner.cost.GramDecision;
 import org.larkspur.planner.rewrite.Residence;
 
-/** The planner's decisions for one script, its arguments and one catalog. */
+/**
+ * The planner's decisions for one script, its arguments and one catalog.
+ *
+ * @param guessedSizes the lines at which the data will decide a size or a loop's count, and the plan will be revised
+ */
 public record Plan(
         Forcing forcing,
         Map<CallSite, GramDecision> decisions,
         Map<CallSite, Long> times,
         Residence residence,
         Estimate estimate,
-        List<Explanation.Choice> choices) {
+        List<Explanation.Choice> choices,
+        List<Integer> guessedSizes) {
     public GramDecision decisionAt(CallSite origin) {
         return decisions.getOrDefault(
                 origin,

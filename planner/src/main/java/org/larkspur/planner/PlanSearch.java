@@ -57,7 +57,14 @@ final class PlanSearch {
             chooseResidence().ifPresent(choices::add);
         }
         Map<CallSite, Long> times = forecast.asks().collect(Collectors.groupingBy(Ask::origin, Collectors.counting()));
-        return new Plan(forcing, Map.copyOf(decisions), times, residence, estimate(), List.copyOf(choices));
+        return new Plan(
+                forcing,
+                Map.copyOf(decisions),
+                times,
+                residence,
+                estimate(),
+                List.copyOf(choices),
+                forecast.guessedSizes());
     }
 
     private Explanation.Choice chooseGram(GramFamily family) {

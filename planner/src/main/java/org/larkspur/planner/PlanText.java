@@ -2,6 +2,7 @@ package org.larkspur.planner;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.ByteSize;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.planner.cost.Estimate;
@@ -46,6 +47,13 @@ final class PlanText {
                             (alternative.chosen() ? "  * " : "    ") + alternative.name(), alternative.estimate())));
         }
         warnings.forEach(warning -> text.append('\n').append(warning).append('\n'));
+        if (!plan.guessedSizes().isEmpty()) {
+            text.append(
+                    "%nThe data decides a size or a count in line %s. It is guessed here, and the plan is revised once it is known.%n"
+                            .formatted(plan.guessedSizes().stream()
+                                    .map(String::valueOf)
+                                    .collect(Collectors.joining(", "))));
+        }
         if (endedEarly) {
             text.append("\nThe rest of the script depends on the data, and is planned as it runs.\n");
         }

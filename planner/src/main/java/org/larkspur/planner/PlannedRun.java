@@ -36,36 +36,38 @@ public final class PlannedRun {
     /** Rounds that the centre answers by itself cost no round trip, so they need a limit of their own. */
     private static final long MOST_ROUNDS = 200_000;
 
-    private final Plan plan;
+    private final Revisions revisions;
     private final Execution execution;
     private final Rounding rounding;
     private final Lowering lowering;
     private final LeanSums leaning;
     private final Premises premises;
-    private final Replanning replanning;
+    private final Overruns overruns;
     private final TableShelf shelf = new TableShelf();
     private final FuseProducts fusing = new FuseProducts();
     private final Deque<Route> open = new ArrayDeque<>();
     private final List<Route> asking = new ArrayList<>();
     private final Set<CallSite> unsplittable = new HashSet<>();
+    private Plan plan;
     private Progress.Finished finished;
     private long rounds;
     private boolean reordered;
 
     PlannedRun(
-            Plan plan,
+            Revisions revisions,
             Execution execution,
             Rounding rounding,
             SiteGroups groups,
             Conditions conditions,
             Windfalls windfalls) {
-        this.plan = plan;
+        this.revisions = revisions;
+        this.plan = revisions.first();
         this.execution = execution;
         this.rounding = rounding;
         this.lowering = new Lowering(groups, plan.forcing().keepsMasks());
         this.leaning = LeanSums.by(rounding.lean());
         this.premises = new Premises(lowering);
-        this.replanning = new Replanning(plan, lowering, new CostModel(groups, conditions), windfalls);
+        this.overruns = new Overruns(plan, lowering, new CostModel(groups, conditions), windfalls);
     }
 
     /**
@@ -110,6 +112,11 @@ public final class PlannedRun {
         return finished == null ? leaning.apply(execution.liveRows()) : List.of();
     }
 
+    /** It may change when the plan is revised. */
+    public Residence residence() {
+        return plan.residence();
+    }
+
     /** Whether a rewrite changed the order of operations, and with it the rounding. */
     public boolean reordered() {
         return reordered;
@@ -124,9 +131,24 @@ public final class PlannedRun {
         }
         switch (execution.advance()) {
             case Progress.Finished end -> finished = end;
-            case Progress.Waiting(List<Demand> demands) ->
-                demands.forEach(demand -> route(lowering.lower(demand, leaning.apply(demand.fragment())))
-                        .ifPresent(open::add));
+            case Progress.Waiting(List<Demand> demands) -> {
+                revise();
+                for (Demand demand : rounding.isExact() ? revisions.noting(demands) : demands) {
+                    route(lowering.lower(demand, leaning.apply(demand.fragment()))).ifPresent(open::add);
+                }
+            }
+        }
+    }
+
+    private void revise() {
+        int sizesKnown = execution.linesSizedByData().size();
+        if (rounding.isExact()) {
+            revisions.reviseFor(sizesKnown);
+        }
+        Plan revised = revisions.after(sizesKnown);
+        if (revised != plan) {
+            plan = revised;
+            overruns.follow(revised);
         }
     }
 
@@ -139,7 +161,7 @@ public final class PlannedRun {
             return atSites(lowered, GramPlace.SCAN);
         }
         Bilinear bilinear = lowered.bilinear().get();
-        GramDecision decision = replanning.decide(lowered, bilinear);
+        GramDecision decision = overruns.decide(lowered, bilinear);
         if (decision.place() != GramPlace.SCAN && !rounding.isExact()) {
             bilinear.disturb(rounding);
         }

@@ -1,10 +1,16 @@
 package org.larkspur.planner;
 
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.language.Execution;
+import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.cost.Conditions;
@@ -23,6 +29,7 @@ public final class Planner {
     private final Conditions conditions;
     private final Windfalls windfalls;
     private final Map<Forcing, Forecast> foreseen = new HashMap<>();
+    private final Map<Plan, Revisions> revisions = new IdentityHashMap<>();
 
     public Planner(Script script, Map<String, Object> args, Catalog catalog, Conditions conditions) {
         this.script = script;
@@ -70,7 +77,21 @@ public final class Planner {
     public PlannedRun start(Plan plan, Rounding rounding) {
         Execution execution =
                 script.start(args, catalog, rounding, plan.forcing().speculation());
-        return new PlannedRun(plan, execution, rounding, new SiteGroups(catalog), conditions, windfalls);
+        Revisions plans = revisions.computeIfAbsent(plan, first -> new Revisions(first, this::planRest));
+        return new PlannedRun(plans, execution, rounding, new SiteGroups(catalog), conditions, windfalls);
+    }
+
+    /** Empty if the rehearsal shows nothing of what is to come. If it fails, the run will too, and say why. */
+    private Optional<Plan> planRest(Map<Lineage, Matrix> answers, Forcing forcing) {
+        SiteGroups groups = new SiteGroups(catalog);
+        try {
+            Rehearsal rest = script.rehearseRest(args, catalog, forcing.speculation(), answers);
+            return Optional.of(new DryRun(rest, groups, forcing).forecast())
+                    .filter(forecast -> !forecast.rounds().isEmpty())
+                    .map(forecast -> search(forecast, groups, forcing));
+        } catch (LarkspurException _) {
+            return Optional.empty();
+        }
     }
 
     private DryRun rehearse(SiteGroups groups, Forcing forcing) {

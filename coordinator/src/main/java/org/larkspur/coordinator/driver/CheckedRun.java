@@ -150,6 +150,7 @@ final class CheckedRun {
         if (trip.isEmpty()) {
             return false;
         }
+        keeping.follow(primary.residence());
         trip.make(federation, keeping, this::liveRows);
         primary.answer(questions.stream()
                 .map(question -> combine.of(trip.answersTo(question)).reply())

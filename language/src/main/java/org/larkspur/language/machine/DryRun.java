@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Progress;
@@ -35,8 +37,14 @@ final class DryRun extends Run implements Rehearsal {
     private final BitSet armsChecked = new BitSet();
     private boolean endedEarly;
 
-    DryRun(Program program, Map<String, Object> args, Catalog catalog, Speculation speculation, Scenario scenario) {
-        Trace notes = new Trace(scenario.seed());
+    DryRun(
+            Program program,
+            Map<String, Object> args,
+            Catalog catalog,
+            Speculation speculation,
+            Scenario scenario,
+            Map<Lineage, Matrix> answers) {
+        Trace notes = new Trace(scenario.seed(), answers);
         super(
                 program,
                 args,
@@ -50,9 +58,18 @@ final class DryRun extends Run implements Rehearsal {
         stays = new int[program.branches()];
     }
 
-    /** Once it has guessed, a failure may be the guess's fault. Only a release of rows is refused on any path. */
+    /** A job may rehearse several times, and keeps only what it learnt. */
     @Override
     public Progress advance() {
+        Progress progress = advanceUnlessAstray();
+        if (progress instanceof Progress.Finished) {
+            graph.meter().release();
+        }
+        return progress;
+    }
+
+    /** Once it has guessed, a failure may be the guess's fault. Only a release of rows is refused on any path. */
+    private Progress advanceUnlessAstray() {
         try {
             return super.advance();
         } catch (LarkspurException failure) {
@@ -76,7 +93,7 @@ final class DryRun extends Run implements Rehearsal {
             outcome = assume(branch, expected);
             guess(condition, outcome);
         } else {
-            outcome = graph.need(condition).get(0, 0) != 0;
+            outcome = graph.need(condition.cells()).get(0, 0) != 0;
         }
         if (branch.role() == Instruction.Role.TESTS_LOOP && !outcome) {
             stays[branch.id()] = 0;

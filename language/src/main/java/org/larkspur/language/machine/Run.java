@@ -140,7 +140,7 @@ sealed class Run implements Execution permits DryRun {
                 graph.at(machine.line());
                 graph.meter().instruction();
                 if (machine.next() instanceof Instruction.Branch branch) {
-                    machine.take(branch, decide(branch, machine.condition()));
+                    take(branch);
                 } else {
                     machine.step();
                 }
@@ -158,6 +158,15 @@ sealed class Run implements Execution permits DryRun {
         }
     }
 
+    private void take(Instruction.Branch branch) {
+        Central condition = machine.condition();
+        boolean outcome = decide(branch, condition);
+        if (branch.role() == Instruction.Role.TESTS_LOOP) {
+            graph.sizes().tested(branch.id(), condition.cells(), outcome, machine.line());
+        }
+        machine.take(branch, outcome);
+    }
+
     private boolean hasStrayed() {
         return !guesses.isEmpty()
                 && graph.meter().instructions() - guesses.getFirst().instructions > MAX_INSTRUCTIONS_ON_A_GUESS;
@@ -167,7 +176,7 @@ sealed class Run implements Execution permits DryRun {
     boolean decide(Instruction.Branch branch, Central condition) {
         Optional<Boolean> predicted = prediction(branch, condition);
         predicted.ifPresent(outcome -> guess(condition, outcome));
-        return predicted.orElseGet(() -> graph.need(condition).get(0, 0) != 0);
+        return predicted.orElseGet(() -> graph.need(condition.cells()).get(0, 0) != 0);
     }
 
     Optional<Boolean> prediction(Instruction.Branch branch, Central condition) {
@@ -188,6 +197,11 @@ sealed class Run implements Execution permits DryRun {
         Footprint footprint = footprint();
         graph.effects().visitUnsettled(graph.effects().mark(), footprint);
         return footprint.rows();
+    }
+
+    @Override
+    public List<Integer> linesSizedByData() {
+        return graph.sizes().lines();
     }
 
     private long liveCells() {

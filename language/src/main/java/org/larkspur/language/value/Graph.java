@@ -27,6 +27,7 @@ public final class Graph {
     private final Optional<Trace> rehearsal;
     private final Effects effects = new Effects();
     private final Backlog backlog = new Backlog();
+    private final Sizes sizes = new Sizes();
     private final Memo memo = new Memo();
     private final Map<Lazy<Matrix>, RowSet> counted = new WeakHashMap<>();
     private final Map<Lazy<Matrix>, Central> transposes = new WeakHashMap<>();
@@ -34,7 +35,7 @@ public final class Graph {
     private int sweeps;
     private int line;
 
-    /** @param rehearsal present if no aggregate is ever to be known */
+    /** @param rehearsal present if no further aggregate is ever to be known */
     public Graph(Datasets datasets, Rounding rounding, Meter meter, Optional<Trace> rehearsal) {
         this.datasets = datasets;
         this.rounding = rounding;
@@ -128,6 +129,7 @@ public final class Graph {
                 return;
             }
             trips = Math.max(trips, input.trips);
+            node.newestTrip = Math.max(node.newestTrip, input.newestTrip);
             unknown |= input.state == Lazy.State.UNKNOWN;
             node.restsOnPlaceholder |= unknown || input.restsOnPlaceholder;
         }
@@ -161,15 +163,20 @@ public final class Graph {
         if (question.refusal != null) {
             aggregate.fail(question.refusal);
         } else if (question.answer != null) {
-            aggregate.value = rehearsal.isPresent() ? null : question.answer;
-            aggregate.settle(rehearsal.isPresent() ? Lazy.State.UNKNOWN : Lazy.State.KNOWN);
+            boolean real = rehearsal.isEmpty() || question.foreknown;
+            aggregate.value = real ? question.answer : null;
+            aggregate.newestTrip = Math.max(aggregate.newestTrip, question.firstTrip);
+            aggregate.settle(real ? Lazy.State.KNOWN : Lazy.State.UNKNOWN);
             meter.allocate(question.cells);
         }
     }
 
     private Question ask(Lineage lineage, Fragment fragment) {
         meter.aggregate();
-        return memo.add(lineage, (long) fragment.resultRows() * fragment.resultCols());
+        Question question = memo.add(lineage, (long) fragment.resultRows() * fragment.resultCols());
+        question.answer = rehearsal.flatMap(trace -> trace.answerTo(lineage)).orElse(null);
+        question.foreknown = question.answer != null;
+        return question;
     }
 
     /** A central value for the sites. One that a rehearsal does not know gets made-up contents of its own. */
@@ -207,6 +214,7 @@ public final class Graph {
 
     /** @param guess what a rehearsal takes each cell to be */
     public Matrix need(Central value, double guess) {
+        sizes.needed(value.cells(), line);
         if (value.cells().state == Lazy.State.UNKNOWN) {
             rehearsal.orElseThrow().guess();
             return Matrix.filled(value.rows(), value.cols(), guess);
@@ -291,6 +299,10 @@ public final class Graph {
 
     public Effects effects() {
         return effects;
+    }
+
+    public Sizes sizes() {
+        return sizes;
     }
 
     public Backlog backlog() {

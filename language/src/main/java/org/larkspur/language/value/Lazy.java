@@ -43,6 +43,9 @@ public final class Lazy<T> {
     /** How many round trips away it is, as of the last sweep. */
     int trips;
 
+    /** The last round trip whose answers it rests on, counting from 1, or 0 if it owes nothing to the data. */
+    int newestTrip;
+
     int sweep;
 
     Lazy(Kind kind, int line, Supplier<T> recipe, Lazy<?>[] inputs) {

@@ -23,7 +23,7 @@ final class Memo {
     }
 
     Question add(Lineage lineage, long size) {
-        Question question = new Question(size);
+        Question question = new Question(size, trip + 1);
         question.lastTrip = trip;
         questions.put(lineage, question);
         cells += size;

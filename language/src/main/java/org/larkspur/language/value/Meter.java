@@ -14,6 +14,10 @@ public final class Meter {
     private final Limits limits;
     private final LongSupplier liveCells;
     private final Space space = Space.current();
+
+    /** Stands for the run in its job's account, which must not keep the run's values alive. */
+    private final Object part = new Object();
+
     private long uncounted = LEAST_CELLS_BETWEEN_COUNTS;
     private long instructions;
     private double work;
@@ -86,8 +90,17 @@ public final class Meter {
                     "Use smaller matrices, or fewer at a time.");
         }
         uncounted = expected + Math.max(LEAST_CELLS_BETWEEN_COUNTS, live / 4);
+        hold(live + live / 4 + expected);
+    }
+
+    /** Gives the run's memory back before its job ends. */
+    public void release() {
+        hold(0);
+    }
+
+    private void hold(long cells) {
         try {
-            space.hold(this, live + live / 4 + expected);
+            space.hold(part, cells);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             requireNotCancelled();

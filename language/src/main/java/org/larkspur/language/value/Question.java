@@ -9,10 +9,17 @@ final class Question {
     Matrix answer;
     LarkspurException refusal;
 
+    /** Whether a rehearsal was given the real answer. */
+    boolean foreknown;
+
+    /** The round trip in which it was first wanted, counting from 1. */
+    final int firstTrip;
+
     int lastTrip;
     int sweep;
 
-    Question(long cells) {
+    Question(long cells, int firstTrip) {
         this.cells = cells;
+        this.firstTrip = firstTrip;
     }
 }

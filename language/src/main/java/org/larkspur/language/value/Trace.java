@@ -8,11 +8,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Rehearsal.CentralOperator;
 import org.larkspur.language.Rehearsal.Origin;
 
-/** What a rehearsal notes down for {@code explain}. */
+/** What a rehearsal knows beforehand, and what it notes down for {@code explain}. */
 public final class Trace {
     private static final class Uses {
         final Set<Origin> inputs = new LinkedHashSet<>();
@@ -22,12 +24,18 @@ public final class Trace {
     private final Map<Origin, Uses> operators = new LinkedHashMap<>();
     private final Map<RowExpr, Integer> lines = new HashMap<>();
     private final Map<RowExpr, Origin> broadcasts = new HashMap<>();
+    private final Map<Lineage, Matrix> answers;
     private long placeholders;
     private boolean guessed;
 
     /** Rehearsals with different seeds have no placeholder in common. */
-    public Trace(int seed) {
+    public Trace(int seed, Map<Lineage, Matrix> answers) {
+        this.answers = answers;
         placeholders = (long) seed << Integer.SIZE;
+    }
+
+    Optional<Matrix> answerTo(Lineage aggregate) {
+        return Optional.ofNullable(answers.get(aggregate));
     }
 
     long nextPlaceholder() {

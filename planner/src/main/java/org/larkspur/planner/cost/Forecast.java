@@ -11,8 +11,9 @@ import org.larkspur.planner.rewrite.Residence;
  *
  * @param rounds the aggregates that become ready together
  * @param columnsKept under each residence that was rehearsed, the most row-length columns held at once
+ * @param guessedSizes the lines at which the data will decide a size or a loop's count
  */
-public record Forecast(List<List<Ask>> rounds, Map<Residence, Integer> columnsKept) {
+public record Forecast(List<List<Ask>> rounds, Map<Residence, Integer> columnsKept, List<Integer> guessedSizes) {
     public Stream<Ask> asks() {
         return rounds.stream().flatMap(List::stream);
     }

@@ -26,16 +26,25 @@ public final class KeepCarried {
     private static final int SIGHTINGS_WORTH_KEEPING = 3;
     private static final int SIGHTINGS_REMEMBERED = 256;
 
-    private final Residence residence;
     private final PushFilter filters = new PushFilter(RowTraits.memo());
     private final FuseProducts fusing = new FuseProducts();
     private final Map<Cohort, Set<RowExpr>> held = new HashMap<>();
     private final Map<Cohort, Checkpoints> checkpoints = new HashMap<>();
     private final Map<Lineage, Integer> sightings = new HashMap<>();
     private final List<RowExpr> keptLast = new ArrayList<>();
+    private Residence residence;
 
     public KeepCarried(Residence residence) {
         this.residence = residence;
+    }
+
+    /** What was held under another residence is let go, and its recipe sent again if it is still wanted. */
+    public void follow(Residence revised) {
+        if (revised != residence) {
+            residence = revised;
+            held.clear();
+            checkpoints.clear();
+        }
     }
 
     /**

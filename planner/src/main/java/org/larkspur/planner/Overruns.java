@@ -14,26 +14,32 @@ import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.TableKey;
 
 /**
- * Revises a plan when the run outgrows its rehearsal, because a loop is longer than was guessed or lies beyond a size
- * that was not known. Once the passes over one table's rows have cost as much as the table would, it builds the table.
+ * Departs from a plan when the run outgrows its rehearsal, as a loop may that ends on convergence or lies in a branch
+ * that was not foreseen. Once the passes over one table's rows have cost as much as the table would, it builds the table.
  * That is never worse than twice the best choice in hindsight.
  */
-final class Replanning {
+final class Overruns {
     private static final GramDecision BUILD = GramDecision.at(GramPlace.CENTRE);
     private static final int TABLES_WATCHED = 256;
 
-    private final Plan plan;
     private final Lowering lowering;
     private final CostModel costs;
     private final Windfalls windfalls;
     private final Map<CallSite, Long> runs = new HashMap<>();
     private final Map<TableKey, Double> secondsSpent = new HashMap<>();
+    private Plan plan;
 
-    Replanning(Plan plan, Lowering lowering, CostModel costs, Windfalls windfalls) {
+    Overruns(Plan plan, Lowering lowering, CostModel costs, Windfalls windfalls) {
         this.plan = plan;
         this.lowering = lowering;
         this.costs = costs;
         this.windfalls = windfalls;
+    }
+
+    /** A revised plan counts only what is still to come. */
+    void follow(Plan revised) {
+        plan = revised;
+        runs.clear();
     }
 
     GramDecision decide(Lowering.Lowered lowered, Bilinear bilinear) {
