@@ -23,6 +23,12 @@ for (i in 1:$iterations) { move = $step * t(X) %*% (sigmoid(score) - y) / n; w =
 # A blend of sixteen earlier models' scores, which are narrower than a wide X and wider than a thin one.
 _BLENDED = """scores = X %*% matrix(sin(seq(1, 16 * ncol(X))) / 99, rows = ncol(X), cols = 16); w = matrix(0.01, rows = 16, cols = 1)
 for (i in 1:$iterations) { w = w - $step * t(scores) %*% (sigmoid(scores %*% w) - y) / n }"""
+# A partner holds every row, so next to nothing of what it keeps fits in its memory.
+_AT_A_PARTNER = """
+bureau = read("bureau"); inside = bureau[, 40] < $limit
+X = removeEmpty(target = bureau[, $first:$last], margin = "rows", select = inside)
+y = removeEmpty(target = bureau[, 39] > 0, margin = "rows", select = inside); n = nrow(X)
+"""
 
 GRAM = [{"gram": "scan"}, {"gram": "sites"}, {"gram": "centre"}, {"planner": "naive"}]
 ROWS = [{"rows": "recompute"}, {"rows": "keep"}, {"rows": "fuse"}, {"planner": "naive"}]
@@ -49,9 +55,9 @@ class Pair:
     alternatives: list[dict]
 
 
-def _pair(title, loop, columns, iterations, alternatives, target="margins") -> Pair:
+def _pair(title, loop, columns, iterations, alternatives, target="margins", read=_READ) -> Pair:
     args = {"first": columns[0], "last": columns[1], "iterations": iterations, "step": 1e-4 if columns == RARE else 0.01, "Y": target}
-    return Pair(f"{title}, {iterations} iterations", f'{_READ}{loop}\nwrite(w, "w")\n', args, alternatives)
+    return Pair(f"{title}, {iterations} iterations", f'{read}{loop}\nwrite(w, "w")\n', args, alternatives)
 
 
 PAIRS = {
@@ -71,17 +77,23 @@ PAIRS = {
         _pair("16 updated scores, narrow", _MANY_SCORED, NARROW, 30, ROWS, "defaults"),
         _pair("blend, wide", _BLENDED, WIDE, 60, ROWS, "defaults"),
         _pair("blend, thin", _BLENDED, THIN, 100, ROWS, "defaults"),
+        _pair("blend at a partner", _BLENDED, NARROW, 40, ROWS, read=_AT_A_PARTNER),
+        # Around the point at which X'X begins to pay.
+        _pair("linear, wide", _LINEAR, WIDE, 6, GRAM),
+        _pair("linear, wide", _LINEAR, WIDE, 10, GRAM),
     ],
     Setting(1, 20): [
         _pair("linear, wide", _LINEAR, WIDE, 4, GRAM),
         _pair("linear, wide", _LINEAR, WIDE, 45, GRAM),
         _pair("linear, rare categories", _LINEAR, RARE, 45, GRAM),
+        _pair("linear, rare categories", _LINEAR, RARE, 100, GRAM),
         _pair("carried", _CARRIED, WIDE, 25, ROWS),
     ],
     # X'X takes six seconds to cross this link, and an iteration's vectors less time than a pass.
     Setting(10, 10): [
         _pair("linear, wide", _LINEAR, WIDE, 25, GRAM),
         _pair("linear, rare categories", _LINEAR, RARE, 30, GRAM),
+        _pair("linear, wide, counted from the data", _LINEAR.replace("$iterations", "min(n, $iterations)"), WIDE, 25, GRAM),
     ],
     # Next to nothing that is kept fits in memory.
     Setting(1, 1000, "4MiB"): [
