@@ -2,9 +2,9 @@
 
 from dataclasses import dataclass
 
-# `limit` gives every run a cohort of its own, so that none finds another's X'X in a cache.
+# `middle` gives every run nine tenths of the rows, but other ones at each site. A site neither builds nor sends a table twice.
 _READ = """
-loans = read("loans"); inside = loans[, 361] < $limit
+loans = read("loans"); inside = abs(loans[, 361] - $middle) < 0.45
 X = removeEmpty(target = loans[, $first:$last], margin = "rows", select = inside)
 y = removeEmpty(target = read($Y), margin = "rows", select = inside)
 n = nrow(X); w = matrix(0.01, rows = ncol(X), cols = 1)
@@ -25,7 +25,7 @@ _BLENDED = """scores = X %*% matrix(sin(seq(1, 16 * ncol(X))) / 99, rows = ncol(
 for (i in 1:$iterations) { w = w - $step * t(scores) %*% (sigmoid(scores %*% w) - y) / n }"""
 # A partner holds every row, so next to nothing of what it keeps fits in its memory.
 _AT_A_PARTNER = """
-bureau = read("bureau"); inside = bureau[, 40] < $limit
+bureau = read("bureau"); inside = bureau[, 40] - $middle < 0.45
 X = removeEmpty(target = bureau[, $first:$last], margin = "rows", select = inside)
 y = removeEmpty(target = bureau[, 39] > 0, margin = "rows", select = inside); n = nrow(X)
 """

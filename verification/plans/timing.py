@@ -13,7 +13,8 @@ CHOSEN, NAIVE = "chosen", "naive"
 # A forced plan is cancelled once it has taken this many times as long as the chosen one, and a second more.
 HOPELESS = 2
 
-_limits = (0.9 + run * 1e-7 for run in count())
+# A step swaps five rows at the stand-in's smallest lender.
+_middles = (0.45 + run * 1.2e-4 for run in count())
 
 
 @dataclass
@@ -73,7 +74,7 @@ def time_plans(api: Api, pair: Pair, repeats: int) -> Timing:
 
 
 def _args(pair: Pair) -> dict:
-    return pair.args | {"limit": next(_limits)}
+    return pair.args | {"middle": next(_middles)}
 
 
 def _applicable(api: Api, pair: Pair) -> list[dict]:
