@@ -23,6 +23,9 @@ for (i in 1:$iterations) { move = $step * t(X) %*% (sigmoid(score) - y) / n; w =
 # A blend of sixteen earlier models' scores, which are narrower than a wide X and wider than a thin one.
 _BLENDED = """scores = X %*% matrix(sin(seq(1, 16 * ncol(X))) / 99, rows = ncol(X), cols = 16); w = matrix(0.01, rows = 16, cols = 1)
 for (i in 1:$iterations) { w = w - $step * t(scores) %*% (sigmoid(scores %*% w) - y) / n }"""
+# Sixteen values that cannot be fused. Kept, each is written once and read once; recomputed, a short chain is a few products.
+_MANY_CARRIED = """w = matrix(sin(seq(1, 16 * ncol(X))) / 99, rows = ncol(X), cols = 16); memory = X %*% w
+for (i in 1:$iterations) { w = w - $step * t(X) %*% (memory - y) / n; memory = abs(memory - X %*% w) }"""
 # A partner holds every row, so next to nothing of what it keeps fits in its memory.
 _AT_A_PARTNER = """
 bureau = read("bureau"); inside = bureau[, 40] - $middle < 0.45
@@ -99,5 +102,7 @@ PAIRS = {
     Setting(1, 1000, "4MiB"): [
         _pair("updated score, narrow", _SCORED, NARROW, 100, ROWS, "defaults"),
         _pair("blend, thin", _BLENDED, THIN, 100, ROWS, "defaults"),
+        _pair("16 carried, narrow", _MANY_CARRIED, NARROW, 6, ROWS),
+        _pair("16 carried at a partner", _MANY_CARRIED, NARROW, 6, ROWS, read=_AT_A_PARTNER),
     ],
 }
