@@ -132,6 +132,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 ## The benchmark and the local cluster
 
 - [0044](0044-a-userland-shaper.md) The local WAN is a proxy of our own
+- [0158](0158-no-netem-to-run.md) There is still no netem to run
 - [0045](0045-twenty-jvms-on-one-machine.md) Twenty JVMs on one machine
 - [0047](0047-the-baseline.md) The baseline
 - [0048](0048-the-mixes-and-the-yardstick.md) The frozen mixes, and how the yardstick is kept honest
