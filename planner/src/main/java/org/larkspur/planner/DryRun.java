@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rehearsal;
@@ -20,6 +22,7 @@ import org.larkspur.planner.cost.Ask;
 import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.Forecast;
 import org.larkspur.planner.cost.Load;
+import org.larkspur.planner.cost.ScanLoads;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.rewrite.FuseProducts;
@@ -127,6 +130,7 @@ final class DryRun {
     private final class Trial {
         private final UnaryOperator<Fragment> fusing;
         private final KeepCarried keeping;
+        private final ScanLoads scans = lowering.newScanLoads();
         private final Set<Integer> linesKept = new HashSet<>();
         private int mostColumns;
 
@@ -136,11 +140,20 @@ final class DryRun {
         }
 
         List<Load> loadsOf(List<Fragment> fragments) {
-            List<Fragment> sent = keeping.apply(fragments.stream().map(fusing).toList(), rehearsal::liveRows);
+            List<Fragment> whole = fragments.stream().map(fusing).toList();
+            int before = keeping.columnsHeld();
+            List<Fragment> sent = keeping.apply(whole, rehearsal::liveRows);
             keeping.keptLast().forEach(value -> linesKept.add(rehearsal.lineOf(value)));
-            mostColumns = Math.max(mostColumns, keeping.columnsHeld());
-            return sent.stream()
-                    .map(mostColumns == 0 ? lowering::loadOf : lowering::loadOfCut)
+            if (before == 0 && keeping.keptLast().isEmpty()) {
+                return whole.stream().map(scans::of).toList();
+            }
+            // A value is let go only once its successor is whole.
+            int columns =
+                    before + keeping.keptLast().stream().mapToInt(RowExpr::cols).sum();
+            int copies = whole.stream().mapToInt(scans::copiesOf).max().orElse(1);
+            mostColumns = Math.max(mostColumns, copies * columns);
+            return IntStream.range(0, sent.size())
+                    .mapToObj(i -> scans.ofCut(whole.get(i), sent.get(i)))
                     .toList();
         }
     }

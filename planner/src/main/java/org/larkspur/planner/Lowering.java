@@ -1,5 +1,7 @@
 package org.larkspur.planner;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,12 +9,14 @@ import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Demand;
 import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.GramDecision;
 import org.larkspur.planner.cost.KeptTables;
 import org.larkspur.planner.cost.Load;
+import org.larkspur.planner.cost.ScanLoads;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.HoistGram;
@@ -72,6 +76,10 @@ final class Lowering {
             return isLinearAtOneGroup() ? bilinear.get().split() : Optional.empty();
         }
 
+        boolean canKeepItsGram() {
+            return keptGram().isPresent() || split().isPresent();
+        }
+
         private boolean isLinearAtOneGroup() {
             return pieces.size() == 1 && pieces.getFirst().isWhole() && bilinear.isPresent();
         }
@@ -125,6 +133,13 @@ final class Lowering {
                         () -> new Question(moments, masked(table).orElseThrow().sites(), origin));
     }
 
+    Question ofSmallestSite(Coverage table, CallSite origin) {
+        Fragment fragment = question(table, origin).fragment();
+        Holding smallest = Collections.min(
+                groups.of(fragment.cohort().base()).holdings(), Comparator.comparingLong(Holding::rows));
+        return new Question(fragment, List.of(smallest.site()), origin);
+    }
+
     Coverage tableFor(GramDecision decision, Coverage need) {
         return decision.tableFor(need, groups);
     }
@@ -153,21 +168,8 @@ final class Lowering {
                 (Fragment.KeptGramProduct) product, groups.of(product.cohort().base()));
     }
 
-    List<Load> scanLoads(Lowered lowered) {
-        return lowered.pieces.stream().map(piece -> loadOf(piece.fragment())).toList();
-    }
-
-    Load loadOf(Fragment fragment) {
-        return loadOf(fragment, traits);
-    }
-
-    /** A recalled value is equal to its recipe, so what is remembered of recipes must not be used for it. */
-    Load loadOfCut(Fragment fragment) {
-        return loadOf(fragment, RowTraits.memo());
-    }
-
-    private Load loadOf(Fragment fragment, RowMemo<RowTraits> known) {
-        return Load.ofScan(fragment, groups.of(fragment.cohort().base()), known);
+    ScanLoads newScanLoads() {
+        return new ScanLoads(groups, traits);
     }
 
     /** Whether masked exchange could answer it, were the sites to opt in. */

@@ -98,9 +98,7 @@ final class OperatorListing {
         GramPlace place = lowered.bilinear().isEmpty()
                 ? GramPlace.SCAN
                 : plan.decisionAt(origin).place();
-        if (place == GramPlace.SITES
-                && lowered.keptGram().isEmpty()
-                && lowered.split().isEmpty()) {
+        if (place == GramPlace.SITES && !lowered.canKeepItsGram()) {
             place = GramPlace.SCAN;
         }
         Fragment written = lowered.demand().fragment();

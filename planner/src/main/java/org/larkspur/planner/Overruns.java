@@ -1,6 +1,5 @@
 package org.larkspur.planner;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,8 @@ import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.CostModel;
 import org.larkspur.planner.cost.GramDecision;
 import org.larkspur.planner.cost.GramPlace;
+import org.larkspur.planner.cost.Load;
+import org.larkspur.planner.cost.ScanLoads;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.TableKey;
@@ -24,6 +25,7 @@ final class Overruns {
 
     private final Lowering lowering;
     private final CostModel costs;
+    private final ScanLoads scans;
     private final Windfalls windfalls;
     private final Map<CallSite, Long> runs = new HashMap<>();
     private final Map<TableKey, Double> secondsSpent = new HashMap<>();
@@ -33,6 +35,7 @@ final class Overruns {
         this.plan = plan;
         this.lowering = lowering;
         this.costs = costs;
+        this.scans = lowering.newScanLoads();
         this.windfalls = windfalls;
     }
 
@@ -71,11 +74,12 @@ final class Overruns {
         if (secondsSpent.size() > TABLES_WATCHED) {
             secondsSpent.clear();
         }
-        Coverage largest = bilinear.needs().stream()
-                .max(Comparator.comparingLong(Coverage::cells))
-                .orElseThrow();
+        Coverage largest = bilinear.largestNeed();
         boolean repeated = secondsSpent.containsKey(largest.key()) || (origin.rows() > 1 && origin.cols() > 1);
-        double spent = secondsSpent.merge(largest.key(), costs.seconds(lowering.scanLoads(lowered)), Double::sum);
+        List<Load> loads = lowered.pieces().stream()
+                .map(piece -> scans.of(piece.fragment()))
+                .toList();
+        double spent = secondsSpent.merge(largest.key(), costs.seconds(loads), Double::sum);
         return repeated && spent >= costs.seconds(List.of(costs.loadOf(lowering.tableFor(BUILD, largest))))
                 ? BUILD
                 : planned;

@@ -43,6 +43,7 @@ public final class PlannedRun {
     private final LeanSums leaning;
     private final Premises premises;
     private final Overruns overruns;
+    private final Scouts scouts;
     private final TableShelf shelf = new TableShelf();
     private final FuseProducts fusing = new FuseProducts();
     private final Deque<Route> open = new ArrayDeque<>();
@@ -67,7 +68,9 @@ public final class PlannedRun {
         this.lowering = new Lowering(groups, plan.forcing().keepsMasks());
         this.leaning = LeanSums.by(rounding.lean());
         this.premises = new Premises(lowering);
-        this.overruns = new Overruns(plan, lowering, new CostModel(groups, conditions), windfalls);
+        CostModel costs = new CostModel(groups, conditions);
+        this.overruns = new Overruns(plan, lowering, costs, windfalls);
+        this.scouts = new Scouts(lowering, costs);
     }
 
     /**
@@ -134,7 +137,8 @@ public final class PlannedRun {
             case Progress.Waiting(List<Demand> demands) -> {
                 revise();
                 for (Demand demand : rounding.isExact() ? revisions.noting(demands) : demands) {
-                    route(lowering.lower(demand, leaning.apply(demand.fragment()))).ifPresent(open::add);
+                    route(lowering.lower(demand, leaning.apply(demand.fragment())))
+                            .ifPresent(open::add);
                 }
             }
         }
@@ -168,10 +172,18 @@ public final class PlannedRun {
         if (decision.place() != GramPlace.CENTRE) {
             return atSites(lowered, decision.place());
         }
+        return scouts.errandFor(lowered, decision, shelf, () -> atCentre(lowered, decision))
+                .or(() -> atCentre(lowered, decision));
+    }
+
+    private Optional<Route> atCentre(Lowering.Lowered lowered, GramDecision decision) {
+        if (scouts.foundGapsFor(lowered)) {
+            return atSites(lowered, GramPlace.SITES);
+        }
         // If the gate withholds a cell, the sites have built their tables by then, and may as well use them.
         return Optional.of(central(
                 lowered,
-                bilinear.needs(),
+                lowered.bilinear().orElseThrow().needs(),
                 decision,
                 central -> lowered.pieces().isEmpty()
                         ? Patched.of(central, lowering, lowered.origin())

@@ -12,7 +12,8 @@ import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.rewrite.SeparateSites;
 
 /** A way to answer one demand. It asks its questions in one round trip, and may then hand over to another way. */
-sealed interface Route permits Route.Scan, Route.KeptGram, Route.Central, SplitAtSites, Patched, Premises.Confirmation {
+sealed interface Route
+        permits Route.Scan, Route.KeptGram, Route.Central, SplitAtSites, Patched, Scouts.Errand, Premises.Confirmation {
     /** Empty if the centre can answer by itself. */
     List<Question> questions();
 

@@ -37,6 +37,10 @@ final class TableShelf {
         return order;
     }
 
+    boolean has(Coverage need) {
+        return find(need).isPresent();
+    }
+
     private Optional<Shelved> find(Coverage need) {
         return tables.find(need.key()).filter(shelved -> shelved.coverage.covers(need));
     }

@@ -14,6 +14,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -208,6 +209,13 @@ class StampsTest {
         assertThat(world.hub().shares(MOMENTS)).isTrue();
         world.lender2.publish(LOANS, 1);
         world.until(() -> !world.hub().shares(MOMENTS));
+    }
+
+    @Test
+    void aTableThatOnlyAScoutHasSentIsNotShared() throws Exception {
+        Federation job = world.open("job", LOANS);
+        world.finish(world.begin(() -> job.exchange(Map.of(world.lender1.id, TABLE))));
+        assertThat(world.hub().shares(MOMENTS)).isFalse();
     }
 
     @Test

@@ -32,7 +32,7 @@ final class Twin {
     private final Noise noise;
     private final Temperament temperament;
     private final double loudness;
-    private final Map<Lineage, Reply> replies;
+    private final Map<Subject, Reply> replies;
     private final boolean late;
     private long cellsRemembered;
     private final List<Asked> asked = new ArrayList<>();
@@ -40,6 +40,13 @@ final class Twin {
 
     /** A question, and how it leans on one of the script's own if it does. */
     private record Asked(Question question, Question neighbour, SampleSites.Sample sample) {}
+
+    /** A scout's table is not the consortium's, though its fragment is the same. */
+    private record Subject(Lineage fragment, int sites) {
+        static Subject of(Question question) {
+            return new Subject(question.fragment().lineage(), question.sites().size());
+        }
+    }
 
     Twin(Function<Rounding, PlannedRun> start, Noise noise, Temperament temperament) {
         this.run = start.apply(temperament);
@@ -93,7 +100,7 @@ final class Twin {
         Fragment fragment = one.question.fragment();
         Reply reply = combined(one, trip, combine).replyToTwin(noise.of(fragment));
         if (cellsRemembered < MOST_CELLS_REMEMBERED) {
-            replies.put(fragment.lineage(), reply);
+            replies.put(Subject.of(one.question), reply);
             // A table is shared with other jobs, and only its place here is this twin's.
             cellsRemembered += CELLS_OF_AN_ENTRY
                     + fragment.resultRows() * (reply instanceof Reply.Table ? 1L : fragment.resultCols());
@@ -137,7 +144,7 @@ final class Twin {
     }
 
     private Reply remembered(Question question) {
-        return replies.get(question.fragment().lineage());
+        return replies.get(Subject.of(question));
     }
 
     /** A failure waits until the script's own run has ended, since that may yet fail for a plainer reason. */

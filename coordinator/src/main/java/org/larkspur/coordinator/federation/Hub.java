@@ -135,6 +135,11 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     public boolean shares(Fragment.Moments moments) {
         Map<SiteId, DataVersion> asked = recentMoments.versionsOf(moments);
         return !asked.isEmpty()
+                && announcements().stream()
+                        .flatMap(announcement -> announcement.holdings().stream())
+                        .filter(holding ->
+                                holding.dataset().equals(moments.cohort().base()))
+                        .allMatch(holding -> asked.containsKey(holding.site()))
                 && asked.keySet().stream()
                         .allMatch(site -> member(site)
                                 .announcement()

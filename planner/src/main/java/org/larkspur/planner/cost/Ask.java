@@ -21,4 +21,11 @@ public record Ask(
             case CENTRE -> !needs.isEmpty();
         };
     }
+
+    /** Whether this table could stay at the sites instead. */
+    boolean couldKeep(Coverage need) {
+        return atSites.isPresent()
+                && atSites.get().kept().contains(need)
+                && need.key().right().cols() > 1;
+    }
 }

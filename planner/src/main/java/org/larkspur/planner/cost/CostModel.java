@@ -25,12 +25,12 @@ public final class CostModel {
     /** What any round trip costs beside the wire: the gate, the boundary log's sync, and waking each node's threads. */
     private static final double SECONDS_OF_A_TRIP = 0.01;
 
-    /** The twins ask again, of the smallest sites at least, whatever rests on broadcast values. */
-    private static final double TRAFFIC_WITH_TWINS = 1.5;
+    /** A scout's round trip is well spent where the table that it may spare takes this many on the wire. */
+    private static final double TRIPS_WORTH_A_SCOUT = 16;
 
     private final SiteGroups groups;
     private final Conditions conditions;
-    private final Map<FederationMap, Pace> paces = new IdentityHashMap<>();
+    private final Map<Integer, Map<FederationMap, Pace>> paces = new HashMap<>();
     private final Map<Coverage, Boolean> shared = new HashMap<>();
 
     public CostModel(SiteGroups groups, Conditions conditions) {
@@ -63,14 +63,27 @@ public final class CostModel {
     }
 
     public Load loadOf(Coverage table) {
-        Fragment.Moments moments =
-                (Fragment.Moments) groups.localize(table.fragment()).orElseThrow();
+        Fragment.Moments moments = localized(table);
         Load load = Load.ofTable(table, groups.of(moments.cohort().base()));
         return shared.computeIfAbsent(table, _ -> conditions.shares(moments)) ? load.confirmed() : load;
     }
 
-    private Pace paceOf(FederationMap group) {
-        return paces.computeIfAbsent(group, _ -> Pace.of(group, conditions));
+    /** Whether the table has yet to cross the link, and will take long to. */
+    public boolean isWorthScouting(Coverage table) {
+        Pace pace = paceOf(groups.of(localized(table).cohort().base()), 0);
+        double wireTime = pace.sites() * table.cells() * Double.BYTES * pace.secondsPerByte();
+        return pace.sites() > 1
+                && wireTime > TRIPS_WORTH_A_SCOUT * (pace.roundTripSeconds() + SECONDS_OF_A_TRIP)
+                && loadOf(table).cellsOut() > 0;
+    }
+
+    private Fragment.Moments localized(Coverage table) {
+        return (Fragment.Moments) groups.localize(table.fragment()).orElseThrow();
+    }
+
+    private Pace paceOf(FederationMap group, int columnsHeld) {
+        return paces.computeIfAbsent(columnsHeld, _ -> new IdentityHashMap<>())
+                .computeIfAbsent(group, _ -> Pace.of(group, conditions, columnsHeld));
     }
 
     private final class Bill {
@@ -87,7 +100,8 @@ public final class CostModel {
         private double latency;
         private double seconds;
         private boolean scans;
-        private boolean takesPlainAnswers;
+        private boolean roundHasATable;
+        private boolean needsVouching;
 
         Bill(int columnsKept) {
             this.columnsKept = columnsKept;
@@ -99,20 +113,23 @@ public final class CostModel {
                 case SCAN -> {
                     round.addAll(scan);
                     scans = true;
-                    takesPlainAnswers = true;
                 }
                 case SITES -> keep(ask.atSites().orElseThrow());
-                case CENTRE -> {
-                    for (Coverage need : ask.needs()) {
-                        boolean squared =
-                                decision.sumsFromSquare() && need.key().isMargin();
-                        if (atCentre.add(squared ? need.key().square() : need.key())) {
-                            build(decision.tableFor(need, groups));
-                        }
-                        seconds += 4 * need.cells() / CENTRAL_FLOPS_PER_SECOND;
-                    }
-                }
+                case CENTRE -> ask.needs().forEach(need -> combine(need, decision, ask.couldKeep(need)));
             }
+        }
+
+        private void combine(Coverage need, GramDecision decision, boolean couldStay) {
+            boolean squared = decision.sumsFromSquare() && need.key().isMargin();
+            if (atCentre.add(squared ? need.key().square() : need.key())) {
+                Coverage table = decision.tableFor(need, groups);
+                if (couldStay && isWorthScouting(table)) {
+                    roundTrips++;
+                    seconds += paceOf(loadOf(table).group(), 0).roundTripSeconds() + SECONDS_OF_A_TRIP;
+                }
+                build(table);
+            }
+            seconds += 4 * need.cells() / CENTRAL_FLOPS_PER_SECOND;
         }
 
         private void keep(KeptTables tables) {
@@ -121,15 +138,15 @@ public final class CostModel {
                     Load table = loadOf(need.whole());
                     round.add(table.unsent());
                     // A second lap chooses the rows by which the gate will judge each product.
-                    seconds += table.columnsRead() * paceOf(table.group()).secondsPerColumn();
+                    seconds += table.columnsRead() * paceOf(table.group(), 0).secondsPerColumn();
                 }
             }
             tables.combined().stream().filter(need -> atCentre.add(need.key())).forEach(need -> build(need.rounded()));
             round.addAll(tables.traffic());
-            takesPlainAnswers = true;
         }
 
         private void build(Coverage table) {
+            roundHasATable = true;
             if (groups.together(table.key().datasets())) {
                 round.add(loadOf(table));
                 return;
@@ -148,17 +165,14 @@ public final class CostModel {
             double trip = 0;
             double reading = 0;
             for (Load load : round) {
-                Pace pace = paceOf(load.group());
-                long out = pace.sites() * (load.cellsOut() * Double.BYTES + FRAMING_BYTES);
-                long in = pace.sites() * (load.cellsIn() * Double.BYTES + FRAMING_BYTES);
+                Pace pace = paceOf(load.group(), columnsKept);
+                long out = pace.sites() * (long) (load.cellsOut() * Double.BYTES + FRAMING_BYTES);
+                long in = pace.sites() * (long) (load.cellsIn() * Double.BYTES + FRAMING_BYTES);
                 trip = Math.max(trip, pace.roundTripSeconds());
-                if (load.columnsRead() > 0) {
-                    reading = Math.max(
-                            reading,
-                            load.columnsRead() * pace.secondsPerColumn() + columnsKept * pace.secondsPerKeptColumn());
-                }
-                double onTheWire = (out + in) * (load.cellsIn() > 0 ? TRAFFIC_WITH_TWINS : 1);
-                seconds += load.flopsPerRow() * pace.secondsPerFlop() + onTheWire * pace.secondsPerByte();
+                reading = Math.max(reading, load.columnsRead() * pace.secondsPerColumn());
+                seconds += load.flopsPerRow() * pace.secondsPerFlop()
+                        + load.columnsKept() * pace.secondsPerKeptColumn()
+                        + (out + in) * pace.secondsPerByte();
                 bytesFromSites += out;
                 bytesToSites += in;
                 mostRows = Math.max(mostRows, pace.mostRows());
@@ -167,12 +181,14 @@ public final class CostModel {
             passes += reading > 0 ? 1 : 0;
             seconds += trip + SECONDS_OF_A_TRIP + reading;
             latency = Math.max(latency, trip);
+            needsVouching |= !roundHasATable;
+            roundHasATable = false;
             round.clear();
         }
 
-        /** Adds the round trip that pins the versions, and the one in which sites vouch for what they read. */
+        /** Adds the round trip that pins the versions, and one in which sites vouch for what they read, unless they did with a table. */
         Estimate total() {
-            int formalities = takesPlainAnswers ? 2 : 1;
+            int formalities = needsVouching ? 2 : 1;
             double wireTime = masked.seconds(conditions::rates);
             return new Estimate(
                     roundTrips + formalities,

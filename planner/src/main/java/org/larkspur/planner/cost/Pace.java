@@ -10,6 +10,7 @@ import org.larkspur.algebra.catalog.SiteRates;
  * @param secondsPerColumn to read one column. Half of the charge is the job's wait, which is a whole lap however many
  *     ride, and half is its share of the work
  * @param secondsPerFlop for one operation on every row
+ * @param secondsPerKeptColumn to write or read one
  */
 record Pace(
         int sites,
@@ -19,10 +20,14 @@ record Pace(
         double secondsPerFlop,
         long mostRows,
         double secondsPerKeptColumn) {
-    /** A kept column is written once and read once, and what does not fit in memory moves this much slower. */
-    private static final double SPILL_PENALTY = 10;
+    /** A site gives kept values half of its budget, and spills the rest. */
+    private static final double MEMORY_FOR_KEPT_VALUES = 0.5;
 
-    static Pace of(FederationMap group, Conditions conditions) {
+    /** A spilled value is one file, however many cores scan. */
+    private static final double SPILL_BYTES_PER_SECOND = 4e9;
+
+    /** @param columnsHeld the most that the job keeps at once. The site's other riders are taken to keep as many */
+    static Pace of(FederationMap group, Conditions conditions, int columnsHeld) {
         double roundTrip = 0;
         double perByte = 0;
         double perColumn = 0;
@@ -33,12 +38,13 @@ record Pace(
             SiteRates rates = conditions.rates(holding.site());
             double columnBytes = (double) holding.rows() * Double.BYTES;
             double alone = columnBytes / rates.scanBytesPerSecond();
-            boolean spills = columnBytes * (rates.riders() + 1) > rates.memoryBytes();
+            double heldBytes = Math.max(1, columnBytes * columnsHeld * (rates.riders() + 1));
+            double spilled = Math.max(0, 1 - MEMORY_FOR_KEPT_VALUES * rates.memoryBytes() / heldBytes);
             roundTrip = Math.max(roundTrip, rates.roundTripSeconds());
             perByte = Math.max(perByte, 1 / rates.linkBytesPerSecond());
             perColumn = Math.max(perColumn, alone * (1 + 1.0 / (rates.riders() + 1)) / 2);
             perFlop = Math.max(perFlop, holding.rows() / rates.flopsPerSecond());
-            perKept = Math.max(perKept, 2 * alone * (spills ? SPILL_PENALTY : 1));
+            perKept = Math.max(perKept, alone + spilled * columnBytes / SPILL_BYTES_PER_SECOND);
             mostRows = Math.max(mostRows, holding.rows());
         }
         return new Pace(group.holdings().size(), roundTrip, perByte, perColumn, perFlop, mostRows, perKept);

@@ -3,6 +3,8 @@ package org.larkspur.planner.linear;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -81,6 +83,10 @@ public final class Bilinear {
     /** The tables that it needs, one for each pair of terms. */
     public List<Coverage> needs() {
         return blocks.stream().map(Block::needs).toList();
+    }
+
+    public Coverage largestNeed() {
+        return Collections.max(needs(), Comparator.comparingLong(Coverage::cells));
     }
 
     /**

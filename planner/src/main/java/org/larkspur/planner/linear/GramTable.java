@@ -27,6 +27,13 @@ public final class GramTable {
         return coverage;
     }
 
+    /** Whether a cell among these columns was withheld, or is spoiled by a missing value. */
+    public boolean hasGapsIn(Coverage need) {
+        return need.left().stream()
+                .anyMatch(row -> need.right().stream()
+                        .anyMatch(col -> Double.isNaN(cells[left.position[row] * width + right.position[col]])));
+    }
+
     interface CellSink {
         void add(int first, int second, double value);
     }

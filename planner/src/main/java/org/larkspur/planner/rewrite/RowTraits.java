@@ -1,5 +1,6 @@
 package org.larkspur.planner.rewrite;
 
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.larkspur.algebra.BinaryOp;
@@ -14,15 +15,29 @@ import org.larkspur.algebra.rows.RowOp;
  *
  * @param product the last product with a broadcast matrix that it depends on, or null
  * @param logical whether it can only be 0 or 1
- * @param columnsRead counting the whole cache line that a lone column drags in
+ * @param products how many such products it depends on
+ * @param columnsRead counting the whole cache line that a lone column drags in, and the jump to it
  */
-public record RowTraits(RowExpr product, boolean logical, double flops, int columnsRead, long broadcastCells) {
+public record RowTraits(RowExpr product, boolean logical, int products, double flops, int columnsRead) {
     private static final int COLUMNS_IN_A_CACHE_LINE = 8;
+
+    /** To jump from row to row takes as long as to read this many columns. */
+    private static final int COLUMNS_WORTH_A_JUMP = 64;
+
     private static final int FLOPS_OF_AN_ELEMENTWISE_STEP = 8;
+
+    /** Loading a cell takes as long as multiplying it with this many columns, so a thin product runs below the peak. */
+    private static final int COLUMNS_WORTH_A_LOAD = 2;
+
     private static final RowTraits LEAF = new RowTraits(null, false, 0, 0, 0);
 
     public static RowMemo<RowTraits> memo() {
         return new RowMemo<>(RowTraits::of);
+    }
+
+    /** What one row's part in a product with so many rows and columns costs, in operations at the peak rate. */
+    public static double flopsOfProduct(int rows, int cols) {
+        return 2.0 * Math.max(rows, cols) * (Math.min(rows, cols) + COLUMNS_WORTH_A_LOAD);
     }
 
     /** Whether it changes with the model, as a product with a broadcast matrix does. */
@@ -35,30 +50,34 @@ public record RowTraits(RowExpr product, boolean logical, double flops, int colu
                 .max(Comparator.comparingDouble(RowTraits::flops))
                 .orElse(LEAF);
         RowExpr product = dearest.product;
+        int products = dearest.products + (node.op() instanceof RowOp.Product ? 1 : 0);
         double flops = dearest.flops;
-        long broadcastCells = dearest.broadcastCells;
         int columnsRead = node.op() instanceof RowOp.Source ? node.cols() : 0;
         for (RowTraits input : inputs) {
             columnsRead = Math.max(columnsRead, input.columnsRead);
             if (input.fitted() && !input.product.equals(dearest.product)) {
                 product = input.product;
+                products++;
                 flops += ownFlops(product);
-                broadcastCells += factorCells(product);
             }
         }
-        if (node.op() instanceof RowOp.Select && flops == 0) {
-            columnsRead = Math.min(columnsRead, node.cols() * COLUMNS_IN_A_CACHE_LINE);
+        if (node.op() instanceof RowOp.Select(int[] columns) && flops == 0) {
+            columnsRead = Math.min(columnsRead, columnsTouchedBy(columns));
         }
         return new RowTraits(
                 node.op() instanceof RowOp.Product ? node : product,
                 isLogical(node, inputs),
+                products,
                 flops + ownFlops(node),
-                columnsRead,
-                broadcastCells + factorCells(node));
+                columnsRead);
     }
 
-    private static int factorCells(RowExpr node) {
-        return node.op() instanceof RowOp.Product(Matrix factor) ? factor.values().length : 0;
+    private static int columnsTouchedBy(int[] columns) {
+        BitSet lines = new BitSet();
+        for (int column : columns) {
+            lines.set(column / COLUMNS_IN_A_CACHE_LINE);
+        }
+        return lines.cardinality() * COLUMNS_IN_A_CACHE_LINE + COLUMNS_WORTH_A_JUMP;
     }
 
     private static boolean isLogical(RowExpr node, List<RowTraits> inputs) {
@@ -82,7 +101,7 @@ public record RowTraits(RowExpr product, boolean logical, double flops, int colu
     private static double ownFlops(RowExpr node) {
         return switch (node.op()) {
             case RowOp.Source _, RowOp.Constant _, RowOp.Select _, RowOp.Concat _, RowOp.Keep _, RowOp.Recall _ -> 0;
-            case RowOp.Product(Matrix factor) -> 2.0 * factor.values().length;
+            case RowOp.Product(Matrix factor) -> flopsOfProduct(factor.rows(), factor.cols());
             case RowOp.Fold _, RowOp.HeldBy _ -> node.input(0).cols();
             // A site folds a column's shift and scale into the product that uses it.
             case RowOp.Binary(BinaryOp function)

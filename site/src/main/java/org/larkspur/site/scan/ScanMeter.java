@@ -1,7 +1,12 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.site.store.Table;
+
 /** What the scan has read, and how fast one thread has lately been. */
 final class ScanMeter {
+    /** Lighter work waits for memory and not for the multiplier, and would make the next X'X look twice as dear. */
+    private static final long FLOPS_OF_A_DENSE_BLOCK = (1L << 13) * Table.BLOCK_ROWS;
+
     private final Rate copying = new Rate(8e9, 64e6);
     private final Rate arithmetic = new Rate(30e9, 1e8);
     private long bytes;
@@ -39,7 +44,9 @@ final class ScanMeter {
 
     synchronized void swept(int blocksInLap, long flops, long nanos) {
         passes += 1.0 / blocksInLap;
-        arithmetic.add((double) flops, (double) nanos);
+        if (flops >= FLOPS_OF_A_DENSE_BLOCK) {
+            arithmetic.add((double) flops, (double) nanos);
+        }
     }
 
     synchronized long bytes() {

@@ -1,0 +1,88 @@
+package org.larkspur.planner.cost;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.rewrite.RowMemo;
+import org.larkspur.planner.rewrite.RowTraits;
+import org.larkspur.planner.rewrite.SiteGroups;
+
+/** What each of a run's passes asks of the sites, in the order in which they are sent. */
+public final class ScanLoads {
+    /** Beyond this a recipe carries a vector, and its twin is evaluated at every site. */
+    private static final int MOST_PRODUCTS_SAMPLED = 2;
+
+    private static final int MOST_REMEMBERED = 1 << 14;
+
+    private final SiteGroups groups;
+    private final RowMemo<RowTraits> traits;
+
+    /** A link carries a broadcast value once, however many recipes repeat it. */
+    private final Set<Lineage> sent = new HashSet<>();
+
+    public ScanLoads(SiteGroups groups, RowMemo<RowTraits> traits) {
+        this.groups = groups;
+        this.traits = traits;
+    }
+
+    public Load of(Fragment fragment) {
+        return of(fragment, fragment, traits, 0);
+    }
+
+    /** @param cut the fragment with some of its values kept or recalled */
+    public Load ofCut(Fragment whole, Fragment cut) {
+        int columnsKept = RowExpr.inputsFirst(cut.operands()).stream()
+                .filter(node -> node.op() instanceof RowOp.Keep || node.op() instanceof RowOp.Recall)
+                .mapToInt(RowExpr::cols)
+                .sum();
+        // A recalled value is equal to its recipe, so what is remembered of recipes must not be used for it.
+        return of(whole, cut, RowTraits.memo(), columnsKept);
+    }
+
+    /** How often the largest site evaluates it: once, or once more for a twin that no smaller site can take. */
+    public int copiesOf(Fragment fragment) {
+        int products = fragment.operands().stream()
+                .mapToInt(root -> traits.of(root).products())
+                .max()
+                .orElse(0);
+        boolean alone = groups.of(fragment.cohort().base()).holdings().size() == 1;
+        return products > (alone ? 0 : MOST_PRODUCTS_SAMPLED) ? 2 : 1;
+    }
+
+    private Load of(Fragment whole, Fragment cut, RowMemo<RowTraits> traitsOfCut, int columnsKept) {
+        double flops = RowTraits.flopsOfProduct(whole.resultRows(), whole.resultCols());
+        int columnsRead = 1;
+        for (RowExpr root : cut.roots()) {
+            RowTraits own = traitsOfCut.of(root);
+            flops += own.flops();
+            columnsRead = Math.max(columnsRead, own.columnsRead());
+        }
+        int copies = copiesOf(whole);
+        long cellsIn = newBroadcastCells(whole);
+        double traffic = Math.max(copies, cellsIn > 0 ? Load.TRAFFIC_WITH_SAMPLED_TWINS : 1);
+        return new Load(
+                groups.of(whole.cohort().base()),
+                copies * flops,
+                columnsRead,
+                copies * columnsKept,
+                traffic * whole.resultRows() * whole.resultCols(),
+                traffic * cellsIn);
+    }
+
+    private long newBroadcastCells(Fragment fragment) {
+        if (sent.size() > MOST_REMEMBERED) {
+            sent.clear();
+        }
+        long cells = 0;
+        for (RowExpr node : RowExpr.inputsFirst(fragment.roots(), node -> sent.contains(node.lineage()))) {
+            if (sent.add(node.lineage()) && node.op() instanceof RowOp.Product(Matrix factor)) {
+                cells += factor.values().length;
+            }
+        }
+        return cells;
+    }
+}
