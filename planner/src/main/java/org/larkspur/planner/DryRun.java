@@ -147,11 +147,12 @@ final class DryRun {
             if (before == 0 && keeping.keptLast().isEmpty()) {
                 return whole.stream().map(scans::of).toList();
             }
-            // A value is let go only once its successor is whole.
-            int columns =
-                    before + keeping.keptLast().stream().mapToInt(RowExpr::cols).sum();
-            int copies = whole.stream().mapToInt(scans::copiesOf).max().orElse(1);
-            mostColumns = Math.max(mostColumns, copies * columns);
+            // A carried value is let go only once its successor is whole, and the twin has both too.
+            int added = keeping.keptLast().stream().mapToInt(RowExpr::cols).sum();
+            int copies = before > 0 && added > 0
+                    ? whole.stream().mapToInt(scans::copiesOf).max().orElse(1)
+                    : 1;
+            mostColumns = Math.max(mostColumns, copies * (before + added));
             return IntStream.range(0, sent.size())
                     .mapToObj(i -> scans.ofCut(whole.get(i), sent.get(i)))
                     .toList();
