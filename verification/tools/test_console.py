@@ -39,8 +39,9 @@ def browser(tmp_path_factory):
     browser.driver.quit()
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def directions(named):
+    """Asked anew, since the leader may have changed."""
     return re.findall(r"^(?:address|token) +(\S+)", command("console", "--dir", named.folder).stdout, re.MULTILINE)
 
 
