@@ -11,6 +11,15 @@ final class Convoy<R> {
     /** One who misses a departure by less than this much of a round trip follows it: a scan can be joined anywhere. */
     private static final double CATCHING_UP = 0.25;
 
+    /** The next convoy reaches the sites when this one has had so much of its stay, so that they never run dry. */
+    private static final double HEADWAY = 0.75;
+
+    /** In round trips of the WAN. Stays that are longer keep the sites busy anyway, and had better share their blocks. */
+    private static final int LONGEST_HEADWAY = 3;
+
+    /** The usual stay is a mean over about so many departures. */
+    private static final double MEMORY = 2;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final Set<R> away = new HashSet<>();
@@ -18,6 +27,8 @@ final class Convoy<R> {
     private int back;
     private long departed = NEVER;
     private long halfBack = NEVER;
+    private int size = 1;
+    private double usualStay;
 
     /** @param trip how long the rider's last round trip took */
     void arrive(R rider, long now, long trip) {
@@ -54,13 +65,23 @@ final class Convoy<R> {
         away.clear();
         away.addAll(waiting);
         waiting.clear();
+        size = Math.max(1, away.size());
         departed = now;
         back = 0;
         halfBack = NEVER;
     }
 
-    long departed() {
-        return departed;
+    /** @param stay the part of a rider's last round trip that it did not spend on the WAN */
+    void noteStay(long stay) {
+        usualStay += (stay - usualStay) / (MEMORY * size);
+    }
+
+    /**
+     * When another convoy may follow this one. If it came sooner the two would share the cores, and then end together, and
+     * then be on the WAN together ({@code journal/0135}).
+     */
+    long clear(long onTheWire) {
+        return departed + Math.min(LONGEST_HEADWAY * onTheWire, (long) (HEADWAY * usualStay));
     }
 
     private void noteWhoIsBack(long now) {

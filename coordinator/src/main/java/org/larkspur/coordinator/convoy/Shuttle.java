@@ -13,15 +13,6 @@ final class Shuttle {
     /** A cohort's jobs stay together, since a site stacks them, until their convoy is larger by this many. */
     private static final int MOST_IMBALANCE = 16;
 
-    /** Of a round trip. Any more, and keeping the convoys apart would hold both back. */
-    private static final double HEADWAY = 0.5;
-
-    /**
-     * In round trips of the WAN. This much keeps the sites busy while a convoy is away, stragglers and the centre's work
-     * included. Beyond it the convoys would only share fewer blocks.
-     */
-    private static final int LONGEST_HEADWAY = 3;
-
     private final ReentrantLock lock = new ReentrantLock();
     private final List<Lane> lanes = List.of(new Lane(), new Lane());
     private final Timetable timetable;
@@ -81,15 +72,15 @@ final class Shuttle {
          * @param onTheWire the part of that in which the sites had nothing of it to do
          */
         void awaitDeparture(long trip, long onTheWire) throws InterruptedException {
-            long headway = Math.min(LONGEST_HEADWAY * onTheWire, (long) (HEADWAY * trip));
             lock.lockInterruptibly();
             try {
                 long arrived = now();
+                lane.convoy.noteStay(Math.max(0, trip - onTheWire));
                 lane.convoy.arrive(this, arrived, trip);
                 while (lane.convoy.holds(this)) {
                     long due = Math.max(
                             lane.convoy.due(arrived, trip),
-                            opposite(lane).convoy.departed() + headway);
+                            opposite(lane).convoy.clear(onTheWire));
                     long now = now();
                     if (now >= Math.min(due, arrived + trip)) {
                         lane.convoy.depart(now);

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.convoy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,21 @@ class ConvoyTest {
         sendOff("a");
         convoy.arrive("new", 50, TRIP);
         assertThat(convoy.due(50, TRIP)).isEqualTo(150);
+    }
+
+    @Test
+    void theNextConvoyFollowsByMostOfThisOnesStayAtTheSites() {
+        sendOff("a");
+        Stream.generate(() -> 200L).limit(40).forEach(convoy::noteStay);
+        assertThat(convoy.clear(80)).isBetween(149L, 150L);
+        assertThat(convoy.clear(10)).isEqualTo(30);
+    }
+
+    @Test
+    void oneSlowRiderAmongManyHardlyHoldsTheNextConvoyBack() {
+        sendOff(IntStream.range(0, 40).mapToObj(Integer::toString).toArray(String[]::new));
+        convoy.noteStay(1000);
+        assertThat(convoy.clear(80)).isLessThan(10);
     }
 
     @Test
