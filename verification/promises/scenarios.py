@@ -8,10 +8,10 @@ from typing import Callable
 
 from .book import Book
 from .draws import draw_rounds
-from .record import Fault
+from .record import Fault, Order
 from .stage import ITERATIONS, Inconclusive, Stage
 from .watch import INTERMEDIATES
-from .work import Chain, Joined, Weighted, Wide
+from .work import Chain, Joined, Reweighted, Weighted, Wide
 
 MIB = 2**20
 PAUSE_SECONDS = 30
@@ -19,6 +19,7 @@ OUTAGE_SECONDS = 150
 LEADER_CHANGE_SECONDS = 60
 MINORITY_SECONDS = 20
 ROT_SECONDS = 10
+COLD_ANSWER_SECONDS = 5  # for a site that has just started to answer all the open steps
 WITNESS_SECONDS = 3  # for its peers to hear that a coordinator has moved on since its backup
 
 
@@ -79,21 +80,16 @@ def rot_then_death(stage: Stage) -> None:
 
 
 def late_replies(stage: Stage) -> None:
-    """A lender is paused while two others restart, so it wakes to answer tries that have been given up. Three times."""
-    saboteur, (slow, *others) = stage.saboteur, stage.book.size.lenders[:3]
+    """A lender is paused while two others restart, so it wakes to answer tries that have been given up. Five times."""
     stage.await_round_trips(stage.burst(), 10)
-    saboteur.publish(stage.book.publishers[0])
+    stage.saboteur.publish(stage.book.publishers[0])
     for _ in range(3):
-        stage.await_round_trips(stage.carriers(10, 40), 5)
-        deaths = [saboteur.strike("kill", site) for site in others]
-        # Time to answer the open step, so that the later tries need no pass and are answered one by one.
-        time.sleep(1)
-        pause = saboteur.strike("pause", slow)
-        for death in deaths:
-            saboteur.lift(death)
-            saboteur.await_site(death.node)
-        saboteur.stutter(pause)
-        _hold(stage, pause, 0)
+        _sleep_through_restarts(stage, stage.carriers(10, 40), 0)
+    # A carrier's next step replays its last, so there a late reply would be the right one. Not so for these. And they
+    # travel in no convoy, so their next step is open by the time that the second late reply comes.
+    for turn in range(2):
+        works = [Reweighted(40, round(0.3 + turn / 10 + n / 100, 2)) for n in range(10)]
+        _sleep_through_restarts(stage, [stage.analysts.place(work) for work in works], COLD_ANSWER_SECONDS)
 
 
 def leader_lost(stage: Stage) -> None:
@@ -250,6 +246,21 @@ def _outage(stage: Stage, site: str) -> None:
     stage.saboteur.lift(stage.saboteur.strike("kill", stage.saboteur.leader()))
     _hold(stage, fault, OUTAGE_SECONDS)
     stage.await_fresh_results()
+
+
+def _sleep_through_restarts(stage: Stage, orders: list[Order], seconds_after: float) -> None:
+    saboteur, (slow, *others) = stage.saboteur, stage.book.size.lenders[:3]
+    stage.await_round_trips(orders, 5)
+    deaths = [saboteur.strike("kill", site) for site in others]
+    # Time to answer the open step, so that the later tries need no pass and are answered one by one.
+    time.sleep(1)
+    pause = saboteur.strike("pause", slow)
+    for death in deaths:
+        saboteur.lift(death)
+        saboteur.await_site(death.node)
+    time.sleep(seconds_after)
+    saboteur.stutter(pause)
+    _hold(stage, pause, 0)
 
 
 def _tempt_to_forget(stage: Stage, disk: str) -> None:
