@@ -32,7 +32,7 @@ import org.larkspur.language.value.Trace;
  * machine and goes on along the predicted path, so that the aggregates there share that trip. A right guess costs
  * nothing; after a wrong one the copy takes over.
  */
-sealed class Run implements Execution permits DryRun {
+sealed class Run implements Execution permits RehearsedRun {
     private static final int MAX_GUESSES = 4;
     private static final int MAX_INSTRUCTIONS_ON_A_GUESS = 5000;
 

@@ -50,13 +50,13 @@ public final class Script {
     }
 
     public Rehearsal rehearse(Map<String, Object> args, Catalog catalog, Speculation speculation, Scenario scenario) {
-        return new DryRun(program, args, catalog, speculation, scenario, Map.of());
+        return new RehearsedRun(program, args, catalog, speculation, scenario, Map.of());
     }
 
     /** Gets as far as a run has, from that run's answers, and demands only the aggregates that are still to come. */
     public Rehearsal rehearseRest(
             Map<String, Object> args, Catalog catalog, Speculation speculation, Map<Lineage, Matrix> answers) {
-        return new DryRun(program, args, catalog, speculation, Scenario.TYPICAL, answers);
+        return new RehearsedRun(program, args, catalog, speculation, Scenario.TYPICAL, answers);
     }
 
     /** The catalog's datasets that the script might read. A name that the script computes might be any of them. */

@@ -25,7 +25,7 @@ import org.larkspur.language.value.Limits;
 import org.larkspur.language.value.Trace;
 
 /** A {@link Rehearsal}: the same machine, with a rule for each branch whose condition it will never know. */
-final class DryRun extends Run implements Rehearsal {
+final class RehearsedRun extends Run implements Rehearsal {
     private static final int MAX_INSTRUCTIONS_IN_OTHER_ARM = 1000;
 
     private final Scenario scenario;
@@ -37,7 +37,7 @@ final class DryRun extends Run implements Rehearsal {
     private final BitSet armsChecked = new BitSet();
     private boolean endedEarly;
 
-    DryRun(
+    RehearsedRun(
             Program program,
             Map<String, Object> args,
             Catalog catalog,
