@@ -132,12 +132,9 @@ final class MaskedBuilds {
                 } else if (open.containsKey(pairing)) {
                     MaskedBuild.Outcome outcome = outcomeOf(open.get(pairing));
                     outcomes.put(pairing, outcome);
-                    products.stream()
-                            .filter(product -> product.contains(pairing))
-                            .flatMap(List::stream)
-                            .filter(other -> other.equals(pairing) || outcome instanceof MaskedBuild.Refused)
-                            .forEach(over ->
-                                    Optional.ofNullable(open.remove(over)).ifPresent(build -> leave(over, build)));
+                    for (Pairing over : settledBy(pairing, outcome, products)) {
+                        Optional.ofNullable(open.remove(over)).ifPresent(build -> leave(over, build));
+                    }
                 }
             }
             return outcomes;
@@ -145,6 +142,17 @@ final class MaskedBuilds {
             waiting.remove(attempt);
             open.forEach(this::leave);
         }
+    }
+
+    /** A refusal settles every pairing of the products that it spoils. */
+    private static List<Pairing> settledBy(
+            Pairing ended, MaskedBuild.Outcome outcome, Collection<List<Pairing>> products) {
+        return outcome instanceof MaskedBuild.Refused
+                ? products.stream()
+                        .filter(product -> product.contains(ended))
+                        .flatMap(List::stream)
+                        .toList()
+                : List.of(ended);
     }
 
     private static List<Pairing> largestFirst(Collection<List<Pairing>> products) {

@@ -62,43 +62,11 @@ final class JobTable {
             return false;
         }
         switch (entry.command()) {
-            case Command.Accept(JobId id, AnalystId analyst, String requestId, long time) -> {
-                if (row(id).isEmpty() && requested(analyst, requestId).isEmpty()) {
-                    write(new Job(id, analyst, requestId, time, 0, 0, null, 0), Map.of(), entry);
-                }
-            }
-            case Command.Start(AttemptId attempt, long time) -> {
-                Row row = unfinished.get(attempt.job());
-                if (row != null && attempt.number() > row.job().attempt()) {
-                    write(
-                            row.job().started(attempt.number(), time),
-                            row.without(Document.OUTPUTS).documents(),
-                            entry);
-                }
-            }
-            case Command.Extend(AttemptId attempt) -> {
-                Row row = current(attempt);
-                if (row != null) {
-                    write(row.job(), row.documents(), entry);
-                }
-            }
-            case Command.Complete(AttemptId attempt, long time) -> {
-                Row row = current(attempt);
-                if (row != null) {
-                    write(row.job().ended(Outcome.COMPLETED, time), row.documents(), entry);
-                    forgetOldJobs(time);
-                }
-            }
-            case Command.Fail(JobId id, long time) -> {
-                Row row = unfinished.get(id);
-                if (row != null) {
-                    write(
-                            row.job().ended(Outcome.FAILED, time),
-                            row.without(Document.OUTPUTS).documents(),
-                            entry);
-                    forgetOldJobs(time);
-                }
-            }
+            case Command.Accept accept -> accept(accept, entry);
+            case Command.Start(AttemptId attempt, long time) -> start(attempt, time, entry);
+            case Command.Extend(AttemptId attempt) -> extend(attempt, entry);
+            case Command.Complete(AttemptId attempt, long time) -> complete(attempt, time, entry);
+            case Command.Fail(JobId id, long time) -> fail(id, time, entry);
             case Command.Put(String key, byte[] value) -> values.put(key, value);
             case Command.Inaugurate(long leastTerm) -> term = Math.max(term + 1, leastTerm);
             case Command.Confirm() -> {}
@@ -136,6 +104,52 @@ final class JobTable {
 
     synchronized Image image() {
         return new Image(term, rows().toList(), Map.copyOf(values));
+    }
+
+    private void accept(Command.Accept accept, Entry entry) throws IOException {
+        if (row(accept.job()).isEmpty()
+                && requested(accept.analyst(), accept.requestId()).isEmpty()) {
+            write(
+                    new Job(accept.job(), accept.analyst(), accept.requestId(), accept.time(), 0, 0, null, 0),
+                    Map.of(),
+                    entry);
+        }
+    }
+
+    private void start(AttemptId attempt, long time, Entry entry) throws IOException {
+        Row row = unfinished.get(attempt.job());
+        if (row != null && attempt.number() > row.job().attempt()) {
+            write(
+                    row.job().started(attempt.number(), time),
+                    row.without(Document.OUTPUTS).documents(),
+                    entry);
+        }
+    }
+
+    private void extend(AttemptId attempt, Entry entry) throws IOException {
+        Row row = current(attempt);
+        if (row != null) {
+            write(row.job(), row.documents(), entry);
+        }
+    }
+
+    private void complete(AttemptId attempt, long time, Entry entry) throws IOException {
+        Row row = current(attempt);
+        if (row != null) {
+            write(row.job().ended(Outcome.COMPLETED, time), row.documents(), entry);
+            forgetOldJobs(time);
+        }
+    }
+
+    private void fail(JobId id, long time, Entry entry) throws IOException {
+        Row row = unfinished.get(id);
+        if (row != null) {
+            write(
+                    row.job().ended(Outcome.FAILED, time),
+                    row.without(Document.OUTPUTS).documents(),
+                    entry);
+            forgetOldJobs(time);
+        }
     }
 
     private Stream<Row> rows() {
