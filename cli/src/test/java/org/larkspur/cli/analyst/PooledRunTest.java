@@ -47,6 +47,13 @@ class PooledRunTest {
     }
 
     @Test
+    void outputsWhoseNamesGiveOneFileDoNotOverwriteEachOther() throws IOException {
+        run("write(1, $A)\nwrite(2, $B)", "A=fit/b", "B=fit_b.csv").succeeded();
+        assertThat(scratch.resolve("out/fit_b.csv")).hasContent("1.0");
+        assertThat(scratch.resolve("out/fit_b-2.csv")).hasContent("2.0");
+    }
+
+    @Test
     void aWrongScriptIsReportedAtItsLine() throws IOException {
         Invocation run = run("x = 1\ny = z + 1", "--json");
         run.failed(Exit.BAD_SCRIPT, "SCRIPT_ERROR at line 2");
