@@ -149,4 +149,5 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0123](0123-a-page-that-follows-the-leader.md) A page that follows the leader
 - [0124](0124-a-newcomers-reading.md) A newcomer's trial, and a newcomer's reading
 - [0125](0125-lanes-for-the-tests.md) Lanes for the tests
+- [0176](0176-a-second-reading.md) A second reading
 - [0177](0177-designs-that-lost.md) Designs that lost, and where to find them

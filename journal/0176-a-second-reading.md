@@ -1,0 +1,46 @@
+# A second reading
+
+`0124` read part of the code. This reading followed an iteration through the API, the jobs, the driver, the federation, the
+protocol and the gateway. It also took in the command, the Python client, the store, the boundary log, the language's
+operators and built-ins, and this journal. It left out most of the scan, the gate, the ledger, the planner's rules, `site-spark` and
+`verification`. Nothing was timed.
+
+## Faults
+
+Each had a test that failed first.
+
+| Fault | Now |
+|---|---|
+| One `OutOfMemoryError` ended the thread that sends heartbeats and dials, or the boundary log's writer. The node lived on, silent for good | Both carry on |
+| `eigen` judged symmetry against the largest cell. Beside 1e10, a block with 2 on one side and 5 on the other was averaged and decomposed | A cell is judged by its own row and column, down to 1e-13 of the largest |
+| `token revoke` missed a line with a tab in it, which the coordinators accept | It reads lines as they do |
+| The authority's certificate ran out with the first nodes', so none could be renewed | It lasts ten years |
+| Outputs named `a/b` and `a_b` were saved to one file | The second gets a number |
+| A reload of the console lost the sign-in once its coordinator no longer led | `0123` |
+
+The first was provoked only in tests. No run is known to have met it.
+
+## Where the way doubled back
+
+- `Evaluator` lay in `site.scan` and called `site.moments`, which rides the scan. It moved up into `site.executor`. An interface
+  in `scan` would also have quieted the rule against circles, but would have had one implementation and hidden the call.
+- A round trip reached up into `Hub` and `PinnedSites` for its errors. They are in `Mishaps`.
+- A site's `Session` was the conversation and also every step's way to its reply. That half is `Steps`.
+
+## What was written twice
+
+Four riders each passed on the cost of reading their rows (`MomentRider`). Six caches each evicted by hand (`Lru`). The command built
+its own trust store (`Credentials.trusting`).
+
+Caffeine does not replace `Lru`, for the reason in `0124`. Three caches stay as they are, since they evict only between
+round trips, or must tell the ledger. Nothing was found dead: every method, field and type in `main` has a user.
+
+## A new operator
+
+`CONTRIBUTING.md` says that the compiler lists what a new `UnaryOp` must handle. That was not so for the list of operators
+that jump, from which the accuracy check learns where rounding can decide a row (`0131`). A `default` took any new one for
+smooth. The list is now an exhaustive switch beside the operators. The defaults that remain give the slow kernel, or a name.
+
+## Wrong guess
+
+That the search for repeated lines would lead the way. It found the riders and nothing else of use. The caches shared no six lines.
