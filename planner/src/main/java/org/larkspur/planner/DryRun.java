@@ -56,19 +56,22 @@ final class DryRun {
     /** @throws LarkspurException for whatever can be refused before a row is read */
     Forecast forecast() {
         List<List<Ask>> rounds = new ArrayList<>();
+        List<Integer> guessedSizes = List.of();
         int asks = 0;
         while (rounds.size() < MOST_ROUNDS
                 && asks < MOST_ASKS
                 && rehearsal.advance() instanceof Progress.Waiting(List<Demand> demands)) {
             rounds.add(round(demands));
             asks += demands.size();
+            // A size that no aggregate follows is no reason to plan again.
+            guessedSizes = rehearsal.linesSizedByData();
         }
         if (!wantingOptIn.isEmpty()) {
             throw lowering.crossSiteRows(wantingOptIn);
         }
         Map<Residence, Integer> columnsKept = new EnumMap<>(Residence.class);
         trials.forEach((residence, trial) -> columnsKept.put(residence, trial.mostColumns));
-        return new Forecast(rounds, columnsKept, rehearsal.linesSizedByData());
+        return new Forecast(rounds, columnsKept, rehearsal.endedEarly() ? rehearsal.linesSizedByData() : guessedSizes);
     }
 
     /** For each call site, its aggregate in the second iteration, where a loop has settled into its shape. */
