@@ -12,17 +12,25 @@ import jdk.incubator.vector.DoubleVector;
  * bound the magnitudes of the terms from below, at no cost for each row.
  */
 public final class RunningSums {
+    private final double[] shifts;
+    private final double[] rawShifts;
+    private final boolean twoMasses;
     private final double[] sums;
     private final double[] carries;
     private final double[] mass;
     private final double[] rawMass;
     private final long[] hits;
 
-    public RunningSums(int stride) {
+    /** @param rawShifts a second set of shifts, for which only the mass is wanted */
+    public RunningSums(double[] shifts, double[] rawShifts) {
+        int stride = shifts.length;
+        this.shifts = shifts;
+        this.rawShifts = rawShifts;
+        twoMasses = !Arrays.equals(shifts, rawShifts);
         sums = new double[stride];
         carries = new double[stride];
         mass = new double[stride];
-        rawMass = new double[stride];
+        rawMass = new double[twoMasses ? stride : 0];
         hits = new long[stride];
     }
 
@@ -31,17 +39,18 @@ public final class RunningSums {
      *
      * @param batch where {@link ColumnProducts} has added some rows' {@code cell * weight}
      * @param weight the sum of the batch's weights
-     * @param rawShifts a second set of shifts, for which only the mass is wanted
      */
-    public void closeBatch(double[] batch, double weight, double[] shifts, double[] rawShifts) {
+    public void closeBatch(double[] batch, double weight) {
         // Short loops: in one long one the compiler runs out of room to inline, and boxes the vectors.
         addMass(batch, weight, shifts, mass);
-        addMass(batch, weight, rawShifts, rawMass);
-        addSums(batch, weight, shifts);
+        if (twoMasses) {
+            addMass(batch, weight, rawShifts, rawMass);
+        }
+        addSums(batch, weight);
         countHitsAndClear(batch);
     }
 
-    private void addMass(double[] batch, double weight, double[] shifts, double[] total) {
+    private static void addMass(double[] batch, double weight, double[] shifts, double[] total) {
         DoubleVector less = DoubleVector.broadcast(SPECIES, -weight);
         for (int col = 0; col < batch.length; col += LANES) {
             DoubleVector term = at(shifts, col).fma(less, at(batch, col));
@@ -49,7 +58,7 @@ public final class RunningSums {
         }
     }
 
-    private void addSums(double[] batch, double weight, double[] shifts) {
+    private void addSums(double[] batch, double weight) {
         DoubleVector less = DoubleVector.broadcast(SPECIES, -weight);
         for (int col = 0; col < batch.length; col += LANES) {
             DoubleVector carry = at(carries, col);
@@ -78,9 +87,9 @@ public final class RunningSums {
             carries[col] += other.carries[col] + CarefulSum.lost(sums[col], other.sums[col], after);
             sums[col] = after;
             mass[col] += other.mass[col];
-            rawMass[col] += other.rawMass[col];
             hits[col] += other.hits[col];
         }
+        Arrays.setAll(rawMass, col -> rawMass[col] + other.rawMass[col]);
     }
 
     public double sum(int col) {
@@ -92,7 +101,7 @@ public final class RunningSums {
     }
 
     public double rawMass(int col) {
-        return rawMass[col];
+        return twoMasses ? rawMass[col] : mass[col];
     }
 
     /** How many batches had a {@code cell * weight} that is not zero, at least. */

@@ -242,11 +242,11 @@ class KernelAgreementTest {
         int stride = RowPanel.strideFor(1);
         double[] shifts = new double[stride];
         shifts[0] = 2;
-        RunningSums sums = new RunningSums(stride);
+        RunningSums sums = new RunningSums(shifts, new double[stride]);
         double[] open = new double[stride];
         for (double batch : new double[] {10, 0, -3}) {
             open[0] = batch;
-            sums.closeBatch(open, 1, shifts, new double[stride]);
+            sums.closeBatch(open, 1);
         }
         assertThat(sums.sum(0)).isEqualTo(8 - 2 - 5);
         assertThat(sums.mass(0)).isEqualTo(8 + 2 + 5);
@@ -259,18 +259,19 @@ class KernelAgreementTest {
         int batches = 1_000_000;
         int stride = RowPanel.strideFor(1);
         double[] none = new double[stride];
-        RunningSums sums = new RunningSums(stride);
+        RunningSums sums = new RunningSums(none, none);
         double[] open = new double[stride];
         CarefulSum scalar = new CarefulSum();
         double plain = 0;
         for (int batch = 0; batch < batches; batch++) {
             open[0] = 0.1;
-            sums.closeBatch(open, 1, none, none);
+            sums.closeBatch(open, 1);
             scalar.add(0.1);
             plain += 0.1;
         }
-        RunningSums merged = new RunningSums(stride);
+        RunningSums merged = new RunningSums(none, none);
         merged.merge(sums);
+        assertThat(merged.rawMass(0)).isPositive().isEqualTo(merged.mass(0));
 
         double exact = new BigDecimal(0.1).multiply(BigDecimal.valueOf(batches)).doubleValue();
         assertThat(Math.abs(plain - exact)).isGreaterThan(1000 * Math.ulp(exact));

@@ -28,7 +28,8 @@ public class ScanKernelBenchmark {
     private final int[] rows = IntStream.range(0, ROWS).toArray();
     private final PanelRows all = new PanelRows(ROWS);
     private final RowPanel panel = new RowPanel(ROWS);
-    private final RunningSums running = new RunningSums(RowPanel.strideFor(COLS));
+    private final RunningSums running =
+            new RunningSums(new double[RowPanel.strideFor(COLS)], new double[RowPanel.strideFor(COLS)]);
     private final ColumnRanges ranges = new ColumnRanges(COLS);
     private final Magnitudes magnitudes = new Magnitudes();
 
@@ -88,7 +89,7 @@ public class ScanKernelBenchmark {
 
     @Benchmark
     public void closeBatch() {
-        running.closeBatch(sums[0], 1, weights[0], weights[1]);
+        running.closeBatch(sums[0], 1);
     }
 
     @Benchmark

@@ -33,7 +33,7 @@ public final class StackedEvidence {
         this.rules = rules;
         this.columns = columns;
         batchLength = Math.min(expectedRows / BATCHES_PER_LAP, LONGEST_BATCH);
-        sums = new RunningSums(columns.shifts().length);
+        sums = new RunningSums(columns.shifts(), columns.rawShifts());
         weights = new CellEvidence(rules.threshold());
         pairs = new double[columns.shifts().length];
     }
@@ -81,7 +81,7 @@ public final class StackedEvidence {
 
         private void closeBatch() {
             synchronized (StackedEvidence.this) {
-                sums.closeBatch(batch, batchWeight, columns.shifts(), columns.rawShifts());
+                sums.closeBatch(batch, batchWeight);
             }
             batchRows = 0;
             batchWeight = 0;
