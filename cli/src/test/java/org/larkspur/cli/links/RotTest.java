@@ -103,6 +103,28 @@ class RotTest {
     }
 
     @Test
+    void aTableSparesTheLastRoundTripOfTheAnswersBeforeIt() throws Exception {
+        Federation job = world.open("job", LOANS);
+        world.ask(job, firstColumnOf(LOANS));
+        world.ask(job, MOMENTS);
+        world.finish(verifying(job));
+        assertThat(job.traffic().roundTrips()).isEqualTo(3);
+    }
+
+    @Test
+    void aTableThatIsKnownToBeSoundDoesNotVouchForRotThatWasReadSince() throws Exception {
+        world.ask(world.open("builder", LOANS), MOMENTS);
+        Federation reader = world.open("reader", LOANS);
+        rot(world.lender1);
+        assertThat(world.ask(reader, firstColumnOf(LOANS)).getFirst()).isNotEqualTo(SUM);
+
+        Future<?> asking = world.asking(reader, MOMENTS);
+        rebuildOnceFound(world.lender1);
+
+        assertThatThrownBy(() -> world.finish(asking)).isInstanceOf(Spoiled.class);
+    }
+
+    @Test
     void aLoopOverTablesIsVerifiedAtItsEnd() throws Exception {
         Federation job = world.open("job", LOANS);
         for (int trip = 0; trip < 3; trip++) {

@@ -78,9 +78,9 @@ final class PinnedSites implements Federation {
     /** @param reuses masked products, which the job may use only if this returns */
     Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work, Map<SiteId, List<Wire.Reuse>> reuses)
             throws InterruptedException {
-        // A check that goes with a table of moments spares a short job the round trip at its end. A job that will make
-        // that trip anyway, or that asks for table after table, has its one check there.
-        boolean isShort = unverified.isEmpty() && verifiedTrips < MOST_VERIFIED_TRIPS;
+        // A check that goes with a table of moments covers the earlier answers too, and so spares a short job the round
+        // trip at its end. A job that asks for table after table has its one check there.
+        boolean isShort = verifiedTrips < MOST_VERIFIED_TRIPS;
         Set<SiteId> verifying = new HashSet<>();
         work.forEach((site, own) -> {
             if (isShort && own.fragments().stream().anyMatch(Fragment.Moments.class::isInstance)) {
@@ -97,8 +97,7 @@ final class PinnedSites implements Federation {
     public void verify() throws InterruptedException {
         Map<SiteId, Work> nothing = new HashMap<>();
         unverified.forEach(site -> nothing.put(site, new Work(List.of(), Set.of())));
-        exchange(nothing, Map.of(), unverified);
-        unverified.clear();
+        exchange(nothing, Map.of(), Set.copyOf(unverified));
     }
 
     private Map<SiteId, List<Answer>> exchange(
@@ -131,6 +130,9 @@ final class PinnedSites implements Federation {
         complete.outcomes()
                 .forEach((site, outcome) ->
                         answers.put(site, checked(site, work.get(site).fragments(), outcome)));
+        // A step that was refused whole has checked nothing.
+        unverified.removeIf(
+                site -> verifying.contains(site) && complete.outcomes().get(site) instanceof Reply.Answered);
         return answers;
     }
 

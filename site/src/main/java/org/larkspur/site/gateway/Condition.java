@@ -58,12 +58,17 @@ final class Condition {
     CompletableFuture<List<Verdict>> verify(
             DataVersion version, Set<DatasetName> datasets, List<Lineage> fragments, List<Verdict> verdicts) {
         List<Lineage> names = VerifiedAnswers.namesOf(version, fragments, verdicts);
-        if (!names.isEmpty() && verified.containsAll(names)) {
-            return CompletableFuture.completedFuture(verdicts);
-        }
+        return !names.isEmpty() && verified.containsAll(names)
+                ? CompletableFuture.completedFuture(verdicts)
+                : verifyAfresh(version, datasets, fragments, verdicts);
+    }
+
+    /** For what lies behind some verdicts and behind all earlier ones, even if these are known to be sound. */
+    CompletableFuture<List<Verdict>> verifyAfresh(
+            DataVersion version, Set<DatasetName> datasets, List<Lineage> fragments, List<Verdict> verdicts) {
         return verify(version, datasets).thenApply(_ -> {
             if (!store.hasRotted()) {
-                verified.addAll(names);
+                verified.addAll(VerifiedAnswers.namesOf(version, fragments, verdicts));
             }
             return verdicts;
         });

@@ -103,6 +103,10 @@ final class Steps {
         Set<DatasetName> datasets =
                 new HashSet<>(grant.lease().snapshot().tables().keySet());
         datasets.removeIf(dataset -> !step.getVerifyList().contains(dataset.name()));
+        if (grant.lease().hasUnverifiedAnswers()) {
+            return grant.value()
+                    .thenCompose(verdicts -> site.verifyAfresh(purpose.version(), datasets, fragments, verdicts));
+        }
         return grant.value().thenCompose(verdicts -> site.verify(purpose.version(), datasets, fragments, verdicts));
     }
 
