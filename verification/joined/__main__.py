@@ -70,15 +70,30 @@ def fit_models(cluster: Cluster, pooled: Pooled) -> bool:
             sound = False
             continue
         error = worst_error(outcome.outputs, pooled.ridge(partners, penalty) if kind == "CG" else pooled.pca(partners))
-        carried = busiest_link(cluster, outcome.job["id"])
-        ratio = f"{outcome.seconds * LINK_BYTES_PER_SECOND / carried:.2f}" if carried else "-"
-        print(
-            f"{kind:<6}{partners:>9}{outcome.seconds:>9.2f}{outcome.stats['round_trips']:>6}"
-            f"{carried / 1e6:>11.0f}{ratio:>10}{error:>9.1e}",
-            flush=True,
-        )
-        sound &= error <= TOLERANCE
+        sound &= report(kind, partners, cluster, outcome, error)
     return sound
+
+
+def count_in_secret(cluster: Cluster, data: LoanData) -> bool:
+    """The lenders' codes and rare categories against flags of a partner's, which no site can certify by itself."""
+    script = 'X = read("loans"); Z = read("bureau"); write(t(X[, 361:400]) %*% (Z > 0), "s")'
+    outcome = cluster.run(script, {}, timeout=3600)
+    if not outcome.completed:
+        print(f"sparse columns failed: {outcome.error}")
+        return False
+    error = worst_error(outcome.outputs, {"s": data["loans"][:, 360:].T @ (data["bureau"] > 0)})
+    return report("sparse", 1, cluster, outcome, error)
+
+
+def report(kind: str, partners: int, cluster: Cluster, outcome, error: float) -> bool:
+    carried = busiest_link(cluster, outcome.job["id"])
+    ratio = f"{outcome.seconds * LINK_BYTES_PER_SECOND / carried:.2f}" if carried else "-"
+    print(
+        f"{kind:<6}{partners:>9}{outcome.seconds:>9.2f}{outcome.stats['round_trips']:>6}"
+        f"{carried / 1e6:>11.0f}{ratio:>10}{error:>9.1e}",
+        flush=True,
+    )
+    return error <= TOLERANCE
 
 
 def disturb_burst(cluster: Cluster, columns: int, jobs: int, iterations: int) -> bool:
@@ -113,7 +128,7 @@ def main() -> int:
     with loans_and_scratch(options) as (data, scratch):
         pooled = Pooled(data, options.columns)
         with running_cluster(scratch / "run", data.sites, allow_masked_joins=True) as cluster:
-            sound = fit_models(cluster, pooled)
+            sound = fit_models(cluster, pooled) & count_in_secret(cluster, data)
             if options.jobs:
                 sound &= disturb_burst(cluster, options.columns, options.jobs, options.iterations)
             violations = cluster.failed_audits()

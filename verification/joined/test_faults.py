@@ -55,6 +55,26 @@ def test_a_build_survives_the_loss_of_any_party(joined, number, fault, node):
     assert len(set(blocks)) == len(blocks), "a retry sent the same rows under the same masks"
 
 
+@pytest.mark.parametrize("number, node", [(7, "north"), (8, "phones"), (9, "coordinator-1")])
+def test_a_secret_count_survives_the_loss_of_any_party(joined, number, node):
+    columns = ", ".join(f"sin({number + k / 16} * X[, 1:6]) > 0" for k in range(4))
+    script = READ + f'write(t(cbind({columns})) %*% (U > 0), "s")'
+    answer = np.hstack([np.sin((number + k / 16) * DENSE) > 0 for k in range(4)]).T.astype(float) @ (U > 0)
+
+    def counted():
+        return [line["sha256"] for line in masked_lines(joined) if line["what"] == "indicators"]
+
+    sent = len(counted())
+    with ThreadPoolExecutor(1) as analyst:
+        running = analyst.submit(joined.run, script, {})
+        eventually(lambda: len(counted()) > sent, 60, "masked indicators")
+        assert not running.done()
+        restart(joined, node)
+        expect.matches(running.result(), s=answer)
+
+    assert len(set(counted())) == len(counted()), "a retry sent the same rows under the same masks"
+
+
 def test_a_build_outlives_the_job_that_began_it(joined):
     script, answer = wide_product(5)
     with joined.analyst(1) as one, joined.analyst(2) as other:

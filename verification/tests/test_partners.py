@@ -1,7 +1,8 @@
 """Models on the lenders' and the partners' columns together: refused by default, and run where the sites opt in."""
 
 import json
-from contextlib import contextmanager
+import socket
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -114,7 +115,6 @@ def test_a_rare_pair_among_the_lenders_columns_does_not_stop_cg(joined):
 @pytest.mark.parametrize(
     "product, code",
     [
-        ('t(X[, 7]) %*% read("flagged")', "TOO_FEW_ROWS"),
         ('t(X[, 1:6]) %*% read("strangers")', "KEY_MISMATCH"),
         ('t(X[, 1:6]) %*% read("short")', "KEY_MISMATCH"),
         ('t(X[, 1:6]) %*% read("long")', "KEY_MISMATCH"),
@@ -140,17 +140,67 @@ def test_an_outlier_in_one_lenders_range_refuses_the_product(joined):
     )
 
 
-def test_a_partners_flag_that_leaves_out_one_of_a_lenders_cohort_gets_past_the_rules(joined):
-    """Each is wide at its own site, and no site can count the rows that they do not share. See docs/partners.md."""
-    script = READ + 'x = X[, 1] * (X[, 7] == 0); write(sum(x) - t(x) %*% read("cleared"), "victim")'
-    outcome = joined.run(script, {}, tolerance=1e-6)
-    expect.completes(outcome)
-    assert outcome.outputs["victim"].item() == pytest.approx(X[-1, 0])
+@pytest.mark.parametrize(
+    "script",
+    [
+        'x = X[, 1] * (X[, 7] == 0); s = sum(x) - t(x) %*% read("cleared")',
+        'm = X[, 7] == 0; s = sum(X[, 1] * m) - sum(X[, 1] * m * (read("cleared") > 0))',
+        'm = X[, 7] == 0; s = t(Z) %*% m - t(Z * read("cleared")) %*% m',
+        'm = X[, 7] == 0; s = t(m) %*% (Z[, 1] - 7) - t(m) %*% ifelse(read("cleared") > 0, Z[, 1] - 7, 0)',
+        's = t(X[, 8]) %*% (1 - read("cleared"))',
+    ],
+)
+def test_a_partners_flag_may_not_part_a_few_rows_from_a_lenders_cohort(joined, script):
+    """Each is wide at its own site. They differ in the last row, and the last pair share five rows at each lender."""
+    outcome = joined.run(READ + script + '; write(s, "s")', {}, tolerance=1e-6)
+    expect.fails(outcome, "TOO_FEW_ROWS")
+    assert "one at the other site" in outcome.error["message"]
+
+
+def test_two_sparse_columns_meet_if_they_share_enough_rows(joined):
+    outcome = joined.run(READ + 'write(t(X[, 7:8]) %*% read("flagged"), "s")', {})
+    expect.matches(outcome, s=X[:, 6:].T @ TABLES["flagged"])
+    assert {line["what"] for line in masked_lines(joined, outcome.job["id"])} == {"indicators", "bits", "block"}
+
+
+@pytest.mark.parametrize(
+    "columns, values, cohort, taken",
+    [
+        ("X[, 1:3], Z[, 1:2], Z[, 3] > 0", [X[:, :3], Z[:, :2], Z[:, 2:3] > 0], "X[, 1] > 0", X[:, :1] > 0),
+        ("X[, 1:3], X[, 7], Z[, 1:2]", [X[:, :3], X[:, 6:7], Z[:, :2]], "Z[, 4] > 0", Z[:, 3:] > 0),
+    ],
+)
+def test_a_model_on_one_sites_cohort_may_have_the_others_flags(joined, columns, values, cohort, taken):
+    outcome = joined.run(READ + f"A = cbind({columns}); w = {cohort}" + cg(weighted=True), {})
+    expect.matches(outcome, beta=references.ridge(np.hstack(values), Y, 1, taken.astype(float)))
+
+
+def test_an_analyst_is_told_no_count_of_a_dataset_that_a_tiny_lender_withholds(joined):
+    """The other lenders' counts, taken from a partner's, would give the tiny one's."""
+    with joined.analyst() as api:
+        listed = [dataset["name"] for dataset in api.request("GET", "/v1/datasets").body["datasets"]]
+    assert "bureau" in listed and "lopsided" not in listed
+    for script in ['nrow(read("lopsided"))', 't(read("lopsided")) %*% Z']:
+        outcome = joined.run(READ + f'write({script}, "s")', {})
+        expect.fails(outcome, "TOO_FEW_ROWS")
+        assert not any(character.isdigit() for character in outcome.error["message"])
 
 
 def test_a_slice_of_whole_lenders_meets_a_partners_columns(joined):
     outcome = joined.run(READ + 'A = cbind(X[, 1:6], Z)[2601:5000, ]; write(t(A[, 1:6]) %*% A[, 7:10], "s")', {})
     expect.matches(outcome, s=DENSE[2600:].T @ Z[2600:])
+
+
+def test_strangers_at_a_partners_port_cannot_make_its_log_grow(joined):
+    folder = joined.folder / "nodes" / "credit"
+    port = next(one["port"] for one in json.loads((folder / "config.json").read_text())["partners"] if one["name"] == "credit")
+    for _ in range(20):
+        with socket.create_connection(("127.0.0.1", port), 30) as stranger:
+            stranger.sendall(b"GET / HTTP/1.1\r\n\r\n")
+            with suppress(ConnectionError):
+                while stranger.recv(1024):
+                    pass
+    assert "caller" not in (folder / "output.log").read_text()
 
 
 def test_logistic_regression_is_refused_with_its_price(joined):

@@ -35,6 +35,10 @@ public enum Refusal implements Answer {
             ErrorCode.TOO_FEW_ROWS,
             "a cell of this masked product cannot be shown to rest on enough rows, none of them dominant",
             "Leave out one side's sparse or heavy-tailed columns, merge rare categories, or widen the cohort."),
+    FEW_SHARED_ROWS(
+            ErrorCode.TOO_FEW_ROWS,
+            "a filter or sparse column of this masked product takes, or leaves out, too few rows of one at the other site",
+            "Merge rare categories, or choose filters that differ in at least 50 rows, or none, at every lender."),
     OUT_OF_RANGE(
             ErrorCode.NUMERICALLY_UNSTABLE,
             "a column of this masked product has missing or infinite values, or does not fit the fixed-point range",

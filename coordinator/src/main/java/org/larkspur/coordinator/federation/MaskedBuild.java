@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.ErrorCode;
@@ -17,12 +16,14 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.masked.Dealer;
 import org.larkspur.coordinator.masked.Pairing;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.EncodedWork;
 import org.larkspur.protocol.codec.WorkEncoder;
+import org.larkspur.protocol.masked.Courtesy;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,16 +41,19 @@ final class MaskedBuild {
     private final RoundTrips trips;
     private final Pairing pairing;
     private final AnalystId analyst;
-    private final Supplier<Dealer> dealers;
+    private final JobId job;
+    private final Courtesy courtesy;
     private Optional<Dealer> dealer = Optional.empty();
     private Wire.Stamp dealtFor = Wire.Stamp.getDefaultInstance();
 
-    MaskedBuild(Hub hub, RoundTrips trips, Pairing pairing, AnalystId analyst, Supplier<Dealer> dealers) {
+    /** @param job in whose name the sites log what they send */
+    MaskedBuild(Hub hub, RoundTrips trips, Pairing pairing, AnalystId analyst, JobId job, Courtesy courtesy) {
         this.hub = hub;
         this.trips = trips;
         this.pairing = pairing;
         this.analyst = analyst;
-        this.dealers = dealers;
+        this.job = job;
+        this.courtesy = courtesy;
     }
 
     /** Two sites that cannot reach each other get as long as one that the coordinator cannot reach. */
@@ -86,28 +90,20 @@ final class MaskedBuild {
 
     record Refused(SiteId site, Refusal refusal) implements Outcome {}
 
+    /** Sites that must count in secret first order supplies, and are asked again. */
     private Outcome step() throws InterruptedException {
-        Map<SiteId, Pairing.Party> parties =
-                pairing.parties().stream().collect(Collectors.toMap(Pairing.Party::site, party -> party));
-        Map<SiteId, Work> work = new HashMap<>();
-        parties.forEach((site, party) -> work.put(site, new Work(List.of(party.side()), Set.of())));
-        Map<SiteId, EncodedWork> encoded = new WorkEncoder().encode(work);
-        Map<SiteId, Reply.Outcome> replies = trips.makeTogether(
-                        parties.keySet(),
-                        (site, stamp, _, mirror) -> encoded.get(site).message(head(parties.get(site), stamp), mirror))
-                .outcomes();
-        // A site that refuses hangs up, so its peer can only say that it lost it.
-        Optional<Refused> refused = replies.entrySet().stream()
-                .flatMap(reply -> reply.getValue() instanceof Reply.Refused(Refusal refusal)
-                        ? Stream.of(new Refused(reply.getKey(), refusal))
-                        : Stream.empty())
-                .min(Comparator.comparing(one -> one.refusal == Refusal.PEER_LOST));
-        if (refused.isPresent()) {
-            return refused.get();
-        }
         try {
-            return new Built(
-                    dealer.orElseThrow().open(shareOf(pairing.caller(), replies), shareOf(pairing.host(), replies)));
+            Map<SiteId, Reply.Outcome> replies = ask(Map.of());
+            if (refusalIn(replies).isEmpty()
+                    && shareOf(pairing.caller(), replies).hasOrder()) {
+                dealer.ifPresent(Dealer::close);
+                replies = ask(Dealer.supply(
+                        pairing,
+                        shareOf(pairing.caller(), replies).getOrder(),
+                        shareOf(pairing.host(), replies).getOrder(),
+                        courtesy));
+            }
+            return outcomeOf(replies);
         } catch (IllegalArgumentException | ArithmeticException e) {
             throw new LarkspurException(
                     ErrorCode.INTERNAL,
@@ -117,10 +113,45 @@ final class MaskedBuild {
         }
     }
 
+    private Map<SiteId, Reply.Outcome> ask(Map<SiteId, Wire.Supplies> supplies) throws InterruptedException {
+        Map<SiteId, Pairing.Party> parties =
+                pairing.parties().stream().collect(Collectors.toMap(Pairing.Party::site, party -> party));
+        Map<SiteId, Work> work = new HashMap<>();
+        parties.forEach((site, party) -> work.put(site, new Work(List.of(party.side()), Set.of())));
+        Map<SiteId, EncodedWork> encoded = new WorkEncoder().encode(work);
+        return trips.makeTogether(parties.keySet(), (site, stamp, _, mirror) -> {
+                    Wire.Step.Builder head = head(parties.get(site), stamp);
+                    Optional.ofNullable(supplies.get(site)).ifPresent(head.getDealBuilder()::setSupplies);
+                    return encoded.get(site).message(head, mirror);
+                })
+                .outcomes();
+    }
+
+    /** Supplies serve one try, so a second order means that a try broke off. */
+    private Outcome outcomeOf(Map<SiteId, Reply.Outcome> replies) throws InterruptedException {
+        Optional<Refused> refused = refusalIn(replies);
+        if (refused.isPresent()) {
+            return refused.get();
+        }
+        Wire.Share callers = shareOf(pairing.caller(), replies);
+        return callers.hasOrder()
+                ? new Refused(pairing.caller().site(), Refusal.PEER_LOST)
+                : new Built(dealer.orElseThrow().open(callers, shareOf(pairing.host(), replies)));
+    }
+
+    /** A site that refuses hangs up, so its peer can only say that it lost it. */
+    private static Optional<Refused> refusalIn(Map<SiteId, Reply.Outcome> replies) {
+        return replies.entrySet().stream()
+                .flatMap(reply -> reply.getValue() instanceof Reply.Refused(Refusal refusal)
+                        ? Stream.of(new Refused(reply.getKey(), refusal))
+                        : Stream.empty())
+                .min(Comparator.comparing(one -> one.refusal == Refusal.PEER_LOST));
+    }
+
     private Wire.Step.Builder head(Pairing.Party party, Wire.Stamp stamp) {
         if (!stamp.equals(dealtFor)) {
             dealer.ifPresent(Dealer::close);
-            dealer = Optional.of(dealers.get());
+            dealer = Optional.of(new Dealer(pairing, job, courtesy));
             dealtFor = stamp;
         }
         return Wire.Step.newBuilder()

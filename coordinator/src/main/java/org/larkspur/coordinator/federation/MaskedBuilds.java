@@ -25,7 +25,6 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.coordinator.masked.Dealer;
 import org.larkspur.coordinator.masked.Pairing;
 import org.larkspur.protocol.masked.Courtesy;
 import org.slf4j.Logger;
@@ -226,8 +225,7 @@ final class MaskedBuilds {
         RoundTrips trips = hub.enrol(own, serial * STEPS_APART);
         building.add(own);
         try {
-            return new MaskedBuild(hub, trips, pairing, analyst, () -> new Dealer(pairing, first.job(), courtesy))
-                    .run();
+            return new MaskedBuild(hub, trips, pairing, analyst, first.job(), courtesy).run();
         } finally {
             trips.close();
             building.remove(own);

@@ -3,6 +3,7 @@ package org.larkspur.coordinator.masked;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import org.larkspur.algebra.Matrix;
@@ -10,12 +11,13 @@ import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.kernels.ring.RingMatrix;
-import org.larkspur.kernels.ring.RingProduct;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.Courtesy;
 import org.larkspur.protocol.masked.FixedPoint;
 import org.larkspur.protocol.masked.Masks;
+import org.larkspur.protocol.masked.Order;
 import org.larkspur.protocol.masked.Shape;
+import org.larkspur.protocol.masked.Supplies;
 
 /**
  * Deals the masks for one try at one pairing, and works out their product while the sites exchange rows. Its seeds are
@@ -44,8 +46,25 @@ public final class Dealer implements AutoCloseable {
                             .setSeed(Masks.freshSeed())
                             .build());
         }
-        correction = new FutureTask<>(() -> productOfMasks(courtesy));
-        Thread.ofPlatform().name("dealer").daemon().start(correction);
+        correction = begin(
+                () -> Masks.product(pairing.shape(), masksOf(pairing.caller()), masksOf(pairing.host()), courtesy));
+    }
+
+    /**
+     * Fills the two sites' orders for a secret count. They cannot begin without it, so this waits for the work.
+     *
+     * @throws IllegalArgumentException if the orders differ, or ask for too much
+     */
+    public static Map<SiteId, Wire.Supplies> supply(
+            Pairing pairing, Wire.Order callers, Wire.Order hosts, Courtesy courtesy) throws InterruptedException {
+        Order order = Order.of(pairing.rows(), callers);
+        if (!order.isFor(hosts)) {
+            throw new IllegalArgumentException("the orders differ");
+        }
+        Wire.Supplies toCaller = Supplies.seeded(callers);
+        Wire.Supplies seeded = Supplies.seeded(hosts);
+        Wire.Supplies toHost = resultOf(begin(() -> Supplies.corrected(order, toCaller, seeded, courtesy)));
+        return Map.of(pairing.caller().site(), toCaller, pairing.host().site(), toHost);
     }
 
     public Wire.Deal dealTo(SiteId site) {
@@ -62,11 +81,7 @@ public final class Dealer implements AutoCloseable {
         Shape shape = pairing.shape();
         RingMatrix sum = cellsOf(caller, shape.callerCols());
         sum.add(cellsOf(host, shape.hostCols()));
-        try {
-            sum.add(correction.get());
-        } catch (ExecutionException e) {
-            throw new IllegalStateException("the masks could not be multiplied", e);
-        }
+        sum.add(resultOf(correction));
         double[] cells = new double[sum.rows() * sum.cols()];
         Arrays.setAll(cells, at -> {
             int i = at / sum.cols();
@@ -81,23 +96,21 @@ public final class Dealer implements AutoCloseable {
         correction.cancel(true);
     }
 
-    private RingMatrix productOfMasks(Courtesy courtesy) throws InterruptedException {
-        Shape shape = pairing.shape();
-        Masks callerMasks = masksOf(pairing.caller());
-        Masks hostMasks = masksOf(pairing.host());
-        RingMatrix left = shape.newBlock(shape.callerCols());
-        RingMatrix right = shape.newBlock(shape.hostCols());
-        RingMatrix sum = shape.newProduct();
-        for (long first = 0; first < shape.rows(); first += left.rows()) {
-            left.reshape(shape.blockRowsFrom(first));
-            right.reshape(left.rows());
-            courtesy.work(() -> {
-                callerMasks.fill(left);
-                hostMasks.fill(right);
-                RingProduct.addCross(left, right, sum);
-            });
+    /** A virtual thread would keep its carrier for seconds. */
+    private static <T> FutureTask<T> begin(Callable<T> arithmetic) {
+        FutureTask<T> task = new FutureTask<>(arithmetic);
+        Thread.ofPlatform().name("dealer").daemon().start(task);
+        return task;
+    }
+
+    private static <T> T resultOf(FutureTask<T> task) throws InterruptedException {
+        try {
+            return task.get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("the masks could not be multiplied", e);
+        } finally {
+            task.cancel(true);
         }
-        return sum;
     }
 
     private Masks masksOf(Pairing.Party party) {

@@ -11,6 +11,7 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.kernels.ring.RingProduct;
 import org.larkspur.protocol.Wire;
 
 /** A stream of uniform ring elements: AES-256 in counter mode, under a key that serves this one stream. */
@@ -64,14 +65,51 @@ public final class Masks {
                 Lineage.of("pad").add(hex(callerSeed)).add(hex(hostSeed)).build());
     }
 
+    /** One of the streams of a site's supplies. It is fresh if the site's ticket is, whatever seed the dealer chose. */
+    static Masks supplied(Wire.Supplies supplies, String use) {
+        return new Masks(Lineage.of("supplies")
+                .add(hex(supplies.getSeed()))
+                .add(hex(supplies.getOrder().getTicket()))
+                .add(use)
+                .build());
+    }
+
+    /** The dealer's term, t(R) S. It draws the masks block by block, as the two sites do. */
+    public static RingMatrix product(Shape shape, Masks callers, Masks hosts, Courtesy courtesy)
+            throws InterruptedException {
+        RingMatrix left = shape.newBlock(shape.callerCols());
+        RingMatrix right = shape.newBlock(shape.hostCols());
+        RingMatrix sum = shape.newProduct();
+        for (long first = 0; first < shape.rows(); first += left.rows()) {
+            left.reshape(shape.blockRowsFrom(first));
+            right.reshape(left.rows());
+            courtesy.work(() -> {
+                callers.fill(left);
+                hosts.fill(right);
+                RingProduct.addCross(left, right, sum);
+            });
+        }
+        return sum;
+    }
+
+    /** The stream's next bits. */
+    public Bits bits(int words) {
+        return Bits.of(next(words * Long.BYTES), words);
+    }
+
     /** Overwrites the matrix with the stream's next cells. */
     public void fill(RingMatrix masks) {
-        if (stream.length < masks.bytes()) {
-            stream = new byte[masks.bytes()];
+        masks.read(next(masks.bytes()));
+    }
+
+    /** The next call overwrites the array, which may be longer than was asked for. */
+    private byte[] next(int bytes) {
+        if (stream.length < bytes) {
+            stream = new byte[bytes];
         }
         try {
-            for (int at = 0; at < masks.bytes(); at += ZEROS.length) {
-                int length = Math.min(ZEROS.length, masks.bytes() - at);
+            for (int at = 0; at < bytes; at += ZEROS.length) {
+                int length = Math.min(ZEROS.length, bytes - at);
                 if (cipher.update(ZEROS, 0, length, stream, at) != length) {
                     throw new IllegalStateException("the cipher held bytes back");
                 }
@@ -79,7 +117,7 @@ public final class Masks {
         } catch (GeneralSecurityException e) {
             throw new AssertionError(e);
         }
-        masks.read(stream);
+        return stream;
     }
 
     private static String hex(ByteString seed) {

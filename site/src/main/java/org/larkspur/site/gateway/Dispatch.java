@@ -144,12 +144,13 @@ final class Dispatch {
         Purpose purpose = assignment.purpose();
         Wire.Reply.Builder reply =
                 stamped(assignment.stamp()).setVersion(purpose.version().name()).setShare(share.message());
+        boolean order = share.message().hasOrder();
         return new Dispatch(
                 Lane.BULK,
                 List.of(new Release(
-                        Release.Kind.AGGREGATE,
+                        order ? Release.Kind.CONTROL : Release.Kind.AGGREGATE,
                         to,
-                        "share",
+                        order ? "order" : "share",
                         Optional.of(purpose),
                         Optional.of(assignment.side().lineage()),
                         share.cells(),

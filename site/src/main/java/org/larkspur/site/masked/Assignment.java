@@ -10,7 +10,9 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.Masks;
+import org.larkspur.protocol.masked.Order;
 import org.larkspur.protocol.masked.Shape;
+import org.larkspur.protocol.masked.Supplies;
 import org.larkspur.site.boundary.Purpose;
 
 /**
@@ -30,6 +32,7 @@ public record Assignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment.
                 || deal.getSeed().size() != Masks.SEED_BYTES
                 || deal.getFirstRow() < 0
                 || deal.getRows() < 0
+                || (deal.hasSupplies() && !Supplies.wellFormed(deal))
                 || !Shape.fits(side.resultRows(), deal.getPeerCols())) {
             throw new IllegalArgumentException("not one side of a masked product");
         }
@@ -57,6 +60,13 @@ public record Assignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment.
     /** With the column of ones. */
     int cols() {
         return side.resultRows();
+    }
+
+    /** The size of the dealer's corrections for a secret count. The caller gets none, but works with as much. */
+    long suppliesBytes() {
+        return deal.hasSupplies()
+                ? Order.of(deal.getRows(), deal.getSupplies().getOrder()).correctionBytes()
+                : 0;
     }
 
     Shape shape() {

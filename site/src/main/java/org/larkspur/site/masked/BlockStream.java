@@ -2,7 +2,6 @@ package org.larkspur.site.masked;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -25,39 +24,42 @@ final class BlockStream {
     /** So many blocks share a sync of the boundary log, which keeps a slow disk from pacing the link. */
     static final int BLOCKS_AHEAD = 3;
 
-    private final Assignment assignment;
+    /**
+     * One pass over this site's rows, for one thread.
+     *
+     * @param what the boundary log's word for its blocks
+     */
+    record Source(String what, Consumer<RingMatrix> next, Runnable end) implements AutoCloseable {
+        @Override
+        public void close() {
+            end.run();
+        }
+    }
+
     private final Shape shape;
-    private final Operand operand;
-    private final double[] scales;
+    private final int cols;
+    private final int peerCols;
+    private final Supplier<Source> rows;
     private final Supplier<Masks> masks;
     private final Conversation peer;
     private final Courtesy courtesy;
 
     /** @param masks starts the site's stream of masks from its beginning */
-    BlockStream(
-            Assignment assignment,
-            Operand operand,
-            int[] exponents,
-            Supplier<Masks> masks,
-            Conversation peer,
-            Courtesy courtesy) {
-        this.assignment = assignment;
-        this.shape = assignment.shape();
-        this.operand = operand;
-        this.scales = Arrays.stream(exponents)
-                .mapToDouble(exponent -> Math.scalb(1.0, exponent))
-                .toArray();
+    BlockStream(Shape shape, Supplier<Source> rows, Supplier<Masks> masks, Conversation peer, Courtesy courtesy) {
+        this.shape = shape;
+        this.cols = peer.calls() ? shape.callerCols() : shape.hostCols();
+        this.peerCols = peer.calls() ? shape.hostCols() : shape.callerCols();
+        this.rows = rows;
         this.masks = masks;
         this.peer = peer;
         this.courtesy = courtesy;
     }
 
     /**
-     * This site's term of the sum. No thread reads a row once this has returned or thrown.
-     *
-     * @param hangUp ends the line, so that the failure of either pass ends the other
+     * This site's term of the sum. No thread reads a row once this has returned or thrown. A pass that fails hangs up,
+     * which ends the other.
      */
-    RingMatrix run(Runnable hangUp) throws IOException, InterruptedException {
+    RingMatrix run() throws IOException, InterruptedException {
         CompletableFuture<Void> sent = new CompletableFuture<>();
         Thread sender = Thread.ofPlatform().name("masked-send").daemon().start(() -> {
             try {
@@ -65,11 +67,11 @@ final class BlockStream {
                 sent.complete(null);
             } catch (IOException | InterruptedException | RuntimeException | Error e) {
                 sent.completeExceptionally(e);
-                hangUp.run();
+                peer.hangUp();
             }
         });
         try {
-            RingMatrix term = assignment.calls() ? receiveAsCaller() : receiveAsHost();
+            RingMatrix term = peer.calls() ? receiveAsCaller() : receiveAsHost();
             sent.get();
             return term;
         } catch (IOException | ExecutionException e) {
@@ -79,7 +81,7 @@ final class BlockStream {
             throw new IOException("the stream broke: " + e.getMessage(), e);
         } finally {
             if (sent.state() != Future.State.SUCCESS) {
-                hangUp.run();
+                peer.hangUp();
                 sender.interrupt();
                 sent.exceptionally(_ -> null).join();
             }
@@ -88,18 +90,18 @@ final class BlockStream {
 
     private void send() throws IOException, InterruptedException {
         Masks stream = masks.get();
-        RingMatrix block = shape.newBlock(operand.cols());
-        RingMatrix mask = shape.newBlock(operand.cols());
+        RingMatrix block = shape.newBlock(cols);
+        RingMatrix mask = shape.newBlock(cols);
         Deque<CompletableFuture<Logged>> recorded = new ArrayDeque<>();
-        try (Operand.Reader reader = operand.read()) {
+        try (Source source = rows.get()) {
             for (long first = 0; first < shape.rows(); first += block.rows()) {
                 block.reshape(shape.blockRowsFrom(first));
                 mask.reshape(block.rows());
                 courtesy.work(() -> {
-                    reader.encode(scales, block);
+                    source.next().accept(block);
                     stream.fill(mask);
                     block.add(mask);
-                    recorded.add(peer.record(block));
+                    recorded.add(peer.record(source.what(), block));
                 });
                 if (recorded.size() > BLOCKS_AHEAD) {
                     peer.send(recorded.remove());
@@ -118,16 +120,16 @@ final class BlockStream {
     }
 
     private RingMatrix receiveAsHost() throws IOException, InterruptedException {
-        try (Operand.Reader reader = operand.read()) {
-            return receive(block -> reader.encode(scales, block));
+        try (Source source = rows.get()) {
+            return receive(source.next());
         }
     }
 
     /** @param factor fills a block with what the peer's is multiplied by */
     private RingMatrix receive(Consumer<RingMatrix> factor) throws IOException, InterruptedException {
         RingMatrix sum = shape.newProduct();
-        RingMatrix own = shape.newBlock(operand.cols());
-        RingMatrix theirs = shape.newBlock(assignment.deal().getPeerCols());
+        RingMatrix own = shape.newBlock(cols);
+        RingMatrix theirs = shape.newBlock(peerCols);
         byte[] bytes = new byte[theirs.bytes()];
         for (long first = 0; first < shape.rows(); first += own.rows()) {
             own.reshape(shape.blockRowsFrom(first));
@@ -136,7 +138,7 @@ final class BlockStream {
             courtesy.work(() -> {
                 theirs.read(bytes);
                 factor.accept(own);
-                RingProduct.addCross(assignment.calls() ? own : theirs, assignment.calls() ? theirs : own, sum);
+                RingProduct.addCross(peer.calls() ? own : theirs, peer.calls() ? theirs : own, sum);
             });
         }
         return sum;

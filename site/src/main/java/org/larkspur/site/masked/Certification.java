@@ -2,93 +2,123 @@ package org.larkspur.site.masked;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.protocol.PeerWire;
-import org.larkspur.protocol.masked.Courtesy;
+import org.larkspur.protocol.PeerWire.Outline;
 import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.scan.Declined;
 
 /**
- * Settles with the peer, before a row is masked, that every cell of the product meets the rules. As in any table of
- * moments, a cell is judged twice: by its raw terms, and by those about the pivots.
+ * Settles with the peer, before a row is masked, all that the two sites' own statistics can show of the rules. Both come
+ * to the same {@link Doubts} about the rest.
  */
 final class Certification {
-    private final Assignment assignment;
+    private final Survey survey;
     private final Shape shape;
-    private final Survey raw;
-    private final Survey pivoted;
+    private final Rules rules;
+    private final Conversation peer;
 
-    /** @throws Declined if one of this site's columns fails by itself */
-    Certification(Assignment assignment, Operand operand, Rules rules, Courtesy courtesy) throws InterruptedException {
-        this.assignment = assignment;
-        this.shape = assignment.shape();
-        this.pivoted = Survey.of(operand, shape, rules, courtesy);
-        Operand unshifted = operand.raw();
-        this.raw = Arrays.equals(unshifted.pivots(), operand.pivots())
-                ? pivoted
-                : Survey.of(unshifted, shape, rules, courtesy);
+    Certification(Survey survey, Shape shape, Rules rules, Conversation peer) {
+        this.survey = survey;
+        this.shape = shape;
+        this.rules = rules;
+        this.peer = peer;
     }
 
-    int[] exponents() {
-        return pivoted.exponents();
+    /** @throws Declined if there is a cell that no count could save */
+    Doubts agree(OptionalLong minRows) throws IOException, InterruptedException {
+        Outline own = survey.outline();
+        Outline theirs = peer.swap(own, minRows);
+        require(theirs.getColumnsCount() == 2 * (peer.calls() ? shape.hostCols() : shape.callerCols())
+                && theirs.getColumnsList().stream().allMatch(column -> plausible(column, theirs)));
+        Outline callers = peer.calls() ? own : theirs;
+        Outline hosts = peer.calls() ? theirs : own;
+        byte[] conditions = lowestConditions(theirs);
+        Doubts doubts = new Doubts();
+        for (int cell = 0; cell < conditions.length; cell++) {
+            if (conditions[cell] == Proviso.HOPELESS) {
+                throw Declined.because(Refusal.UNCERTIFIED_CELL);
+            } else if (conditions[cell] != Proviso.NONE) {
+                doubts.add(
+                        callers.getColumns(callerColumn(cell)).getSupport(),
+                        hosts.getColumns(hostColumn(cell)).getSupport(),
+                        Proviso.leastShared(conditions[cell], rules, shape.rows()));
+            }
+        }
+        doubtFilters(callers.getSetsList(), hosts.getSetsList(), doubts);
+        return doubts;
     }
 
-    /**
-     * The two take turns, since neither could read while both were stuck writing.
-     *
-     * @throws Declined if there is a cell that neither site can vouch for
-     */
-    void agree(Conversation peer, OptionalLong minRows) throws IOException, InterruptedException {
-        PeerWire.Outline own = PeerWire.Outline.newBuilder()
-                .addAllRows(raw.outline())
-                .addAllRows(pivoted.outline())
+    private byte[] lowestConditions(Outline theirs) throws IOException, InterruptedException {
+        List<Staircase> own = survey.staircases();
+        byte[] conditions = new byte[2 * shape.callerCols() * shape.hostCols()];
+        for (int cell = 0; cell < conditions.length; cell++) {
+            conditions[cell] = Proviso.of(
+                    own.get(peer.calls() ? callerColumn(cell) : hostColumn(cell)),
+                    theirs.getColumns(peer.calls() ? hostColumn(cell) : callerColumn(cell)),
+                    rules,
+                    shape.rows());
+        }
+        PeerWire.Conditions told = PeerWire.Conditions.newBuilder()
+                .setCells(ByteString.copyFrom(conditions))
                 .build();
-        BitSet cells;
-        if (assignment.calls()) {
-            peer.show(own, minRows);
-            cells = certify(peer.hear(PeerWire.Outline.getDefaultInstance()));
-            BitSet theirs = hearCells(peer);
-            tellCells(peer, cells);
-            cells.or(theirs);
-        } else {
-            PeerWire.Outline theirs = peer.hear(PeerWire.Outline.getDefaultInstance());
-            peer.show(own, minRows);
-            cells = certify(theirs);
-            tellCells(peer, cells);
-            cells.or(hearCells(peer));
+        ByteString heard = peer.swap("conditions", told).getCells();
+        require(heard.size() == conditions.length);
+        for (int cell = 0; cell < conditions.length; cell++) {
+            require(heard.byteAt(cell) >= 0);
+            conditions[cell] = (byte) Math.min(conditions[cell], heard.byteAt(cell));
         }
-        if (cells.nextClearBit(0) < 2 * shape.callerCols() * shape.hostCols()) {
-            throw Declined.because(Refusal.UNCERTIFIED_CELL);
+        return conditions;
+    }
+
+    /** Rule 5 across the split. Sets of a and b rows out of n share at least a + b - n. */
+    private void doubtFilters(List<Outline.RowSet> callers, List<Outline.RowSet> hosts, Doubts doubts) {
+        for (int i = 0; i < callers.size(); i++) {
+            for (int j = 0; j < hosts.size(); j++) {
+                Outline.RowSet one = callers.get(i);
+                Outline.RowSet other = hosts.get(j);
+                if (one.getLeastRows() + other.getLeastRows() - shape.rows() < rules.threshold()
+                        && (divides(one, other) || divides(other, one))) {
+                    doubts.add(i, j, rules.threshold());
+                }
+            }
         }
     }
 
-    private BitSet certify(PeerWire.Outline outline) {
-        List<Long> rows = outline.getRowsList();
-        int half = assignment.deal().getPeerCols() * Staircase.OUTLINE_STEPS;
-        if (rows.size() != 2 * half || rows.stream().anyMatch(count -> count < 0 || count > shape.rows())) {
+    /** Whether a sum over the rows in both sets follows from the product, less one that may leave without it. */
+    private static boolean divides(Outline.RowSet one, Outline.RowSet other) {
+        return (has(one, Outline.Role.OUTSIDE) && has(other, Outline.Role.SUPPORT))
+                || (has(one, Outline.Role.LEVEL)
+                        && (has(other, Outline.Role.SUPPORT) || has(other, Outline.Role.LEVEL)))
+                || (has(one, Outline.Role.OTHER_CODES) && has(other, Outline.Role.COHORT));
+    }
+
+    private static boolean has(Outline.RowSet set, Outline.Role role) {
+        return set.getRolesList().contains(role);
+    }
+
+    /** The cells go row by row, with the caller's columns as rows: first the raw table, then the one about the pivots. */
+    private int callerColumn(int cell) {
+        return cell / shape.hostCols();
+    }
+
+    private int hostColumn(int cell) {
+        return callerColumn(cell) / shape.callerCols() * shape.hostCols() + cell % shape.hostCols();
+    }
+
+    private boolean plausible(Outline.Column column, Outline whole) {
+        return column.getRowsCount() == Staircase.OUTLINE_STEPS
+                && column.getSupport() < whole.getSetsCount()
+                && column.getMostRows() <= shape.rows()
+                && column.getRowsList().stream().allMatch(count -> count >= 0 && count <= column.getMostRows());
+    }
+
+    private static void require(boolean wellFormed) {
+        if (!wellFormed) {
             throw Declined.because(Refusal.MALFORMED);
         }
-        BitSet cells = raw.certify(rows.subList(0, half), assignment.calls());
-        pivoted.certify(rows.subList(half, 2 * half), assignment.calls()).stream()
-                .forEach(cell -> cells.set(shape.callerCols() * shape.hostCols() + cell));
-        return cells;
-    }
-
-    private static void tellCells(Conversation peer, BitSet cells) throws IOException, InterruptedException {
-        peer.tell(
-                "certified",
-                PeerWire.Certified.newBuilder()
-                        .setCells(ByteString.copyFrom(cells.toByteArray()))
-                        .build());
-    }
-
-    private static BitSet hearCells(Conversation peer) throws IOException {
-        return BitSet.valueOf(
-                peer.hear(PeerWire.Certified.getDefaultInstance()).getCells().toByteArray());
     }
 }

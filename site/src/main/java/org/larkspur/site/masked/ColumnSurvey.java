@@ -3,6 +3,7 @@ package org.larkspur.site.masked;
 import java.util.Arrays;
 import java.util.Optional;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.masked.FixedPoint;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.gate.Variety;
@@ -20,6 +21,7 @@ final class ColumnSurvey {
     private double second;
     private double squares;
     private long nonZero;
+    private long atPeak;
 
     ColumnSurvey(Rules rules) {
         variety = new Variety(rules.threshold());
@@ -38,6 +40,7 @@ final class ColumnSurvey {
     void measure(double value) {
         if (value != 0) {
             nonZero++;
+            atPeak += Math.abs(value) == peak ? 1 : 0;
             squares += (value / peak) * (value / peak);
             bins[Math.clamp(binOf(peak) - binOf(value), 0, BINS)]++;
         }
@@ -86,6 +89,18 @@ final class ColumnSurvey {
             }
         }
         return outline;
+    }
+
+    /**
+     * What the peer is shown. Blurring takes less than two thresholds off a count. The exact count of a column of one
+     * magnitude is told, since it follows from sums that may leave.
+     */
+    PeerWire.Outline.Column.Builder outline(Rules rules, long all) {
+        Staircase blurred = coarse().blurred(rules, all);
+        boolean exact = atPeak == nonZero && blurred.nonZero() == nonZero;
+        return PeerWire.Outline.Column.newBuilder()
+                .addAllRows(Arrays.stream(blurred.rows()).boxed().toList())
+                .setMostRows(exact ? nonZero : Math.min(all, blurred.nonZero() + 2L * rules.threshold()));
     }
 
     private double norm() {

@@ -34,8 +34,8 @@ import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
 /**
- * One try at one masked product, as this site sees it. No row is masked until both sites have opted in, their keys have
- * matched, and every cell of the product is certified.
+ * One try at one masked product, as this site sees it. Nothing is masked until both sites have opted in and their keys
+ * have matched, and no value until every cell of the product is certified.
  */
 final class Exchange {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -109,6 +109,9 @@ final class Exchange {
                         here.store().keysOf(snapshot.version(), base().holding().dataset(), first, shape.rows()))) {
             throw Declined.because(Refusal.DIFFERENT_KEYS);
         }
+        if (!here.cuts().admit(snapshot.version(), base().holding(), first, shape.rows(), ownRules)) {
+            throw Declined.because(Refusal.NARROW_FILTER);
+        }
         peer.tell(Release.OWN_OPT_IN, optIn().build());
         return multiply(peer, call.optIn(), gate);
     }
@@ -120,16 +123,25 @@ final class Exchange {
         MomentTable sums = sumsOf(gate);
         Operand operand =
                 new Operand(this::range, assignment.side(), sums.leftPivot().values());
-        Certification certification = new Certification(assignment, operand, rules, here.courtesy());
+        Aspects aspects = new Aspects(operand);
+        Survey survey = new Survey(aspects, shape, rules, here.courtesy());
         if (Arrays.stream(sums.cells().values()).anyMatch(Double::isNaN)) {
             throw Declined.because(Refusal.UNCERTIFIED_CELL);
         }
         OptionalLong minRows = shape.rows() == 0 ? OptionalLong.empty() : OptionalLong.of(rules.threshold());
-        certification.agree(peer, minRows);
+        Doubts doubts = new Certification(survey, shape, rules, peer).agree(minRows);
         patience = PATIENCE;
-        int[] exponents = certification.exponents();
+        if (!doubts.isEmpty()) {
+            SecretCount count = new SecretCount(here, peer, doubts, assignment.deal());
+            Optional<Wire.Order> order = count.lacking();
+            if (order.isPresent()) {
+                return Share.ordering(order.get());
+            }
+            count.settle(aspects, survey.sets(), pad);
+        }
+        int[] exponents = survey.exponents();
         RingMatrix term =
-                new BlockStream(assignment, operand, exponents, this::masks, peer, here.courtesy()).run(this::hangUp);
+                new BlockStream(shape, () -> operand.encoded(exponents), this::masks, peer, here.courtesy()).run();
         peer.tell("finished", Wire.Nothing.getDefaultInstance());
         peer.hear(Wire.Nothing.getDefaultInstance());
         Wire.Share.Builder share = Wire.Share.newBuilder().setCells(padded(term, pad));

@@ -1,9 +1,9 @@
 package org.larkspur.site.masked;
 
-import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
  * newcomer away. It drops the oldest caller from the address that has the most, and a flood drowns only itself.
  */
 final class Lobby {
+    private static final int IPV6_NETWORK_BYTES = 8;
+
     private final int places;
     private final List<Socket> callers = new ArrayList<>();
 
@@ -23,11 +25,11 @@ final class Lobby {
     synchronized void enter(Socket caller) {
         callers.add(caller);
         if (callers.size() > places) {
-            Map<InetAddress, Long> crowds =
-                    callers.stream().collect(Collectors.groupingBy(Socket::getInetAddress, Collectors.counting()));
+            Map<String, Long> crowds =
+                    callers.stream().collect(Collectors.groupingBy(Lobby::originOf, Collectors.counting()));
             long largest = Collections.max(crowds.values());
             Socket dropped = callers.stream()
-                    .filter(socket -> crowds.get(socket.getInetAddress()) == largest)
+                    .filter(socket -> crowds.get(originOf(socket)) == largest)
                     .findFirst()
                     .orElseThrow();
             callers.remove(dropped);
@@ -37,5 +39,11 @@ final class Lobby {
 
     synchronized void leave(Socket caller) {
         callers.remove(caller);
+    }
+
+    /** One machine may use any of the addresses in its IPv6 network, so those count as one. */
+    private static String originOf(Socket caller) {
+        byte[] address = caller.getInetAddress().getAddress();
+        return HexFormat.of().formatHex(address, 0, Math.min(address.length, IPV6_NETWORK_BYTES));
     }
 }

@@ -42,6 +42,9 @@ public final class MaskedJoins implements AutoCloseable {
 
     private static final int PRODUCTS_HELD = 4;
 
+    /** A count's triples are twice their correction, and as much again is on its way while they are checked. */
+    private static final int SUPPLIES_HELD = 6;
+
     private final Premises here;
     private final Quota buffers;
     private volatile boolean closed;
@@ -67,7 +70,7 @@ public final class MaskedJoins implements AutoCloseable {
                 peer -> policy.current().exchangesWith(peer));
         Courtesy courtesy = new Courtesy(cores, () -> evaluator.gauges().riders() > 0);
         this.buffers = evaluator.workMemory().maskedProducts;
-        this.here = new Premises(site, store, evaluator, policy, log, switchboard, courtesy);
+        this.here = new Premises(site, store, evaluator, policy, log, switchboard, courtesy, new Tickets(), new Cuts());
     }
 
     /** What the site announces. Empty unless its policy opts in. */
@@ -181,6 +184,8 @@ public final class MaskedJoins implements AutoCloseable {
         Shape shape = assignment.shape();
         long cells =
                 (long) BLOCKS_HELD * Shape.BLOCK_CELLS + (long) PRODUCTS_HELD * shape.callerCols() * shape.hostCols();
-        return 2 * columns * Tile.ROWS * Double.BYTES + cells * RingMatrix.CELL_BYTES;
+        return 2 * columns * Tile.ROWS * Double.BYTES
+                + cells * RingMatrix.CELL_BYTES
+                + (long) SUPPLIES_HELD * assignment.suppliesBytes();
     }
 }

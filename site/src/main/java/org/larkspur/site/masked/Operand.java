@@ -1,21 +1,16 @@
 package org.larkspur.site.masked;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.masked.FixedPoint;
-import org.larkspur.site.scan.ColumnView;
 import org.larkspur.site.scan.RowCursor;
 
 /**
@@ -31,45 +26,34 @@ record Operand(Function<List<RowExpr>, RowCursor> range, Fragment.Moments side, 
         return pivots.length + 1;
     }
 
-    /** The datasets' own columns: without the pivots, and without any shift that the coordinator has put on them. */
-    Operand raw() {
-        List<RowExpr> parts = new ArrayList<>();
-        Deque<RowExpr> open = new ArrayDeque<>(List.of(side.left()));
-        while (!open.isEmpty()) {
-            RowExpr part = open.pop();
-            if (part.op() instanceof RowOp.Concat) {
-                part.inputs().reversed().forEach(open::push);
-            } else {
-                parts.add(part);
-            }
-        }
-        return new Operand(
-                range, side, parts.stream().flatMapToDouble(Operand::offsetsOf).toArray());
-    }
-
-    /** What each column holds where the dataset holds a zero. */
-    private static DoubleStream offsetsOf(RowExpr part) {
-        Optional<ColumnView> view = ColumnView.of(part).filter(ColumnView::shifted);
-        return IntStream.range(0, part.cols())
-                .mapToDouble(col ->
-                        view.map(it -> 0 - it.shifts()[col] * it.scales()[col]).orElse(0.0));
-    }
-
-    Reader read() {
+    /** @param extras further expressions, for {@link Reader#copy} */
+    Reader read(List<RowExpr> extras) {
         List<RowExpr> roots = new ArrayList<>(List.of(side.left(), side.weight()));
         roots.addAll(side.cohort().filters());
-        return new Reader(range.apply(roots));
+        roots.addAll(extras);
+        return new Reader(range.apply(roots), extras);
+    }
+
+    /** The rows in fixed point, with each column scaled by a power of two. */
+    BlockStream.Source encoded(int[] exponents) {
+        double[] scales = Arrays.stream(exponents)
+                .mapToDouble(exponent -> Math.scalb(1.0, exponent))
+                .toArray();
+        Reader reader = read(List.of());
+        return new BlockStream.Source("block", block -> reader.encode(scales, block), reader::close);
     }
 
     /** One pass, for one thread. */
     final class Reader implements AutoCloseable {
         private final RowCursor cursor;
+        private final List<RowExpr> extras;
         private final double[] row = new double[cols()];
         private int count;
         private int at;
 
-        private Reader(RowCursor cursor) {
+        private Reader(RowCursor cursor, List<RowExpr> extras) {
             this.cursor = cursor;
+            this.extras = extras;
         }
 
         /** The next row, whose last cell is its weight. The next call overwrites it. */
@@ -88,8 +72,18 @@ record Operand(Function<List<RowExpr>, RowCursor> range, Fragment.Moments side, 
             return row;
         }
 
-        /** Fills the block with the next rows, in fixed point. */
-        void encode(double[] scales, RingMatrix block) {
+        /** Writes out the same row's columns, with no weight or pivot, and then its extras. */
+        void copy(double[] into, int from) {
+            System.arraycopy(cursor.values(COLUMNS), (at - 1) * pivots.length, into, from, pivots.length);
+            int next = from + pivots.length;
+            int root = FIRST_FILTER + side.cohort().filters().size();
+            for (RowExpr extra : extras) {
+                System.arraycopy(cursor.values(root++), (at - 1) * extra.cols(), into, next, extra.cols());
+                next += extra.cols();
+            }
+        }
+
+        private void encode(double[] scales, RingMatrix block) {
             for (int index = 0; index < block.rows(); index++) {
                 double[] cells = next();
                 for (int col = 0; col < cells.length; col++) {

@@ -15,4 +15,6 @@ record Premises(
         PolicyFile policy,
         BoundaryLog log,
         Switchboard switchboard,
-        Courtesy courtesy) {}
+        Courtesy courtesy,
+        Tickets tickets,
+        Cuts cuts) {}

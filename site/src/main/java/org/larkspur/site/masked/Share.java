@@ -3,7 +3,10 @@ package org.larkspur.site.masked;
 import java.util.OptionalLong;
 import org.larkspur.protocol.Wire;
 
-/** This site's share of a product whose every cell was certified. Nothing outside this package can make one. */
+/**
+ * This site's share of a product whose every cell was certified, or its order for what that would take. Nothing outside
+ * this package can make one.
+ */
 public final class Share {
     private final Wire.Share message;
     private final long cells;
@@ -13,6 +16,10 @@ public final class Share {
         this.message = message;
         this.cells = cells;
         this.minRows = minRows;
+    }
+
+    static Share ordering(Wire.Order order) {
+        return new Share(Wire.Share.newBuilder().setOrder(order).build(), 0, OptionalLong.empty());
     }
 
     public Wire.Share message() {

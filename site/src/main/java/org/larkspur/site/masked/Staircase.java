@@ -39,9 +39,11 @@ record Staircase(double[] heights, long[] rows) {
      * are themselves at most one each.
      */
     boolean certifies(Staircase other, Rules rules, long all) {
-        if (nonZero() + other.nonZero() - all < rules.threshold()) {
-            return false;
-        }
+        return nonZero() + other.nonZero() - all >= rules.threshold() && spreads(other, all);
+    }
+
+    /** Rule 4 alone. It is enough that {@code all} bounds the rows in which either column is not zero. */
+    boolean spreads(Staircase other, long all) {
         double rest = 0;
         for (int k = 0; k < heights.length - 1; k++) {
             for (int l = other.heights.length - 2; l >= 0 && rows[k] + other.rows[l] - all > 2; l--) {

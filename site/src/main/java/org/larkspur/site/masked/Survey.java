@@ -1,77 +1,78 @@
 package org.larkspur.site.masked;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.masked.Courtesy;
 import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.scan.Declined;
 
-/** An operand's own statistics on the rows of one product, from which its cells are certified before they exist. */
+/**
+ * An operand's own statistics on the rows of one product, from which its cells are certified before they exist. As in any
+ * table of moments, a cell is judged twice: by its raw terms, and by those about the pivots.
+ */
 final class Survey {
-    private final List<ColumnSurvey> columns;
-    private final Rules rules;
-    private final Shape shape;
+    /** A column with no more values than this is a code, which may be nearly constant on the peer's cohort. */
+    private static final int MOST_CODES = 16;
 
-    private Survey(int cols, Rules rules, Shape shape) {
-        this.columns =
-                Stream.generate(() -> new ColumnSurvey(rules)).limit(cols).toList();
-        this.rules = rules;
-        this.shape = shape;
-    }
+    private final Aspects aspects;
+    private final Shape shape;
+    private final Rules rules;
+    private final List<ColumnSurvey> columns;
+    private final RowSets sets;
 
     /** @throws Declined if a column or a filter is unlawful on these rows, whatever it is multiplied with */
-    static Survey of(Operand operand, Shape shape, Rules rules, Courtesy courtesy) throws InterruptedException {
-        Survey survey = new Survey(operand.cols(), rules, shape);
-        survey.pass(operand, courtesy, survey::glance);
-        survey.pass(operand, courtesy, survey::measure);
-        survey.columns.forEach(column -> column.refusal(rules).ifPresent(Survey::decline));
-        if (rules.narrow(survey.columns.getLast().nonZero(), shape.rows())) {
+    Survey(Aspects aspects, Shape shape, Rules rules, Courtesy courtesy) throws InterruptedException {
+        this.aspects = aspects;
+        this.shape = shape;
+        this.rules = rules;
+        this.columns = Stream.generate(() -> new ColumnSurvey(rules))
+                .limit(aspects.cells())
+                .toList();
+        List<Levels> levels = Stream.concat(
+                        aspects.plainColumns().mapToObj(column -> new Levels(column, MOST_CODES)),
+                        aspects.factors().mapToObj(factor -> new Levels(factor, 2)))
+                .toList();
+        pass(courtesy, row -> glance(row, levels));
+        this.sets = new RowSets(aspects, levels);
+        pass(courtesy, this::measure);
+        columns.forEach(column -> column.refusal(rules).ifPresent(Survey::decline));
+        if (rules.narrow(columns.get(aspects.columns()).nonZero(), shape.rows())) {
             decline(Refusal.NARROW_FILTER);
         }
-        return survey;
     }
 
     int[] exponents() {
-        return columns.stream().mapToInt(ColumnSurvey::exponent).toArray();
-    }
-
-    /** What the peer is shown: for each column in turn, the counts of its coarse staircase. */
-    List<Long> outline() {
         return columns.stream()
-                .flatMap(column -> Arrays.stream(
-                                column.coarse().blurred(rules, shape.rows()).rows())
-                        .boxed())
-                .toList();
+                .limit(aspects.columns() + 1)
+                .mapToInt(ColumnSurvey::exponent)
+                .toArray();
     }
 
-    /**
-     * The cells that this site can vouch for, with the caller's columns as rows. It sees its own columns finely, so it
-     * can certify a dense one of them against a sparse one of the peer's, and the peer can do the reverse.
-     */
-    BitSet certify(List<Long> peerOutline, boolean calls) {
-        BitSet certified = new BitSet();
-        List<Staircase> own = columns.stream().map(ColumnSurvey::fine).toList();
-        for (int peerCol = 0; peerCol < (calls ? shape.hostCols() : shape.callerCols()); peerCol++) {
-            int first = peerCol * Staircase.OUTLINE_STEPS;
-            Staircase theirs = Staircase.outline(peerOutline.subList(first, first + Staircase.OUTLINE_STEPS).stream()
-                    .mapToLong(Long::longValue)
-                    .toArray());
-            for (int col = 0; col < own.size(); col++) {
-                certified.set(
-                        calls ? col * shape.hostCols() + peerCol : peerCol * shape.hostCols() + col,
-                        own.get(col).nonZero() == 0 || theirs.certifies(own.get(col), rules, shape.rows()));
-            }
-        }
-        return certified;
+    List<RowSet> sets() {
+        return sets.distinct();
     }
 
-    private void pass(Operand operand, Courtesy courtesy, Consumer<double[]> look) throws InterruptedException {
-        try (Operand.Reader reader = operand.read()) {
+    /** What the peer is shown. */
+    PeerWire.Outline outline() {
+        PeerWire.Outline.Builder outline = PeerWire.Outline.newBuilder().addAllSets(sets.outline(rules, shape.rows()));
+        int[] supports = sets.supports(columns.size());
+        aspects.judged()
+                .forEach(cell -> outline.addColumns(
+                        columns.get(cell).outline(rules, shape.rows()).setSupport(supports[cell])));
+        return outline.build();
+    }
+
+    /** The outline's columns as this site alone sees them. */
+    List<Staircase> staircases() {
+        return aspects.judged().mapToObj(cell -> columns.get(cell).fine()).toList();
+    }
+
+    private void pass(Courtesy courtesy, Consumer<double[]> look) throws InterruptedException {
+        try (Aspects.Reader reader = aspects.read()) {
             for (long first = 0; first < shape.rows(); first += shape.blockRowsFrom(first)) {
                 int rows = shape.blockRowsFrom(first);
                 courtesy.work(() -> {
@@ -84,18 +85,22 @@ final class Survey {
         }
     }
 
-    private void glance(double[] row) {
-        if (row[row.length - 1] != 0) {
-            for (int col = 0; col < row.length; col++) {
-                columns.get(col).glance(row[col]);
+    private void glance(double[] row, List<Levels> levels) {
+        if (row[aspects.columns()] != 0) {
+            for (int cell = 0; cell < columns.size(); cell++) {
+                columns.get(cell).glance(row[cell]);
+            }
+            for (Levels some : levels) {
+                some.glance(row);
             }
         }
     }
 
     private void measure(double[] row) {
-        for (int col = 0; col < row.length; col++) {
-            columns.get(col).measure(row[col]);
+        for (int cell = 0; cell < columns.size(); cell++) {
+            columns.get(cell).measure(row[cell]);
         }
+        sets.measure(row);
     }
 
     private static void decline(Refusal refusal) {

@@ -115,7 +115,8 @@ final class Switchboard implements AutoCloseable {
     private void answer(Socket socket) {
         boolean putThrough = false;
         try {
-            putThrough = putThrough(identify(socket), socket);
+            Optional<PeerLine> line = identify(socket);
+            putThrough = line.isPresent() && putThrough(line.get(), socket);
         } catch (IOException | IllegalArgumentException e) {
             LOG.info("Turned a caller away: {}", e.getMessage());
         } catch (InterruptedException e) {
@@ -127,20 +128,23 @@ final class Switchboard implements AutoCloseable {
         }
     }
 
-    private PeerLine identify(Socket socket) throws IOException {
+    /** A stranger gets no line in the site's log, or anyone could fill the disk on which the boundary log depends. */
+    private Optional<PeerLine> identify(Socket socket) {
         try {
             socket.setSoTimeout(RINGING_MILLIS);
-            PeerLine line = new PeerLine(socket, tls, false);
-            if (!welcome.test(line.peer())) {
-                throw new IOException("the policy does not allow masked exchange with " + line.peer());
-            }
-            return line;
+            return Optional.of(new PeerLine(socket, tls, false));
+        } catch (IOException | IllegalArgumentException e) {
+            LOG.debug("A caller did not prove to be a site", e);
+            return Optional.empty();
         } finally {
             lobby.leave(socket);
         }
     }
 
     private boolean putThrough(PeerLine line, Socket socket) throws IOException, InterruptedException {
+        if (!welcome.test(line.peer())) {
+            throw new IOException("the policy does not allow masked exchange with " + line.peer());
+        }
         if (!ringing.tryAcquire()) {
             return false;
         }

@@ -20,9 +20,31 @@ import org.larkspur.site.store.Table;
  *
  * @param condition whether any value but zero takes a row, and not only a one
  */
-record InnerFilter(RowExpr vector, boolean condition) {
+public record InnerFilter(RowExpr vector, boolean condition) {
     /** The inputs of a node that may filter it. */
     static List<InnerFilter> of(RowExpr node, Map<RowExpr, ColumnView> views, Request request) {
+        List<InnerFilter> filters = suspects(node, views);
+        filters.removeIf(filter -> harmless(filter.vector, views, request));
+        return filters;
+    }
+
+    /**
+     * Every vector that may filter some expressions, with a condition as zeros and ones. A dataset's own 0/1 columns are
+     * among them, for a cohort that the site cannot see.
+     */
+    public static List<RowExpr> vectorsIn(List<RowExpr> roots) {
+        List<RowExpr> nodes = RowExpr.inputsFirst(roots);
+        Map<RowExpr, ColumnView> views = ViewFinder.among(nodes);
+        return nodes.stream()
+                .flatMap(node -> suspects(node, views).stream())
+                .filter(filter -> !filter.vector.datasets().isEmpty() && !findsGaps(filter.vector, views))
+                .map(filter ->
+                        filter.condition ? filter.vector.zip(BinaryOp.NOT_EQUAL, RowExpr.constant(0)) : filter.vector)
+                .distinct()
+                .toList();
+    }
+
+    private static List<InnerFilter> suspects(RowExpr node, Map<RowExpr, ColumnView> views) {
         List<RowExpr> candidates = switch (node.op()) {
             case RowOp.Choose _ -> List.of(node.input(0));
             case RowOp.Binary _ when plainReciprocal(node) -> List.of();
@@ -39,14 +61,13 @@ record InnerFilter(RowExpr vector, boolean condition) {
         boolean condition = node.op() instanceof RowOp.Choose;
         List<InnerFilter> filters = new ArrayList<>(0);
         for (RowExpr vector : candidates) {
-            boolean suspect = condition || vector.cols() == 1 || logical(vector) || cellByCell(node, vector, views);
-            if (suspect && !harmless(vector, views, request)) {
+            if (condition || vector.cols() == 1 || logical(vector) || cellByCell(node, vector, views)) {
                 filters.add(new InnerFilter(vector, condition));
             }
             if (vector.op() instanceof RowOp.Binary(BinaryOp function)
                     && (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT)) {
                 for (RowExpr term : vector.inputs()) {
-                    if (logical(term) && !harmless(term, views, request)) {
+                    if (logical(term)) {
                         filters.add(new InnerFilter(term, false));
                     }
                 }
@@ -92,8 +113,8 @@ record InnerFilter(RowExpr vector, boolean condition) {
      * nothing of them. And a dataset's own 0/1 column, or its complement, is judged on all the site's rows.
      */
     private static boolean harmless(RowExpr vector, Map<RowExpr, ColumnView> views, Request request) {
-        if (vector.op() instanceof RowOp.Unary(UnaryOp function) && function == UnaryOp.IS_NAN) {
-            return views.containsKey(vector.input(0));
+        if (findsGaps(vector, views)) {
+            return true;
         }
         ColumnView view = views.get(vector);
         if (view == null || view.dataset().isEmpty()) {
@@ -106,6 +127,12 @@ record InnerFilter(RowExpr vector, boolean condition) {
         boolean zeroOrOne =
                 cells.min() == 0 && cells.max() == 1 && Math.abs(cells.mean() * table.rows() - cells.nonZero()) < 1e-3;
         return zeroOrOne && !request.rules().narrow(cells.nonZero(), table.rows());
+    }
+
+    private static boolean findsGaps(RowExpr vector, Map<RowExpr, ColumnView> views) {
+        return vector.op() instanceof RowOp.Unary(UnaryOp function)
+                && function == UnaryOp.IS_NAN
+                && views.containsKey(vector.input(0));
     }
 
     /** One tally for each of the vector's columns. */

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Refusal;
@@ -36,7 +35,6 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.RingProduct;
 import org.larkspur.protocol.Wire;
@@ -48,7 +46,6 @@ import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
 import org.larkspur.site.scan.Declined;
-import org.larkspur.site.scan.Lender;
 
 /** Two real sites over real TLS, under a coordinator that the test plays, and that does not always behave. */
 @Timeout(120)
@@ -156,6 +153,18 @@ class ExchangeTest {
         assertNothingMasked();
     }
 
+    /** The partner's total, less its sums over every lender's range, would be the sums of its last 20 rows. */
+    @Test
+    void aRangeMayNotLeaveOutAFewOfThePartnersRows() throws Exception {
+        Matrix z = table(FIRST_ROW + ROWS + 20, 2, _ -> -3, _ -> MARKER, noise -> Math.exp(noise));
+        start(AUTHORITY.issueToSite("partner"), AUTHORITY.issueToSite("lender"), z);
+        Try narrow = begin(FIRST_ROW, seed(1), seed(2));
+
+        assertThat(narrow.partners).failsWithin(Duration.ofMinutes(1));
+        assertThat(refusalOf(narrow.partners)).isEqualTo(Refusal.NARROW_FILTER);
+        assertNothingMasked();
+    }
+
     @Test
     void aLenderThatHasNotOptedInSaysNothing() throws Exception {
         start(AUTHORITY.issueToSite("partner"), AUTHORITY.issueToSite("lender"));
@@ -191,26 +200,6 @@ class ExchangeTest {
         assertThat(tap.toCaller.size()).isZero();
     }
 
-    /** The two sparse columns share three rows. Shifted by a little, they look dense and get no pivot. */
-    @Test
-    void aShiftDoesNotMakeSparseColumnsDense() throws Exception {
-        int start = FIRST_ROW + ROWS / 3 - 3;
-        start(
-                AUTHORITY.issueToSite("partner"),
-                AUTHORITY.issueToSite("lender"),
-                Lender.table(ROWS, 4, (row, _) -> row < ROWS / 3 ? 1 : 0),
-                Lender.table(Z.rows(), 3, (row, _) -> row >= start && row < start + ROWS / 3 ? 1 : 0));
-        for (Party party : List.of(lender, partner)) {
-            RowExpr shifted = Lender.zip(party.side.left(), BinaryOp.ADD, 0.5);
-            party.bring(shifted);
-        }
-        Try forged = begin(FIRST_ROW, seed(1), seed(2));
-
-        assertThat(forged.lenders).failsWithin(Duration.ofMinutes(1));
-        assertThat(refusalOf(forged.lenders)).isEqualTo(Refusal.UNCERTIFIED_CELL);
-        assertThat(lender.logText() + partner.logText()).doesNotContain("\"masked\"");
-    }
-
     @Test
     void strangersWhoCrowdThePortKeepNoLenderOut() throws Exception {
         start(AUTHORITY.issueToSite("partner"), AUTHORITY.issueToSite("lender"));
@@ -226,16 +215,16 @@ class ExchangeTest {
     }
 
     private void start(Credentials tapAsHost, Credentials tapAsCaller) throws Exception {
-        start(tapAsHost, tapAsCaller, X, Z);
+        start(tapAsHost, tapAsCaller, Z);
     }
 
-    private void start(Credentials tapAsHost, Credentials tapAsCaller, Matrix x, Matrix z) throws Exception {
+    private void start(Credentials tapAsHost, Credentials tapAsCaller, Matrix z) throws Exception {
         SiteId host = new SiteId("partner");
         port = Tap.freeAddress();
         partner = new Party(root, AUTHORITY.issueToSite("partner"), Map.of(host, port), z, row -> 3 * row);
         tap = new Tap(tapAsHost, tapAsCaller, port);
         lender = new Party(
-                root, AUTHORITY.issueToSite("lender"), Map.of(host, tap.address()), x, row -> 3 * (FIRST_ROW + row));
+                root, AUTHORITY.issueToSite("lender"), Map.of(host, tap.address()), X, row -> 3 * (FIRST_ROW + row));
     }
 
     private Try begin(long firstRow, ByteString lendersSeed, ByteString partnersSeed) {

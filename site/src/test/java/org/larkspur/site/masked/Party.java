@@ -75,8 +75,8 @@ final class Party implements AutoCloseable {
         SitePolicy.OPEN.withMaskedJoins(Set.of(peers)).write(root.resolve("policy.json"));
     }
 
-    void bring(RowExpr columns) {
-        side = new Fragment.Moments(side.cohort(), columns, RowExpr.ONE, RowExpr.ONE);
+    void bring(RowExpr columns, RowExpr weight, RowExpr... filters) {
+        side = new Fragment.Moments(new Cohort(DATA, List.of(filters)), columns, RowExpr.ONE, weight);
     }
 
     DataVersion version() {
