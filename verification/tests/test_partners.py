@@ -175,6 +175,14 @@ def test_a_model_on_one_sites_cohort_may_have_the_others_flags(joined, columns, 
     expect.matches(outcome, beta=references.ridge(np.hstack(values), Y, 1, taken.astype(float)))
 
 
+@pytest.mark.parametrize("cohort", ["(X[, 1] > 0) & (Z[, 4] > 0)", "(X[, 1] > 0) * (Z[, 4] > 0)"])
+def test_a_cohort_may_have_a_filter_at_each_site(joined, cohort):
+    script = f'A = cbind(X[, 1:6], Z); w = {cohort}; write(sum(y * w) / sum(w), "mean")' + cg(weighted=True)
+    taken = (X[:, :1] > 0) & (Z[:, 3:] > 0)
+    beta = references.ridge(np.hstack([DENSE, Z]), Y, 1, taken.astype(float))
+    expect.matches(joined.run(READ + script, {}), beta=beta, mean=Y[taken].mean())
+
+
 def test_an_analyst_is_told_no_count_of_a_dataset_that_a_tiny_lender_withholds(joined):
     """The other lenders' counts, taken from a partner's, would give the tiny one's."""
     with joined.analyst() as api:

@@ -32,7 +32,12 @@ public record MaskedProduct(
     private static final int MOST_CELLS = 1 << 18;
 
     /** Empty unless the table spans exactly two groups, of which one is a single site. It asks for no opt-in. */
-    public static Optional<MaskedProduct> of(Fragment.Moments table, SiteGroups groups) {
+    public static Optional<MaskedProduct> of(Fragment.Moments asked, SiteGroups groups) {
+        Fragment.Moments table = new Fragment.Moments(
+                new Cohort(asked.cohort().base(), Conjuncts.of(asked.cohort().filters(), groups)),
+                asked.left(),
+                asked.right(),
+                asked.weight());
         List<RowExpr> parts = new ArrayList<>(Factors.of(table.weight()));
         parts.addAll(table.cohort().filters());
         Collections.addAll(parts, table.left(), table.right());

@@ -20,7 +20,7 @@ public final class SplitFactors {
         if (!(fragment instanceof Fragment.Sums(Cohort cohort, RowExpr input)) || input.cols() > 1) {
             return fragment;
         }
-        List<RowExpr> factors = Factors.of(input);
+        List<RowExpr> factors = Conjuncts.of(Factors.of(input), groups);
         if (groups.together(input.datasets())
                 || !factors.stream().allMatch(factor -> groups.together(factor.datasets()))) {
             return fragment;

@@ -38,6 +38,31 @@ class StaircaseTest {
         assertThat(certified).isBetween(500, 2500);
     }
 
+    /** The worst rows to share are each column's smallest, but for a few peaks, and as few as the proviso allows. */
+    @Test
+    void whatIsVouchedForOnAProvisoMeetsRuleFourWhicheverRowsAreShared() {
+        int vouched = 0;
+        for (int round = 0; round < 2000; round++) {
+            int rows = 200 + random.nextInt(1500);
+            double[] one = anyColumn(rows, random.nextDouble());
+            double[] other = anyColumn(rows, random.nextDouble());
+            byte proviso = Proviso.of(
+                    surveyOf(one).fine(), surveyOf(other).outline(RULES, rows).build(), RULES, rows);
+            int shared = (int) Proviso.leastShared(proviso, RULES, rows);
+            if (proviso == Proviso.NONE || shared > Math.min(nonZero(one).length, nonZero(other).length)) {
+                continue;
+            }
+            vouched++;
+            assertThat(shared).isGreaterThanOrEqualTo(50);
+            for (int peaks = 0; peaks <= 2; peaks++) {
+                double[] terms = opposed(worst(one, shared, peaks), worst(other, shared, peaks), peaks);
+                assertThat(terms[shared - 1] + terms[shared - 2])
+                        .isLessThan(0.9 * Arrays.stream(terms).sum());
+            }
+        }
+        assertThat(vouched).isGreaterThan(200);
+    }
+
     @Test
     void aRareCategoryIsCertifiedAgainstADenseColumn() {
         assertThat(certifies(indicator(21_000, 560), column(21_000, _ -> random.nextGaussian())))
@@ -97,8 +122,26 @@ class StaircaseTest {
                 .toArray();
     }
 
+    private static double[] worst(double[] column, int rows, int peaks) {
+        double[] ascending = nonZero(column);
+        return IntStream.range(0, rows)
+                .mapToDouble(row -> ascending[row < rows - peaks ? row : ascending.length - rows + row])
+                .toArray();
+    }
+
+    private static double[] nonZero(double[] column) {
+        return Arrays.stream(column)
+                .filter(value -> value != 0)
+                .map(Math::abs)
+                .sorted()
+                .toArray();
+    }
+
     private double[] anyColumn(int rows) {
-        double density = random.nextBoolean() ? 1 : random.nextDouble();
+        return anyColumn(rows, random.nextBoolean() ? 1 : random.nextDouble());
+    }
+
+    private double[] anyColumn(int rows, double density) {
         double tail = 2 * random.nextDouble() * random.nextInt(2);
         double scale = random.nextBoolean() ? 1 : Math.exp(10 * random.nextGaussian());
         return column(
