@@ -32,14 +32,14 @@ The first was provoked only in tests. No run is known to have met it.
 Four riders each passed on the cost of reading their rows (`MomentRider`). Six caches each evicted by hand (`Lru`). The command built
 its own trust store (`Credentials.trusting`).
 
-Caffeine does not replace `Lru`, for the reason in `0124`. Three caches stay as they are, since they evict only between
-round trips, or must tell the ledger. Nothing was found dead: every method, field and type in `main` has a user.
+Caffeine does not replace `Lru`, for the reason in `0124`. Four caches stay as they are, since they evict only between
+round trips, or must give something back when they do. A search for names that occur only once found no dead code.
 
 ## A new operator
 
 `CONTRIBUTING.md` says that the compiler lists what a new `UnaryOp` must handle. That was not so for the list of operators
 that jump, from which the accuracy check learns where rounding can decide a row (`0131`). A `default` took any new one for
-smooth. The list is now an exhaustive switch beside the operators. The defaults that remain give the slow kernel, or a name.
+smooth. The list is now an exhaustive switch beside the operators. The defaults that remain give the slow kernel, a name, or the cautious answer.
 
 ## Wrong guess
 
