@@ -37,7 +37,7 @@ public enum BinaryOp {
             case SUBTRACT -> x - y;
             case MULTIPLY -> x * y;
             case DIVIDE -> x / y;
-            case POWER -> y == 2 ? x * x : Math.pow(x, y);
+            case POWER -> y == 2 ? x * x : y == -1 ? 1 / x : Math.pow(x, y);
             case MODULO -> x - Math.floor(x / y) * y;
             case INTEGER_DIVIDE -> Math.floor(x / y);
             case MIN -> Math.min(x, y);

@@ -24,6 +24,7 @@ public final class Elementwise {
             case COS -> cos(in, out, count);
             case TANH -> tanh(in, out, count);
             case SIGMOID -> sigmoid(in, out, count);
+            case NOT, SIGN, IS_NAN -> classify(function, in, out, count);
             default -> mapByDefinition(function, in, out, count);
         }
     }
@@ -41,11 +42,16 @@ public final class Elementwise {
             case LESS, LESS_OR_EQUAL, EQUAL, NOT_EQUAL -> compare(function, left, right, out, count);
             case GREATER -> compare(BinaryOp.LESS, right, left, out, count);
             case GREATER_OR_EQUAL -> compare(BinaryOp.LESS_OR_EQUAL, right, left, out, count);
-            default -> {
-                for (int i = 0; i < count; i++) {
-                    out[i] = function.apply(left[i], right[i]);
-                }
-            }
+            case AND, OR -> connect(function, left, right, out, count);
+            case POWER -> power(left, right, out, count);
+            default -> zipByDefinition(function, left, right, out, 0, count);
+        }
+    }
+
+    private static void zipByDefinition(
+            BinaryOp function, double[] left, double[] right, double[] out, int from, int to) {
+        for (int i = from; i < to; i++) {
+            out[i] = function.apply(left[i], right[i]);
         }
     }
 
@@ -125,6 +131,45 @@ public final class Elementwise {
             DoubleVector exp = at(in, i).neg().lanewise(VectorOperators.EXP);
             DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
             one.div(exp.add(one)).intoArray(out, i);
+        }
+    }
+
+    private static void classify(UnaryOp function, double[] in, double[] out, int count) {
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+        for (int i = 0; i < count; i += LANES) {
+            DoubleVector x = at(in, i);
+            switch (function) {
+                case NOT -> zero.blend(one, x.eq(zero)).intoArray(out, i);
+                case SIGN ->
+                    x.blend(one, zero.lt(x)).blend(one.neg(), x.lt(zero)).intoArray(out, i);
+                default -> one.blend(zero, x.eq(x)).intoArray(out, i);
+            }
+        }
+    }
+
+    private static void connect(BinaryOp function, double[] left, double[] right, double[] out, int count) {
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+        for (int i = 0; i < count; i += LANES) {
+            DoubleVector second = one.blend(zero, at(right, i).eq(zero));
+            if (function == BinaryOp.AND) {
+                second.blend(zero, at(left, i).eq(zero)).intoArray(out, i);
+            } else {
+                one.blend(second, at(left, i).eq(zero)).intoArray(out, i);
+            }
+        }
+    }
+
+    /** Only a reciprocal is vectorized. Other powers are exact where they can be, and the vector library's are not. */
+    private static void power(double[] left, double[] right, double[] out, int count) {
+        DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+        for (int i = 0; i < count; i += LANES) {
+            if (at(right, i).eq(one.neg()).allTrue()) {
+                one.div(at(left, i)).intoArray(out, i);
+            } else {
+                zipByDefinition(BinaryOp.POWER, left, right, out, i, Math.min(count, i + LANES));
+            }
         }
     }
 
