@@ -4,6 +4,8 @@ package org.larkspur.planner;
 public enum Caution {
     /** Masks stay weights, and no row is skipped for them. */
     KEEP_MASKS,
+    /** A weight multiplies the matrix that the script has it multiply. */
+    KEEP_WEIGHTS,
     /** The accuracy check's twins are evaluated at every site. */
     FULL_TWIN,
     /** The accuracy check tells true zeros from cancelled ones, by twins with far larger rounding errors. */

@@ -28,7 +28,6 @@ import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.planner.rewrite.KeepCarried;
 import org.larkspur.planner.rewrite.Residence;
-import org.larkspur.planner.rewrite.SeparateSites;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /** Rehearses a script, and notes what each aggregate would cost in each way that it could be answered. */
@@ -45,7 +44,7 @@ final class DryRun {
 
     DryRun(Rehearsal rehearsal, SiteGroups groups, Forcing forcing) {
         this.rehearsal = rehearsal;
-        this.lowering = new Lowering(groups, forcing.keepsMasks());
+        this.lowering = new Lowering(groups, forcing.cautions());
         for (Residence residence : forcing.naive()
                 ? List.of(Residence.KEEP_ALL, Residence.RECOMPUTE)
                 : List.of(Residence.FUSE, Residence.KEEP, Residence.RECOMPUTE)) {
@@ -97,10 +96,8 @@ final class DryRun {
                 refuseInTime(lowered);
             }
         }
-        List<Fragment> fragments = legal.stream()
-                .flatMap(lowered -> lowered.pieces().stream())
-                .map(SeparateSites.Piece::fragment)
-                .toList();
+        List<Fragment> fragments =
+                legal.stream().flatMap(lowered -> lowered.scans().stream()).toList();
         Map<Residence, Iterator<Load>> loads = new EnumMap<>(Residence.class);
         trials.forEach((residence, trial) ->
                 loads.put(residence, trial.loadsOf(fragments).iterator()));
@@ -145,7 +142,7 @@ final class DryRun {
         List<Load> loadsOf(List<Fragment> fragments) {
             List<Fragment> whole = fragments.stream().map(fusing).toList();
             int before = keeping.columnsHeld();
-            List<Fragment> sent = keeping.apply(whole, rehearsal::liveRows);
+            List<Fragment> sent = keeping.apply(whole, () -> lowering.asScanned(rehearsal.liveRows()));
             keeping.keptLast().forEach(value -> linesKept.add(rehearsal.lineOf(value)));
             if (before == 0 && keeping.keptLast().isEmpty()) {
                 return whole.stream().map(scans::of).toList();

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.bounds.Bound;
@@ -52,8 +53,8 @@ public final class EveryPlan implements Repertoire {
     @Override
     public boolean rehearse(Catalog catalog, Scenario scenario, Audience audience) {
         SiteGroups groups = new SiteGroups(catalog);
-        Lowering rewriting = new Lowering(groups, false);
-        Lowering naive = new Lowering(groups, true);
+        Lowering rewriting = new Lowering(groups, Set.of());
+        Lowering naive = new Lowering(groups, Set.of(Caution.KEEP_MASKS));
         FuseProducts fusing = new FuseProducts();
         int lean = scenario.rounding().lean();
         List<LeanSums> leanings = List.of(LeanSums.by(lean), LeanSums.whateverTheWeights(lean));
@@ -70,7 +71,7 @@ public final class EveryPlan implements Repertoire {
                             .toList()) {
                         routes(rewriting, rewriting.lower(demand, variant), fusing)
                                 .forEach(fragment -> audience.sees(fragment, turn));
-                        naive.lower(demand, variant).pieces().forEach(piece -> audience.sees(piece.fragment(), turn));
+                        passes(naive.lower(demand, variant)).forEach(fragment -> audience.sees(fragment, turn));
                     }
                     demand.supply(Matrix.filled(asked.resultRows(), asked.resultCols(), 0));
                 }
@@ -81,13 +82,16 @@ public final class EveryPlan implements Repertoire {
         }
     }
 
+    /** With their weights moved, and with them where they were. */
+    private static Stream<Fragment> passes(Lowering.Lowered lowered) {
+        return Stream.concat(lowered.pieces().stream().map(SeparateSites.Piece::fragment), lowered.scans().stream())
+                .distinct();
+    }
+
     private List<Fragment> routes(Lowering lowering, Lowering.Lowered lowered, FuseProducts fusing) {
         Demand demand = lowered.demand();
         List<Fragment> fragments = new ArrayList<>();
-        for (SeparateSites.Piece piece : lowered.pieces()) {
-            fragments.add(piece.fragment());
-            fragments.add(fusing.apply(piece.fragment()));
-        }
+        passes(lowered).forEach(pass -> Collections.addAll(fragments, pass, fusing.apply(pass)));
         Set<Bound> premises = new LinkedHashSet<>(lowering.premises(lowered));
         if (!lowered.fragment().cohort().equals(demand.fragment().cohort())) {
             demand.fragment().operands().forEach(operand -> premises.add(SkippedRows.finite(operand)));

@@ -20,8 +20,11 @@ public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolea
     static final String ROWS = "rows";
 
     /** Pushes each aggregate down as it was written, in a round trip of its own, and keeps every named vector. */
-    private static final Forcing NAIVE =
-            new Forcing(Optional.of(GramPlace.SCAN), Optional.of(Residence.KEEP_ALL), true, Set.of(Caution.KEEP_MASKS));
+    private static final Forcing NAIVE = new Forcing(
+            Optional.of(GramPlace.SCAN),
+            Optional.of(Residence.KEEP_ALL),
+            true,
+            Set.of(Caution.KEEP_MASKS, Caution.KEEP_WEIGHTS));
 
     public static Forcing parse(Map<String, String> alternatives) {
         Optional<GramPlace> gram = Optional.empty();
@@ -66,10 +69,6 @@ public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolea
 
     public boolean leavesThePlanOpen() {
         return gram.isEmpty() && rows.isEmpty();
-    }
-
-    boolean keepsMasks() {
-        return cautions.contains(Caution.KEEP_MASKS);
     }
 
     /**

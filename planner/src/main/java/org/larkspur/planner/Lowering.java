@@ -1,5 +1,6 @@
 package org.larkspur.planner;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Demand;
 import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.GramDecision;
@@ -25,6 +27,7 @@ import org.larkspur.planner.masked.CrossSiteRefusal;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.masked.SplitFactors;
 import org.larkspur.planner.rewrite.KeepGramAtSites;
+import org.larkspur.planner.rewrite.MoveWeights;
 import org.larkspur.planner.rewrite.PushFilter;
 import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
@@ -35,16 +38,17 @@ import org.larkspur.planner.rewrite.SkippedRows;
 /** Takes one run's demands through the rules, and so finds the legal ways to answer each. */
 final class Lowering {
     private final SiteGroups groups;
-    private final boolean keepsMasks;
+    private final Set<Caution> cautions;
     private final RowMemo<RowTraits> traits = RowTraits.memo();
     private final PushFilter pushFilter = new PushFilter(traits);
+    private final MoveWeights moveWeights = new MoveWeights(traits);
     private final SkippedRows skippedRows;
     private final HoistGram hoistGram;
     private final SeparateSites separateSites;
 
-    Lowering(SiteGroups groups, boolean keepsMasks) {
+    Lowering(SiteGroups groups, Set<Caution> cautions) {
         this.groups = groups;
-        this.keepsMasks = keepsMasks;
+        this.cautions = cautions;
         this.skippedRows = new SkippedRows(traits, groups);
         this.hoistGram = new HoistGram(traits, groups);
         this.separateSites = new SeparateSites(groups);
@@ -52,6 +56,7 @@ final class Lowering {
 
     /**
      * @param pieces empty if no site could compute it from the rows
+     * @param scans what a pass computes for each piece
      * @param bilinear present if it follows from tables that sites can build
      */
     record Lowered(
@@ -59,7 +64,13 @@ final class Lowering {
             CallSite origin,
             Fragment fragment,
             List<SeparateSites.Piece> pieces,
+            List<Fragment> scans,
             Optional<Bilinear> bilinear) {
+        boolean movesWeights() {
+            return !scans.equals(
+                    pieces.stream().map(SeparateSites.Piece::fragment).toList());
+        }
+
         boolean isLegal() {
             return !pieces.isEmpty() || bilinear.isPresent();
         }
@@ -91,7 +102,7 @@ final class Lowering {
 
     /** @param written the demand's fragment, or a twin's variant of it */
     Lowered lower(Demand demand, Fragment written) {
-        Fragment fragment = keepsMasks ? written : pushFilter.apply(written);
+        Fragment fragment = cautions.contains(Caution.KEEP_MASKS) ? written : pushFilter.apply(written);
         PlanCheck.sameShape("pushing filters", written, fragment);
         List<SeparateSites.Piece> pieces = separateSites.apply(fragment).orElse(List.of());
         Fragment split = pieces.isEmpty() ? SplitFactors.apply(fragment, groups) : fragment;
@@ -100,7 +111,18 @@ final class Lowering {
                 .filter(found -> !found.needs().isEmpty()
                         && found.needs().stream()
                                 .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
-        return new Lowered(demand, CallSite.of(demand.line(), demand.fragment()), fragment, pieces, bilinear);
+        List<Fragment> scans = pieces.stream()
+                .map(SeparateSites.Piece::fragment)
+                .map(piece -> cautions.contains(Caution.KEEP_WEIGHTS) ? piece : moveWeights.apply(piece))
+                .toList();
+        return new Lowered(demand, CallSite.of(demand.line(), demand.fragment()), fragment, pieces, scans, bilinear);
+    }
+
+    /** The script's values as they occur in the scans, so that sites can keep them. */
+    Collection<RowExpr> asScanned(Collection<RowExpr> values) {
+        return cautions.contains(Caution.KEEP_WEIGHTS)
+                ? values
+                : values.stream().map(moveWeights::apply).toList();
     }
 
     /** What must hold for the rows that its masks leave out to be skipped. */

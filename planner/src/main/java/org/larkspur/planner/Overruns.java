@@ -76,9 +76,7 @@ final class Overruns {
         }
         Coverage largest = bilinear.largestNeed();
         boolean repeated = secondsSpent.containsKey(largest.key()) || (origin.rows() > 1 && origin.cols() > 1);
-        List<Load> loads = lowered.pieces().stream()
-                .map(piece -> scans.of(piece.fragment()))
-                .toList();
+        List<Load> loads = lowered.scans().stream().map(scans::of).toList();
         double spent = secondsSpent.merge(largest.key(), costs.seconds(loads), Double::sum);
         return repeated && spent >= costs.seconds(List.of(costs.loadOf(lowering.tableFor(BUILD, largest))))
                 ? BUILD

@@ -65,7 +65,7 @@ public final class PlannedRun {
         this.plan = revisions.first();
         this.execution = execution;
         this.rounding = rounding;
-        this.lowering = new Lowering(groups, plan.forcing().keepsMasks());
+        this.lowering = new Lowering(groups, plan.forcing().cautions());
         this.leaning = LeanSums.by(rounding.lean());
         this.premises = new Premises(lowering);
         CostModel costs = new CostModel(groups, conditions);
@@ -112,7 +112,7 @@ public final class PlannedRun {
     }
 
     public Collection<RowExpr> liveRows() {
-        return finished == null ? leaning.apply(execution.liveRows()) : List.of();
+        return finished == null ? lowering.asScanned(leaning.apply(execution.liveRows())) : List.of();
     }
 
     /** It may change when the plan is revised. */
@@ -233,10 +233,10 @@ public final class PlannedRun {
         if (split.isPresent()) {
             return Optional.of(splitAtSites(lowered, split.get()));
         }
-        List<Question> questions = lowered.pieces().stream()
-                .map(piece -> lowering.question(fused(piece.fragment()), lowered.origin()))
+        List<Question> questions = lowered.scans().stream()
+                .map(scan -> lowering.question(fused(scan), lowered.origin()))
                 .toList();
-        return Optional.of(new Route.Scan(lowered.demand(), lowered.pieces(), questions));
+        return Optional.of(new Route.Scan(lowered.demand(), lowered.pieces(), lowered.movesWeights(), questions));
     }
 
     private Fragment fused(Fragment fragment) {

@@ -12,6 +12,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.CompensatedSum;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.value.Central;
@@ -26,6 +27,8 @@ import org.larkspur.language.value.Value;
 
 /** Sums, extremes, means and variances: of all cells, of each row or of each column. */
 public final class Folds {
+    private static final RowOp MULTIPLY = new RowOp.Binary(BinaryOp.MULTIPLY);
+
     private Folds() {}
 
     public static Value fold(Graph graph, RowFold function, Axis axis, Value input) {
@@ -77,7 +80,21 @@ public final class Folds {
 
     private static Rows eachRow(Graph graph, RowFold function, Rows rows) {
         Lazy<RowExpr> input = rows.columns().expr(graph);
-        return rows.with(Columns.of(graph, 1, () -> input.get().fold(function), input));
+        Supplier<RowExpr> recipe = () -> function == RowFold.SUM
+                ? rowSums(input.get(), graph.rounding().lean())
+                : input.get().fold(function);
+        return rows.with(Columns.of(graph, 1, recipe, input));
+    }
+
+    /** {@code rowSums(X * w)} is the product {@code X %*% t(w)}, and as one it is planned and stacked with other jobs'. */
+    private static RowExpr rowSums(RowExpr cells, int lean) {
+        for (int side = 0; side < 2 && cells.cols() > 1 && cells.op().equals(MULTIPLY); side++) {
+            RowExpr other = cells.input(1 - side);
+            if (cells.input(side).op() instanceof RowOp.Constant(Matrix row) && row.cols() == other.cols()) {
+                return other.times(Scores.nudged(other, row.transpose(), lean));
+            }
+        }
+        return cells.fold(RowFold.SUM);
     }
 
     /** As a sum of logarithms and a count of signs, which the gate can judge. A lone zero is then a lone infinity. */

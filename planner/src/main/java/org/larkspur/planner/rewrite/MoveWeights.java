@@ -1,0 +1,123 @@
+package org.larkspur.planner.rewrite;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+
+/**
+ * Takes a column of weights off a wide matrix that is only multiplied out: {@code (X * c) %*% w} becomes
+ * {@code (X %*% w) * c}, {@code t(X * c) %*% r} becomes {@code t(X) %*% (r * c)}, and {@code colSums(X * r)} becomes
+ * {@code t(r) %*% X}. The sites then read X in place, stacked with other jobs, and build no weighted copy of each tile.
+ *
+ * <p>Each cell has the same terms as before, and the weight is still a factor, so the gate still sees it as one.
+ */
+public final class MoveWeights {
+    /** The sites stack nothing narrower. */
+    private static final int FEWEST_COLUMNS = 8;
+
+    private final RowMemo<RowTraits> traits;
+    private final RowMemo<Form> forms = new RowMemo<>(MoveWeights::formOf);
+
+    /** @param expr the node with the products beneath it rewritten, which is {@code matrix * weight} */
+    private record Form(RowExpr expr, RowExpr matrix, Optional<RowExpr> weight) {
+        static Form plain(RowExpr expr) {
+            return new Form(expr, expr, Optional.empty());
+        }
+
+        RowExpr weigh(RowExpr narrow) {
+            return weight.map(by -> narrow.zip(BinaryOp.MULTIPLY, by)).orElse(narrow);
+        }
+    }
+
+    public MoveWeights(RowMemo<RowTraits> traits) {
+        this.traits = traits;
+    }
+
+    public RowExpr apply(RowExpr expr) {
+        return forms.of(expr).expr;
+    }
+
+    /** An aggregate that does not change with the model is asked once, and stays as it is. */
+    public Fragment apply(Fragment fragment) {
+        if (fragment.operands().stream().noneMatch(operand -> traits.of(operand).fitted())) {
+            return fragment;
+        }
+        List<Form> sides = fragment.operands().stream().map(forms::of).toList();
+        Form first = sides.getFirst();
+        Form last = sides.getLast();
+        Cohort cohort = fragment.cohort();
+        return switch (fragment) {
+            case Fragment.Sums _
+            when first.weight.isPresent() -> new Fragment.Cross(cohort, first.weigh(RowExpr.ONE), first.matrix);
+            case Fragment.Cross _
+            when isWorthMoving(first, last) -> new Fragment.Cross(cohort, first.matrix, first.weigh(last.expr));
+            case Fragment.Cross _
+            when isWorthMoving(last, first) -> new Fragment.Cross(cohort, last.weigh(first.expr), last.matrix);
+            default -> {
+                List<RowExpr> operands = sides.stream().map(Form::expr).toList();
+                yield operands.equals(fragment.operands()) ? fragment : fragment.with(cohort, operands);
+            }
+        };
+    }
+
+    private static boolean isWorthMoving(Form from, Form to) {
+        return from.weight.isPresent() && 2 * to.expr.cols() <= from.expr.cols();
+    }
+
+    private static Form formOf(RowExpr node, List<Form> inputs) {
+        List<RowExpr> rewritten = inputs.stream().map(Form::expr).toList();
+        RowExpr expr = rewritten.equals(node.inputs()) ? node : node.with(rewritten);
+        if (node.op() instanceof RowOp.Product(Matrix factor)) {
+            Form input = inputs.getFirst();
+            return Form.plain(
+                    input.weight.isPresent() && 2 * factor.cols() <= factor.rows()
+                            ? input.weigh(input.matrix.times(factor))
+                            : expr);
+        }
+        if (node.cols() < FEWEST_COLUMNS) {
+            return Form.plain(expr);
+        }
+        return switch (node.op()) {
+            case RowOp.Unary(UnaryOp function) when function == UnaryOp.NEGATE -> beneathWeight(expr, inputs, 0);
+            case RowOp.Select _ -> beneathWeight(expr, inputs, 0);
+            case RowOp.Binary(BinaryOp function)
+            when function == BinaryOp.DIVIDE && isConstant(node.input(1)) -> beneathWeight(expr, inputs, 0);
+            case RowOp.Binary(BinaryOp function) when function == BinaryOp.MULTIPLY -> multiplied(expr, inputs);
+            default -> Form.plain(expr);
+        };
+    }
+
+    private static Form multiplied(RowExpr expr, List<Form> inputs) {
+        int wide = expr.input(0).cols() > 1 && !isConstant(expr.input(0)) ? 0 : 1;
+        RowExpr other = expr.input(1 - wide);
+        if (isConstant(other)) {
+            return beneathWeight(expr, inputs, wide);
+        }
+        Form input = inputs.get(wide);
+        return other.cols() == 1 && !isConstant(input.expr)
+                ? new Form(expr, input.matrix, Optional.of(input.weigh(other)))
+                : Form.plain(expr);
+    }
+
+    /** For an operator that may as well come before the weight of one of its inputs. */
+    private static Form beneathWeight(RowExpr expr, List<Form> inputs, int which) {
+        Form input = inputs.get(which);
+        if (input.weight.isEmpty()) {
+            return Form.plain(expr);
+        }
+        List<RowExpr> unweighted = new ArrayList<>(expr.inputs());
+        unweighted.set(which, input.matrix);
+        return new Form(expr, expr.with(unweighted), input.weight);
+    }
+
+    private static boolean isConstant(RowExpr node) {
+        return node.op() instanceof RowOp.Constant;
+    }
+}
