@@ -124,9 +124,7 @@ public record InnerFilter(RowExpr vector, boolean condition) {
         }
         Table table = request.table(view.dataset().get());
         ColumnStatistics cells = table.statistics(view.columns()[0]);
-        boolean zeroOrOne =
-                cells.min() == 0 && cells.max() == 1 && Math.abs(cells.mean() * table.rows() - cells.nonZero()) < 1e-3;
-        return zeroOrOne && !request.rules().narrow(cells.nonZero(), table.rows());
+        return cells.isFlag(table.rows()) && !request.rules().narrow(cells.nonZero(), table.rows());
     }
 
     private static boolean findsGaps(RowExpr vector, Map<RowExpr, ColumnView> views) {

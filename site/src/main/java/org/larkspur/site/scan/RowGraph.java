@@ -107,10 +107,12 @@ final class RowGraph {
         return order;
     }
 
-    /** The filters anywhere inside some of the graph's expressions. */
+    /** The filters anywhere inside some of the graph's expressions, but for their {@link Seams}. */
     List<InnerFilter> filtersIn(List<RowExpr> exprs) {
+        Set<RowExpr> seams = Seams.in(exprs);
         return RowExpr.inputsFirst(exprs).stream()
                 .flatMap(node -> InnerFilter.of(node, views, request).stream())
+                .filter(filter -> !seams.contains(filter.vector()))
                 .toList();
     }
 }

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.memory.CohortName;
+import org.larkspur.site.store.Table;
 
 /** Chooses how a fragment's cells are summed, and adds the sums of unshifted columns that the gate wants to see. */
 final class SummationPlanner {
@@ -50,7 +51,7 @@ final class SummationPlanner {
         Split split = Split.of(wideExpr, views, request);
         List<Summation> sums = new ArrayList<>();
         split.folded()
-                .ifPresent(view -> withRaw(
+                .ifPresent(view -> withRawNarrow(
                         narrow,
                         placing.apply(split.foldedAt()),
                         (side, placement) -> sums.addAll(stacked(new WideSide.Folded(view), side, placement))));
@@ -58,10 +59,25 @@ final class SummationPlanner {
             withRaw(
                     piece.operand(),
                     placing.apply(piece.at()),
-                    (wide, outer) ->
-                            withRaw(narrow, outer, (side, placement) -> sums.addAll(unfolded(wide, side, placement))));
+                    (wide, outer) -> withRawNarrow(
+                            narrow, outer, (side, placement) -> sums.addAll(unfolded(wide, side, placement))));
         }
         return sums;
+    }
+
+    /**
+     * A label that is recoded as -1 and 1, or as the first residuals of a fit, is judged as if it were stored so. Otherwise
+     * every category would need 50 defaults at every site, which no rule asks.
+     */
+    private static void withRawNarrow(Operand narrow, Placement placement, BiConsumer<Operand, Placement> action) {
+        if (narrow instanceof Operand.Gathered(Table table, ColumnView view)
+                && view.cols() == 1
+                && view.shifts()[0] == 0.5
+                && table.statistics(view.columns()[0]).isFlag(table.rows())) {
+            action.accept(narrow, placement);
+        } else {
+            withRaw(narrow, placement, action);
+        }
     }
 
     private static void withRaw(Operand operand, Placement placement, BiConsumer<Operand, Placement> action) {

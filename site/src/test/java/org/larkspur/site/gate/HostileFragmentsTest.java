@@ -180,6 +180,35 @@ class HostileFragmentsTest {
     }
 
     @Test
+    void onlyALabelsSymmetricCodingIsNotLookedThrough() {
+        // Column 0 is a label, 1 a category with ten defaults, 2 a rare label, and 3 a label with a two in one row.
+        Matrix cells = table(ROWS, 4, (row, col) -> switch (col) {
+            case 0 -> row % 10 == 0 ? 1 : 0;
+            case 1 -> row < 100 ? 1 : 0;
+            case 2 -> row % 100 == 0 ? 1 : 0;
+            default -> row == 500 ? 2 : row % 10 == 0 ? 1 : 0;
+        });
+        try (Lender other = new Lender(Map.of(LOANS, cells), spill)) {
+            RowExpr all = other.read(LOANS);
+            RowExpr design = RowExpr.concat(List.of(all.select(1), RowExpr.ONE));
+            Function<RowExpr, Answer> against = side -> other.answer(new Fragment.Cross(EVERYONE, design, side));
+            RowExpr signed = zip(zip(all.select(0), MULTIPLY, 2), SUBTRACT, 1);
+
+            assertThat(against.apply(signed)).isInstanceOf(Cells.class);
+            assertThat(against.apply(RowExpr.constant(0.5).zip(SUBTRACT, all.select(0))))
+                    .isInstanceOf(Cells.class);
+            assertThat(against.apply(all.select(0))).isEqualTo(Refusal.FEW_ROWS_IN_CELL);
+            assertThat(against.apply(zip(all.select(0), SUBTRACT, 0.1))).isEqualTo(Refusal.FEW_ROWS_IN_CELL);
+            assertThat(against.apply(zip(signed, ADD, 1))).isEqualTo(Refusal.FEW_ROWS_IN_CELL);
+            assertThat(against.apply(zip(all.select(2), SUBTRACT, 0.5))).isEqualTo(Refusal.NEARLY_CONSTANT);
+            assertThat(against.apply(zip(all.select(3), SUBTRACT, 0.5))).isEqualTo(Refusal.FEW_ROWS_IN_CELL);
+            assertThat(against.apply(zip(all.select(0, 0), SUBTRACT, 0.5))).isEqualTo(Refusal.FEW_ROWS_IN_CELL);
+            assertThat(other.answer(new Fragment.Cross(where(zip(all.select(1), EQUAL, 1)), design, signed)))
+                    .isEqualTo(Refusal.NEARLY_CONSTANT);
+        }
+    }
+
+    @Test
     void termsMayNotBeNearlyConstantThoughBothSidesVary() {
         RowExpr sign = zip(income, SUBTRACT, 1).map(UnaryOp.SIGN);
         RowExpr almost = sign.zip(ADD, seventh);
