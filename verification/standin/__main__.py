@@ -28,6 +28,7 @@ def main() -> int:
             for figure in chain(
                 claims.traffic(few, claims.bytes_sent(cluster)),
                 claims.round_trips(cluster),
+                claims.estimates(cluster, book),
                 claims.rare_categories(cluster, book),
                 claims.carried_vector(cluster, book),
                 claims.errors(cluster),

@@ -75,6 +75,19 @@ def round_trips(cluster: Cluster) -> Iterator[Figure]:
         yield Figure(f"{name} takes at most 6 round trips", str(trips), trips <= 6)
 
 
+def estimates(cluster: Cluster, book: LoanData) -> Iterator[Figure]:
+    """For loops whose length is written out. The twins' share of the bytes depends on the sites, and is only a guess."""
+    for name in ("logistic descent", "carried vector"):
+        with cluster.analyst() as api:
+            said = api.explain(*TRAFFIC[name]).body["estimate"]
+        outcome, passes = _counting_passes(cluster, book, *TRAFFIC[name])
+        did = outcome.stats | {"passes": round(passes)}
+        margins = {"round_trips": 0.05, "passes": 0.05, "bytes_from_sites": 0.3, "bytes_to_sites": 0.3}
+        seen = "; ".join(f"{figure.replace('_', ' ')} {said[figure]:,} for {did[figure]:,}" for figure in margins)
+        holds = all(abs(said[figure] / did[figure] - 1) <= margin for figure, margin in margins.items())
+        yield Figure(f"{name}: explain foretells the run", seen, holds)
+
+
 def models(cluster: Cluster, book: LoanData) -> Iterator[Figure]:
     for name, (args, answer) in EXAMPLES.items():
         yield _against_numpy(name, cluster.run(example(name), args), answer(book))
@@ -82,13 +95,10 @@ def models(cluster: Cluster, book: LoanData) -> Iterator[Figure]:
 
 def rare_categories(cluster: Cluster, book: LoanData) -> Iterator[Figure]:
     rows = len(book["loans"])
-    before = cluster.metric("lender-01", "larkspur_site_scanned_bytes_total")
-    outcome = cluster.run(example("ridge-cg"), RIDGE | RARE_CATEGORIES | {"reg": rows})
-    scanned = cluster.metric("lender-01", "larkspur_site_scanned_bytes_total") - before
+    outcome, passes = _counting_passes(cluster, book, example("ridge-cg"), RIDGE | RARE_CATEGORIES | {"reg": rows})
     beta = references.ridge(book["loans"][:, 300:], book["margins"], rows)
     yield _against_numpy("CG with rare categories", outcome, {"beta": beta})
 
-    passes = scanned / (np.count_nonzero(book["lender"] == 1) * book["loans"][0].nbytes)
     trips = outcome.stats["round_trips"]
     yield Figure("its X'X stays at the sites", f"{trips} round trips, {passes:.1f} passes", passes <= 5 < 10 < trips)
     code = cluster.run(example("pca"), PCA | RARE_CATEGORIES).code
@@ -147,6 +157,14 @@ def _counting_bytes(cluster: Cluster, script: str, args: dict) -> tuple[Outcome,
     before = sent()
     outcome = _completed(cluster.run(script, args))
     return outcome, sent() - before
+
+
+def _counting_passes(cluster: Cluster, book: LoanData, script: str, args: dict) -> tuple[Outcome, float]:
+    """Over the largest lender."""
+    before = cluster.metric("lender-01", "larkspur_site_scanned_bytes_total")
+    outcome = cluster.run(script, args)
+    scanned = cluster.metric("lender-01", "larkspur_site_scanned_bytes_total") - before
+    return outcome, scanned / (np.count_nonzero(book["lender"] == 1) * book["loans"][0].nbytes)
 
 
 def _completed(outcome: Outcome) -> Outcome:
