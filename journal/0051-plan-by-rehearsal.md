@@ -10,7 +10,7 @@ both behind variables, functions, loops and `Xt = t(X)`. `0006` suggests dynamic
   than twice the best. But CG would make about seven passes first, and `explain` would have nothing to show.
 - Run the script once with aggregates that are never known (`0010`). The result is the unrolled list of round trips,
   with functions and variables already gone. Price that list. **Chosen**, with the second option as the fallback when
-  a run outgrows its rehearsal (`Replanning`).
+  a run outgrows its rehearsal (`Overruns`).
 
 **What is searched.** Only two things are real choices: where a family of linear aggregates keeps its X'X, and what
 becomes of a carried vector. All else follows from legality. The choices interact, since a round trip is saved only if
@@ -43,7 +43,8 @@ aggregate goes to the sites as it was written. A lone sum never uses a table, so
 - *That the fallback after a withheld cell should be priced too.* By then the sites have built their tables, so keeping
   them there always wins.
 
-**Left.** A loop whose length depends on the data is guessed at 50 iterations, and a cohort at all the rows.
+**Left.** A loop whose length depends on the data is guessed at 50 iterations, and a cohort at all the rows. (Since `0159` the plan is
+revised when a size or a count becomes known.)
 
 **Added later.** In a burst every plan is made before any table is asked for, so a logistic job that only standardizes
 chose to scan, and its deviations cost as much as 20 gradients (`0022`). `Windfalls` looks again when the aggregate comes

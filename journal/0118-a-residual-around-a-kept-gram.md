@@ -27,4 +27,4 @@ the first idea. But the accuracy suites force each plan on random scripts, and a
   is now charged 10 ms more. The site's second lap, which chooses the witnesses (`0026`), is charged too.
 
 **Left.** The planner cannot know that a cell will be withheld. Where it chooses `centre` and one is, the table has
-crossed the link for nothing.
+crossed the link for nothing. (On a thin link a scout now goes first: `0160`.)

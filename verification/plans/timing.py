@@ -85,8 +85,9 @@ def _applicable(api: Api, pair: Pair) -> list[dict]:
 def _explained(api: Api, pair: Pair) -> str:
     """Each alternative's estimated seconds, with the chosen one in bold."""
     choices = api.explain(pair.script, _args(pair)).body["choices"]
-    return ", ".join(
+    prices = (
         ("**{} {:.2f}**" if each["chosen"] else "{} {:.2f}").format(each["name"], each["estimate"]["seconds"])
         for choice in choices
         for each in choice["alternatives"]
     )
+    return ", ".join(prices) or "not known beforehand"

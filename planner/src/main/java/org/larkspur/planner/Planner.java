@@ -52,7 +52,8 @@ public final class Planner {
         foreseen.put(forcing, dryRun.forecast());
         Plan plan = search(foreseen.get(forcing), groups, forcing);
         List<Explanation.Operator> operators = new OperatorListing(dryRun, plan, groups).operators();
-        List<String> warnings = forcing.unmetBy(plan.choices());
+        // A revision may yet find a use for what is forced.
+        List<String> warnings = plan.guessedSizes().isEmpty() ? forcing.unmetBy(plan.choices()) : List.of();
         String text = PlanText.of(plan, operators, warnings, dryRun.rehearsal().endedEarly());
         return new Explanation(plan.estimate(), operators, plan.choices(), warnings, text);
     }

@@ -139,6 +139,7 @@ public final class CostModel {
                     round.add(table.unsent());
                     // A second lap chooses the rows by which the gate will judge each product.
                     seconds += table.columnsRead() * paceOf(table.group(), 0).secondsPerColumn();
+                    passes += table.columnsRead() > 0 ? 1 : 0;
                 }
             }
             tables.combined().stream().filter(need -> atCentre.add(need.key())).forEach(need -> build(need.rounded()));

@@ -2,6 +2,7 @@ package org.larkspur.planner.cost;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
@@ -56,7 +57,9 @@ public final class ScanLoads {
     private Load of(Fragment whole, Fragment cut, RowMemo<RowTraits> traitsOfCut, int columnsKept) {
         double flops = RowTraits.flopsOfProduct(whole.resultRows(), whole.resultCols());
         int columnsRead = 1;
-        for (RowExpr root : cut.roots()) {
+        // A site finds a cohort's rows once.
+        Stream<RowExpr> newFilters = cut.cohort().filters().stream().filter(filter -> !sent.contains(filter.lineage()));
+        for (RowExpr root : Stream.concat(cut.operands().stream(), newFilters).toList()) {
             RowTraits own = traitsOfCut.of(root);
             flops += own.flops();
             columnsRead = Math.max(columnsRead, own.columnsRead());

@@ -22,7 +22,7 @@ public record RowTraits(RowExpr product, boolean logical, int products, double f
     private static final int COLUMNS_IN_A_CACHE_LINE = 8;
 
     /** To jump from row to row takes as long as to read this many columns. */
-    private static final int COLUMNS_WORTH_A_JUMP = 64;
+    private static final int COLUMNS_WORTH_A_JUMP = 96;
 
     private static final int FLOPS_OF_AN_ELEMENTWISE_STEP = 8;
 
