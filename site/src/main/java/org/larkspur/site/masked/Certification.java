@@ -88,12 +88,14 @@ final class Certification {
         }
     }
 
-    /** Whether a sum over the rows in both sets follows from the product, less one that may leave without it. */
+    /** Whether a sum over the rows in both sets follows from the product and others that may leave. */
     private static boolean divides(Outline.RowSet one, Outline.RowSet other) {
-        return (has(one, Outline.Role.OUTSIDE) && has(other, Outline.Role.SUPPORT))
-                || (has(one, Outline.Role.LEVEL)
-                        && (has(other, Outline.Role.SUPPORT) || has(other, Outline.Role.LEVEL)))
+        return (isFiltered(one) && (isFiltered(other) || has(other, Outline.Role.SUPPORT)))
                 || (has(one, Outline.Role.OTHER_CODES) && has(other, Outline.Role.COHORT));
+    }
+
+    private static boolean isFiltered(Outline.RowSet set) {
+        return has(set, Outline.Role.OUTSIDE) || has(set, Outline.Role.LEVEL);
     }
 
     private static boolean has(Outline.RowSet set, Outline.Role role) {

@@ -152,6 +152,18 @@ class SecretCountTest {
         }
     }
 
+    /** The lender's rows from 1,000 to 2,000 are not its cohort, but a factor in a dense column or all that it leaves out. */
+    @Test
+    void aCohortMayNotLeaveOutAFewOfAnyPartOfTheOtherSitesRows() throws Exception {
+        RowExpr part = between(1000, 2000);
+        partner.bring(DENSE, ONE, between(1001, 2500));
+
+        lender.bring(Lender.zip(DENSE.zip(BinaryOp.MULTIPLY, part), BinaryOp.ADD, 0.5), ONE);
+        assertRefused(Refusal.FEW_SHARED_ROWS);
+        lender.bring(DENSE, ONE, part.map(UnaryOp.NOT));
+        assertRefused(Refusal.FEW_SHARED_ROWS);
+    }
+
     /** The flags have pivots of one, and the few rows are in neither the raw table's cell nor the pivoted one's. */
     @Test
     void twoFlagsThatAreMostlyOneMayNotDifferInOneRow() throws Exception {
