@@ -12,7 +12,7 @@ After that a restart of a site failed the job, where it may only cost time.
 | Raise the limits | the site's memory for one step must have some |
 | Rebuild the value in stages, each of which keeps a checkpoint for the next | **chosen** |
 
-**How it works** (`Checkpoints`). After each 2 MiB of recipe, the values that are held become checkpoints. The coordinator
+**How it works** (`Checkpoints`). After each 4 MiB of recipe, its twin's included (2 MiB until `0145`), the values that are held become checkpoints. The coordinator
 notes the fragment that first kept each. A site that has forgotten is asked those fragments again, in order, each with its
 recipe back to the checkpoints before it. So the gate judges nothing that it has not cleared before, and no new kind of
 request exists. Only the sites that forgot take part, and only the checkpoints that the open step needs are rebuilt.

@@ -11,6 +11,7 @@ from .book import Book
 
 CARRIED_COLUMNS = 8
 CENTRAL_COLUMNS = 4000
+TABLED_COLUMNS = 40  # enough for X'WX to be asked for as a table of moments
 
 
 @dataclass(frozen=True)
@@ -250,25 +251,25 @@ class Reweighted:
     def submission(self) -> tuple[str, dict]:
         script = f"""
             X = read($X)
-            X = X[, 1:{CARRIED_COLUMNS}]
-            b = matrix(0.1, rows = ncol(X), cols = 1)
+            X = X[, 1:{TABLED_COLUMNS}]
+            b = matrix(0.01, rows = ncol(X), cols = 1)
             path = matrix(0, rows = {self.iterations}, cols = ncol(X))
             for (i in 1:{self.iterations}) {{
               H = t(X) %*% (X * (2 + cos(i * $rate) + tanh(X %*% b) / 2)) / nrow(X)
               path[i, ] = sqrt(colSums(H * H))
-              b = 0.05 * cos(i * $rate + seq(1, ncol(X))) + 0.001 * tanh(t(path[i, ]))
+              b = 0.01 * cos(i * $rate + seq(1, ncol(X))) + 0.001 * tanh(t(path[i, ]))
             }}
             write(path, $path)
         """
         return script, {"X": "loans", "rate": self.rate, "path": "path"}
 
     def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
-        x = np.vstack([part[:, :CARRIED_COLUMNS] for part in parts["loans"]])
-        b, path = np.full(CARRIED_COLUMNS, 0.1), []
+        x = np.vstack([part[:, :TABLED_COLUMNS] for part in parts["loans"]])
+        b, path = np.full(TABLED_COLUMNS, 0.01), []
         for i in range(1, self.iterations + 1):
             weights = 2 + np.cos(i * self.rate) + np.tanh(x @ b) / 2
             path.append(np.linalg.norm((x.T * weights) @ x / len(x), axis=0))
-            b = 0.05 * np.cos(i * self.rate + np.arange(1, CARRIED_COLUMNS + 1)) + 0.001 * np.tanh(path[-1])
+            b = 0.01 * np.cos(i * self.rate + np.arange(1, TABLED_COLUMNS + 1)) + 0.001 * np.tanh(path[-1])
         return {"path": np.array(path)}
 
     def rows(self, book: Book, site: str, edition: int) -> int:
