@@ -12,6 +12,7 @@ import org.larkspur.kernels.dense.Spectra;
 import org.larkspur.language.operator.Axis;
 import org.larkspur.language.operator.Disturbance;
 import org.larkspur.language.operator.Folds;
+import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Diagonal;
 import org.larkspur.language.value.Errors;
@@ -24,6 +25,9 @@ import org.larkspur.language.value.Value;
 
 /** Solvers, decompositions and diagonals, on central values. */
 final class LinearAlgebra {
+    /** A longer one is likely to have a cell for each borrower, as in a pooled run, and its square would not fit. */
+    private static final int LONGEST_DIAGONAL_WRITTEN_OUT = 2048;
+
     private LinearAlgebra() {}
 
     static void defineIn(Library library) {
@@ -46,10 +50,17 @@ final class LinearAlgebra {
         library.define("upper.tri", "target, diag?, values?", call -> triangle(call, -1));
     }
 
-    /** The input of a decomposition, paid for. */
     private static Matrix input(Graph graph, Central matrix) {
+        return Disturbance.input(graph.rounding(), paidFor(graph, matrix));
+    }
+
+    private static Matrix system(Graph graph, Central matrix) {
+        return Disturbance.system(graph.rounding(), paidFor(graph, matrix));
+    }
+
+    private static Matrix paidFor(Graph graph, Central matrix) {
         graph.meter().work((double) matrix.size() * Math.min(matrix.rows(), matrix.cols()));
-        return Disturbance.input(graph.rounding(), matrix.matrix());
+        return matrix.matrix();
     }
 
     /** With more equations than unknowns it finds the least squares. */
@@ -64,7 +75,7 @@ final class LinearAlgebra {
         }
         Supplier<Matrix> recipe = () -> {
             graph.meter().work((double) system.size() * sides.cols());
-            return Solvers.solve(input(graph, system), Disturbance.input(graph.rounding(), sides.matrix()));
+            return Solvers.solve(system(graph, system), Disturbance.system(graph.rounding(), sides.matrix()));
         };
         return graph.matrix("solve", sides.rows(), sides.cols(), recipe, system, sides);
     }
@@ -73,13 +84,13 @@ final class LinearAlgebra {
         Graph graph = call.graph();
         Central square = call.square("A");
         return graph.matrix(
-                call.name(), square.rows(), square.cols(), () -> function.apply(input(graph, square)), square);
+                call.name(), square.rows(), square.cols(), () -> function.apply(system(graph, square)), square);
     }
 
     private static Value determinant(Call call) {
         Graph graph = call.graph();
         Central square = call.square("A");
-        Supplier<Matrix> recipe = () -> Matrix.scalar(Solvers.determinant(input(graph, square)));
+        Supplier<Matrix> recipe = () -> Matrix.scalar(Solvers.determinant(system(graph, square)));
         return graph.compute("det", Central.Type.DOUBLE, 1, 1, recipe, square);
     }
 
@@ -114,7 +125,7 @@ final class LinearAlgebra {
         if (call.value("X") instanceof Rows weights && weights.width() == 1 && !weights.transposed()) {
             return new Diagonal(weights);
         }
-        if (call.value("X") instanceof Diagonal(Rows weights)) {
+        if (call.value("X") instanceof Diagonal(Value weights)) {
             return weights;
         }
         if (call.value("X") instanceof Pairing pairing) {
@@ -128,8 +139,7 @@ final class LinearAlgebra {
         if (input.cols() != 1) {
             return diagonalOf(call, call.square("X"));
         }
-        Cellwise.Cell cell = (row, col) -> row == col ? input.matrix().get(row, 0) : 0;
-        return call.graph().rememberDiagonal(call.tabulate(input.rows(), input.rows(), cell, input), input);
+        return input.rows() > LONGEST_DIAGONAL_WRITTEN_OUT ? new Diagonal(input) : Shapes.square(call.graph(), input);
     }
 
     private static Central diagonalOf(Call call, Central square) {

@@ -1,5 +1,6 @@
 package org.larkspur.language.operator;
 
+import java.util.function.IntToDoubleFunction;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.Products;
@@ -12,6 +13,8 @@ public final class Disturbance {
 
     /** Above this a double may be whole only for lack of digits. */
     private static final double LARGEST_SURE_INTEGER = 0x1p44;
+
+    private static final double GOLDEN_RATIO = 0.6180339887498949;
 
     private Disturbance() {}
 
@@ -73,7 +76,7 @@ public final class Disturbance {
         return new Matrix(difference.rows(), difference.cols(), cells);
     }
 
-    /** The outcome of asking which of two numbers is the larger. Counters are exact. */
+    /** The outcome of comparing two numbers. Counters are exact. */
     static Matrix outcome(Rounding rounding, Rounding.Test test, double left, double right, Matrix outcome) {
         boolean overruled = !(isWhole(left) && isWhole(right)) && rounding.overrules(test, left, right);
         return overruled ? Matrix.scalar(1 - outcome.get(0, 0)) : outcome;
@@ -92,6 +95,19 @@ public final class Disturbance {
 
     /** The input of a decomposition, whose own rounding amounts to a change of its input. Symmetry is kept. */
     public static Matrix input(Rounding rounding, Matrix input) {
+        return input(rounding, input, _ -> 1);
+    }
+
+    /**
+     * The input of a solver. Equal cells change each in its own way here: otherwise a column that is a copy of another
+     * would stay one, and every twin would settle their tie as the script does.
+     */
+    public static Matrix system(Rounding rounding, Matrix input) {
+        return input(rounding, input, at -> 1 - at * GOLDEN_RATIO % 1 / 2);
+    }
+
+    /** @param disguise for each cell, a factor that its value is multiplied with to pick its change */
+    private static Matrix input(Rounding rounding, Matrix input, IntToDoubleFunction disguise) {
         if (rounding.isExact()) {
             return input;
         }
@@ -103,7 +119,9 @@ public final class Disturbance {
                 int at = row * cols + col;
                 int mirror = col * cols + row;
                 boolean mirrored = input.rows() == cols && col < row && cells[mirror] == cells[at];
-                disturbed[at] = mirrored ? disturbed[mirror] : relative(rounding, cells[at]);
+                double key = cells[at] * disguise.applyAsDouble(at);
+                double change = Double.isFinite(key) ? rounding.disturb(key, Math.abs(cells[at])) - key : 0;
+                disturbed[at] = mirrored ? disturbed[mirror] : cells[at] + change;
             }
         }
         return new Matrix(input.rows(), cols, disturbed);

@@ -26,7 +26,7 @@ public final class Filters {
 
     /** @param neverEmpty whether a central result has one row of zeros instead of none */
     public static Value keepRows(Graph graph, Value target, Optional<Value> select, boolean neverEmpty) {
-        if (target instanceof Diagonal(Rows weights) && select.isEmpty()) {
+        if (target instanceof Diagonal(Value weights) && select.isEmpty()) {
             return new Selection(weights);
         }
         Value chosen = select.orElseGet(() -> Folds.fold(

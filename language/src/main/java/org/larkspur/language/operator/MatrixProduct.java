@@ -34,8 +34,14 @@ public final class MatrixProduct {
         if (left instanceof Diagonal(Rows weights) && right instanceof Tall tall && !tall.transposed()) {
             return Elementwise.binary(graph, BinaryOp.MULTIPLY, weights, tall);
         }
-        if (left instanceof Selection(Rows weights) && right instanceof Tall tall && !tall.transposed()) {
-            return Filters.keepRows(graph, times(graph, new Diagonal(weights), tall), Optional.of(weights), true);
+        if (left instanceof Diagonal(Central weights) && right instanceof Central x && x.rows() == weights.rows()) {
+            return Elementwise.central(graph, BinaryOp.MULTIPLY, x, weights);
+        }
+        if (right instanceof Diagonal(Central weights) && left instanceof Central x && x.cols() == weights.rows()) {
+            return Elementwise.central(graph, BinaryOp.MULTIPLY, x, Shapes.transpose(graph, weights));
+        }
+        if (left instanceof Selection(Value weights)) {
+            return Filters.keepRows(graph, times(graph, new Diagonal(weights), right), Optional.of(weights), true);
         }
         if (right instanceof Diagonal(Rows weights) && left instanceof Tall tall && tall.transposed()) {
             return Elementwise.binary(graph, BinaryOp.MULTIPLY, tall, weights.turned());
@@ -89,9 +95,7 @@ public final class MatrixProduct {
             return (Rows) Elementwise.binary(graph, BinaryOp.MULTIPLY, left, Shapes.transpose(graph, scales.get()));
         }
         Lazy<RowExpr> input = left.columns().expr(graph);
-        Supplier<RowExpr> recipe = () -> input.get()
-                .times(Scores.nudged(
-                        input.get(), graph.broadcast(factor), graph.rounding().lean()));
+        Supplier<RowExpr> recipe = () -> input.get().times(graph.broadcast(factor));
         return left.with(Columns.of(graph, factor.cols(), recipe, input, factor.cells()));
     }
 

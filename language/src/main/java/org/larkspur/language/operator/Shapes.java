@@ -1,5 +1,6 @@
 package org.larkspur.language.operator;
 
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.kernels.dense.Cellwise;
@@ -38,6 +39,9 @@ public final class Shapes {
                 long rows = (long) graph.need(height).get(0, 0);
                 yield graph.matrix("seq", rows, 1, () -> Cellwise.tabulate((int) rows, 1, (row, _) -> row + 1));
             }
+            case Diagonal(Central cells) -> square(graph, cells);
+            case Selection(Central cells) ->
+                (Central) Filters.keepRows(graph, square(graph, cells), Optional.empty(), true);
             case Rows _, Diagonal _, Selection _ -> throw Errors.releasesRows(operation);
             case Pairing pairing ->
                 throw Errors.releasesRows("a product of the rows with each other")
@@ -46,6 +50,14 @@ public final class Shapes {
                 throw Errors.script(
                         operation + " needs numbers, not " + value.description(), "Check what the variable holds.");
         };
+    }
+
+    /** The matrix with these cells on its diagonal, zeros and all. */
+    public static Central square(Graph graph, Central diagonal) {
+        int size = diagonal.rows();
+        Cellwise.Cell cell = (row, col) -> row == col ? diagonal.matrix().get(row, 0) : 0;
+        return graph.rememberDiagonal(
+                graph.matrix("diag", size, size, () -> Cellwise.tabulate(size, size, cell), diagonal), diagonal);
     }
 
     public static Central scalar(Graph graph, Value value, String operation) {
@@ -67,6 +79,7 @@ public final class Shapes {
             case Pairing pairing -> height(graph, pairing.left());
             case Selection(Rows weights) ->
                 weights.set().and(weights.columns().expr(graph)).count(graph);
+            case Selection(Value weights) -> height(graph, Filters.keepRows(graph, weights, Optional.empty(), true));
             case Items items -> Central.integer(items.values().size());
             case Central _, Text _ ->
                 Central.integer(central(graph, value, "nrow").rows());
