@@ -9,10 +9,12 @@ import org.apache.commons.math3.distribution.FDistribution;
 import org.apache.commons.math3.distribution.NormalDistribution;
 import org.apache.commons.math3.distribution.RealDistribution;
 import org.apache.commons.math3.distribution.TDistribution;
+import org.apache.commons.math3.special.Gamma;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.Rounding;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
@@ -41,18 +43,37 @@ final class Distributions {
     private static Value probabilities(Call call, String family) {
         boolean lower = call.flag("lower.tail", true);
         return eachCell(call, family, (distribution, x) -> {
-            double below = Double.isFinite(x) ? distribution.cumulativeProbability(x) : Math.clamp(x, 0, 1);
-            return lower ? below : 1 - below;
+            if (!Double.isFinite(x)) {
+                return Math.clamp(lower ? x : -x, 0, 1);
+            }
+            return lower ? distribution.cumulativeProbability(x) : above(distribution, x);
         });
     }
 
+    /** One less the probability below would lose the digits of a small p-value. */
+    private static double above(RealDistribution distribution, double x) {
+        return switch (distribution) {
+            case ChiSquaredDistribution chi when x > 0 -> Gamma.regularizedGammaQ(chi.getDegreesOfFreedom() / 2, x / 2);
+            case FDistribution f
+            when x > 0 ->
+                new FDistribution(null, f.getDenominatorDegreesOfFreedom(), f.getNumeratorDegreesOfFreedom(), ACCURACY)
+                        .cumulativeProbability(1 / x);
+            case ExponentialDistribution exponential when x > 0 -> Math.exp(-x / exponential.getMean());
+            case NormalDistribution normal -> normal.cumulativeProbability(2 * normal.getMean() - x);
+            case TDistribution t -> t.cumulativeProbability(-x);
+            default -> 1;
+        };
+    }
+
+    /** The search goes by the probability below, which is known only to its last place. So a twin's is disturbed. */
     private static Value quantiles(Call call, String family) {
         boolean lower = call.flag("lower.tail", true);
-        return eachCell(
-                call,
-                family,
-                (distribution, p) ->
-                        p >= 0 && p <= 1 ? distribution.inverseCumulativeProbability(lower ? p : 1 - p) : Double.NaN);
+        Rounding rounding = call.graph().rounding();
+        return eachCell(call, family, (distribution, p) -> {
+            double below = lower ? p : 1 - p;
+            double sought = below > 0.5 && below < 1 ? Math.min(1, rounding.disturb(below, below)) : below;
+            return p >= 0 && p <= 1 ? distribution.inverseCumulativeProbability(sought) : Double.NaN;
+        });
     }
 
     private static Value eachCell(Call call, String family, ToDoubleBiFunction<RealDistribution, Double> function) {
