@@ -13,6 +13,13 @@ ROWS = sum(LENDERS.values())
 READ = 'X = read("loans"); y = read("margins"); w = read("exposures"); Z = read("bureau"); U = read("telco")\n'
 
 
+def _residuals(columns: np.ndarray) -> np.ndarray:
+    """Noise from which all that the columns explain has been fitted away, in each lender's range."""
+    random, ranges = np.random.default_rng(8), np.split(columns, np.cumsum(list(LENDERS.values()))[:-1])
+    draws = [(np.linalg.qr(block)[0], random.normal(size=(len(block), 1))) for block in ranges]
+    return np.vstack([noise - basis @ (basis.T @ noise) for basis, noise in draws])
+
+
 def make_tables() -> dict[str, np.ndarray]:
     random = np.random.default_rng(7)
     factors = random.normal(size=(ROWS, 2)) * [2, 1]
@@ -35,6 +42,7 @@ def make_tables() -> dict[str, np.ndarray]:
         "dates": 1e9 + measured(1),
         "flagged": (random.uniform(size=(ROWS, 1)) < 0.3).astype(float),
         "cleared": np.where(np.arange(ROWS) == ROWS - 1, 0, 1 - flags[:, 0])[:, None],
+        "residuals": _residuals(loans[:, :6]),
         "spiked": np.where(np.arange(ROWS)[:, None] == ROWS - 7, 2e3, measured(1)),
     }
 
@@ -49,7 +57,7 @@ def joined_cluster(folder: Path, **options):
     data, keys = folder / "data", key_of(np.arange(ROWS))
     for name in ("loans", "margins", "exposures"):
         write_split(data, name, TABLES[name], LENDERS)
-    for name in ("bureau", "dates", "flagged", "cleared", "spiked"):
+    for name in ("bureau", "dates", "flagged", "cleared", "spiked", "residuals"):
         write_csv(data / "credit" / f"{name}.csv", keys[::-1], TABLES[name][::-1])
     write_csv(data / "phones" / "telco.csv", keys, U)
     write_csv(data / "phones" / "strangers.csv", np.append(keys[:-1], keys[-1] + 1), U)

@@ -76,6 +76,12 @@ def test_centring_keeps_the_digits_of_a_large_mean(joined):
     expect.matches(outcome, **references.pca(np.hstack([DENSE, TABLES["dates"] - 1e9]), 2))
 
 
+@pytest.mark.parametrize("product", ["t(D) %*% r", "t(r) %*% D", "(t(D * r) %*% cbind(D[, 1], w / w))[, 2]"])
+def test_a_masked_product_that_is_all_rounding_is_refused(joined, product):
+    script = READ + f'D = X[, 1:6]; r = read("residuals"); write({product}, "s")'
+    expect.fails(joined.run(script, {}), "NUMERICALLY_UNSTABLE")
+
+
 def test_a_lenders_weights_apply_to_a_partners_columns(joined):
     outcome = joined.run(READ + "A = cbind(X[, 1:6], Z)" + cg(weighted=True), {})
     expect.matches(outcome, beta=references.ridge(np.hstack([DENSE, Z]), Y, 1, W))

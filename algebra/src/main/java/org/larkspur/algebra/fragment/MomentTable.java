@@ -1,6 +1,7 @@
 package org.larkspur.algebra.fragment;
 
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 
 /**
@@ -10,9 +11,9 @@ import org.larkspur.algebra.Matrix;
  * <p>Pivots lie near the means of those columns whose mean dwarfs their spread, so that centring loses no digits, and
  * are zero for the others. A cell that the gate withholds is NaN.
  *
- * @param sizes present if some cell is far smaller than its terms make likely. It has a number for each row of the cells
- *     and then for each column, and a cell's likely size is the product of its two. They are powers of two, or zero for
- *     rows and columns in which nothing has cancelled.
+ * @param sizes present if some cell may be far smaller than its terms make likely. It has a number for each row of the
+ *     cells and then for each column, and a cell's likely size is the product of its two. A site's are powers of two, or
+ *     zero for rows and columns in which nothing has cancelled.
  */
 public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells, Optional<Matrix> sizes)
         implements Partial {
@@ -30,5 +31,14 @@ public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells, Opt
 
     public MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells) {
         this(leftPivot, rightPivot, cells, Optional.empty());
+    }
+
+    /** The table with its sides exchanged. */
+    public MomentTable transpose() {
+        int width = cells.cols() + cells.rows();
+        Optional<Matrix> exchanged = sizes.map(old -> Matrix.row(IntStream.range(0, width)
+                .mapToDouble(at -> old.values()[(at + cells.rows()) % width])
+                .toArray()));
+        return new MomentTable(rightPivot, leftPivot, cells.transpose(), exchanged);
     }
 }

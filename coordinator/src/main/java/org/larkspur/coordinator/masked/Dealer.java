@@ -3,9 +3,12 @@ package org.larkspur.coordinator.masked;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.id.JobId;
@@ -88,7 +91,22 @@ public final class Dealer implements AutoCloseable {
             int j = at % sum.cols();
             return FixedPoint.decode(sum.get(i, j), caller.getExponents(i), host.getExponents(j));
         });
-        return new MomentTable(pivotsOf(caller), pivotsOf(host), new Matrix(sum.rows(), sum.cols(), cells));
+        Matrix product = new Matrix(sum.rows(), sum.cols(), cells);
+        double[] sizes = DoubleStream.concat(sizesOf(caller, product), sizesOf(host, product.transpose()))
+                .toArray();
+        return new MomentTable(pivotsOf(caller), pivotsOf(host), product, Optional.of(Matrix.row(sizes)));
+    }
+
+    /**
+     * No site sees a cell, so none can tell that it has cancelled. But a column's scale tells its norm, unless that is zero.
+     *
+     * @param product with a row for each of the share's columns
+     */
+    private DoubleStream sizesOf(Wire.Share share, Matrix product) {
+        return IntStream.range(0, product.rows())
+                .mapToDouble(row -> IntStream.range(0, product.cols()).allMatch(col -> product.get(row, col) == 0)
+                        ? 0
+                        : FixedPoint.likelySize(share.getExponents(row), pairing.rows()));
     }
 
     @Override

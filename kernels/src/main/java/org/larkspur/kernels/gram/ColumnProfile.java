@@ -16,12 +16,19 @@ public final class ColumnProfile {
     private final double[] nonZero;
     private final double[] squares;
 
+    /** The part of the squares, and of the sums about the pivot, that comes from negative weights. */
+    private final double[] negativeSquares;
+
+    private final double[] negativeSums;
+
     public ColumnProfile(int cols) {
         int width = Panel.widthFor(cols);
         low = new double[width];
         high = new double[width];
         nonZero = new double[width];
         squares = new double[width];
+        negativeSquares = new double[width];
+        negativeSums = new double[width];
         Arrays.fill(low, Double.POSITIVE_INFINITY);
         Arrays.fill(high, Double.NEGATIVE_INFINITY);
     }
@@ -41,6 +48,11 @@ public final class ColumnProfile {
                     .fma(offset, DoubleVector.fromArray(SPECIES, squares, col))
                     .intoArray(squares, col);
         }
+        for (int col = 0; weight < 0 && col < low.length; col++) {
+            double offset = row[col] - pivot[col];
+            negativeSums[col] += weight * offset;
+            negativeSquares[col] += weight * offset * offset;
+        }
     }
 
     /** Adds what was seen on other rows. */
@@ -50,6 +62,8 @@ public final class ColumnProfile {
             high[col] = Math.max(high[col], other.high[col]);
             nonZero[col] += other.nonZero[col];
             squares[col] += other.squares[col];
+            negativeSquares[col] += other.negativeSquares[col];
+            negativeSums[col] += other.negativeSums[col];
         }
     }
 
@@ -67,6 +81,14 @@ public final class ColumnProfile {
 
     public double squares(int col) {
         return squares[col];
+    }
+
+    public double negativeSquares(int col) {
+        return negativeSquares[col];
+    }
+
+    public double negativeSum(int col) {
+        return negativeSums[col];
     }
 
     /** The largest distance of a cell from {@code centre}. */

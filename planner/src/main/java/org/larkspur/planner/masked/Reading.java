@@ -16,12 +16,7 @@ public sealed interface Reading {
     record Direct(boolean leftHosts) implements Reading {
         @Override
         public MomentTable of(MomentTable product) {
-            return leftHosts
-                    ? new MomentTable(
-                            product.rightPivot(),
-                            product.leftPivot(),
-                            product.cells().transpose())
-                    : product;
+            return leftHosts ? product.transpose() : product;
         }
     }
 
@@ -45,7 +40,16 @@ public sealed interface Reading {
 
         @Override
         public MomentTable of(MomentTable product) {
-            double[] sums = weightedSums(new Direct(hosted).of(product));
+            MomentTable upright = new Direct(hosted).of(product);
+            return new MomentTable(
+                    Matrix.filled(1, leftCols, 0),
+                    Matrix.filled(1, rightCols, 0),
+                    laidOut(weightedSums(upright)),
+                    upright.sizes().map(sizes -> covering(laidOut(sizesOfSums(upright, sizes.values())))));
+        }
+
+        /** Puts a number for each column of the operand, and a last one for the weight, in their cells. */
+        private Matrix laidOut(double[] sums) {
             int width = rightCols + 1;
             int firstRight = symmetric ? 0 : leftCols;
             double[] cells = new double[(leftCols + 1) * width];
@@ -61,10 +65,31 @@ public sealed interface Reading {
                 cells[i * width + j] = sums[next];
                 cells[symmetric ? j * width + i : i * width + j] = sums[next++];
             }
-            return new MomentTable(
-                    Matrix.filled(1, leftCols, 0),
-                    Matrix.filled(1, rightCols, 0),
-                    new Matrix(leftCols + 1, width, cells));
+            return new Matrix(leftCols + 1, width, cells);
+        }
+
+        /** The likely size of each of the {@link #weightedSums}. */
+        private static double[] sizesOfSums(MomentTable table, double[] sizes) {
+            int ones = table.leftPivot().cols();
+            double[] ofSums = new double[ones + 1];
+            Arrays.setAll(ofSums, i -> {
+                double ofPivot = i == ones ? 0 : Math.abs(table.leftPivot().get(0, i)) * sizes[ones];
+                return (sizes[i] + ofPivot) * sizes[sizes.length - 1];
+            });
+            return ofSums;
+        }
+
+        /** A number for each row and each column, whose products are at least the cells. */
+        private static Matrix covering(Matrix cells) {
+            int rows = cells.rows();
+            double[] sizes = new double[rows + cells.cols()];
+            for (int col = 0; col < cells.cols(); col++) {
+                sizes[rows + col] = cells.get(rows - 1, col);
+                for (int row = 0; sizes[rows + col] > 0 && row < rows; row++) {
+                    sizes[row] = Math.max(sizes[row], cells.get(row, col) / sizes[rows + col]);
+                }
+            }
+            return Matrix.row(sizes);
         }
 
         private int[] pairs() {

@@ -26,6 +26,16 @@ public final class FixedPoint {
         return Math.abs(exponent) <= MOST_EXPONENT ? OptionalInt.of(exponent) : OptionalInt.empty();
     }
 
+    /**
+     * A column's part in the likely size of a product's cells, of which a rounding error is one unit in the last place.
+     * Terms of random signs add up to the two norms over the root of the rows. Rounding to fixed point does not shrink
+     * with the rows, and so takes over in a long column.
+     */
+    public static double likelySize(int exponent, long rows) {
+        double share = Math.max(1 / Math.sqrt((double) rows), Math.scalb(1 / Math.ulp(1.0), -NORM_BITS));
+        return Math.scalb(Math.sqrt(share), NORM_BITS - 1 - exponent);
+    }
+
     /** @throws ArithmeticException if the value is not one of the column that the scale was chosen for */
     public static long encode(double value, double scale) {
         double scaled = value * scale;

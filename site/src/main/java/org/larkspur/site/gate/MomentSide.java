@@ -34,6 +34,17 @@ public record MomentSide(ColumnProfile profile, double[] pivots, double[] sums) 
         return profile.squares(col) - offset(col) * sums[col];
     }
 
+    /** The squares about another pivot, with each weight taken by its size, so that nothing cancels. */
+    double unsignedSquares(int col, double pivot) {
+        double step = pivots[col] - pivot;
+        double squares = profile.squares(col) - 2 * profile.negativeSquares(col);
+        return squares + step * (2 * unsignedSum(col) + step * unsignedSum(ones()));
+    }
+
+    private double unsignedSum(int col) {
+        return sums[col] - 2 * profile.negativeSum(col);
+    }
+
     public boolean finite(int col) {
         return Double.isFinite(sums[col]) && Double.isFinite(profile.squares(col));
     }

@@ -18,8 +18,8 @@ final class MomentSizes {
             // The diagonal tells the coordinator as much.
             return Optional.empty();
         }
-        double[] left = sizesOf(sums.left(), released.leftPivot(), sums.weights());
-        double[] right = sizesOf(sums.right(), released.rightPivot(), sums.weights());
+        double[] left = sizesOf(sums.left(), released.leftPivot());
+        double[] right = sizesOf(sums.right(), released.rightPivot());
         double[] told = new double[left.length + right.length];
         boolean any = false;
         for (int i = 0; i < left.length; i++) {
@@ -35,18 +35,12 @@ final class MomentSizes {
         return any ? Optional.of(Matrix.row(told)) : Optional.empty();
     }
 
-    /**
-     * Terms of random signs add up to the product of two columns' norms over the root of the rows. Under weights of both
-     * signs the squares have shrunk in that way themselves.
-     */
-    private static double[] sizesOf(MomentSide side, Matrix pivots, WeightProfile weights) {
-        double shrinkage = weights.oneSigned() ? Math.sqrt((double) side.rows()) : 1;
+    /** Terms of random signs add up to the product of two columns' norms over the root of the rows. */
+    private static double[] sizesOf(MomentSide side, Matrix pivots) {
         double[] sizes = new double[side.ones() + 1];
         Arrays.setAll(sizes, col -> {
-            double step = col == side.ones() ? 0 : side.pivots()[col] - pivots.get(0, col);
-            double squares =
-                    side.profile().squares(col) + step * (2 * side.sums()[col] + step * side.sums()[side.ones()]);
-            double size = Math.sqrt(Math.abs(squares) / shrinkage);
+            double squares = side.unsignedSquares(col, col == side.ones() ? 0 : pivots.get(0, col));
+            double size = Math.sqrt(Math.abs(squares) / Math.sqrt((double) side.rows()));
             return size > 0 && Double.isFinite(size) ? Math.scalb(1.0, Math.getExponent(size * Math.sqrt(2))) : 0;
         });
         return sizes;
