@@ -11,7 +11,8 @@ READ = """
 T = read($T); n = nrow(T); X = T[, 1:10]; x = T[, 1]; y = T[, 11]; side = T[, 12]; m = side > 0
 gappy = T[, 13]; endless = T[, 14]; far = T[, 15]; same = T[, 16]; C = T[, 17:24]; code = T[, 17]; year = T[, 24]
 w = seq(1, 10) / 20; points = matrix("3 1 2 1 1 2 1 5", rows = 8, cols = 1); G = cbind(T[, 1:9], gappy)
-Z = T[, 25:34]; swings = T[, 35]; U = T[, 36:38]; tenths = T[, 39:46]
+Z = T[, 25:34]; swings = T[, 35]; U = T[, 36:38]; tenths = T[, 39:46]; P = T[, 47:49]; arm = T[, 50]
+F = T[, 51:58]
 """
 
 
@@ -26,6 +27,7 @@ class Columns:
         self.w, self.points = np.arange(1, 11)[:, None] / 20, np.array([[3, 1, 2, 1, 1, 2, 1, 5]]).T
         self.Z, self.swings = T[:, 24:34], T[:, 34]
         self.U = T[:, 35:38]
+        self.P, self.arm, self.F = T[:, 46:49], T[:, [49]], T[:, 50:58]
         self.G = np.hstack([T[:, :9], self.gappy])
 
 
@@ -40,7 +42,16 @@ def _table(seed: int) -> Table:
     swings = np.resize([1e13, -1e13], ROWS) + random.normal(size=ROWS)
     tenths = np.column_stack([codes, year]) / 10
     residuals = [_residuals(columns[0][:, :10], weights, random) for weights in (abs(side), side, np.ones(ROWS))]
-    return Table("edges", np.column_stack([*columns, np.vstack(centred), swings, *residuals, tenths]), SPLIT)
+    pairs = np.vstack([_matched_pairs(rows, random) for rows in SPLIT.values()])
+    floored = np.where(random.random((ROWS, 8)) < 0.8, 0.3, random.uniform(0.4, 1, (ROWS, 8)))
+    stored = [*columns, np.vstack(centred), swings, *residuals, tenths, pairs, floored]
+    return Table("edges", np.column_stack(stored), SPLIT)
+
+
+def _matched_pairs(rows, random):
+    """Three columns and a weight. Each row has a match somewhere, with the same columns and the opposite weight."""
+    half = np.column_stack([random.normal(size=(rows // 2, 3)), random.uniform(0.5, 2, rows // 2)])
+    return random.permutation(np.vstack([half, half * [1, 1, 1, -1]]))
 
 
 def _residuals(X, weights, random):
@@ -141,6 +152,11 @@ TIES = {
     "B = sum(floor(C %*% (points / 10)))": lambda c: np.nan,
     "B = sum(sign(C[, 1:3] %*% matrix('0.1 0.2 -0.3', rows = 3, cols = 1)))": lambda c: np.nan,
     "m = C %*% (points / 10) >= 1012.3; " + _loop("t(X * m) %*% (tanh(X %*% b) - y)"): lambda c: np.nan,
+    "B = sum(C %*% (points / sqrt(7)) > 10123 / sqrt(7))": lambda c: np.nan,
+    "b = solve(t(C) %*% C, t(C) %*% y)[1:2, ]; B = sum(C[, 1:2] %*% b >= sum(3 * b))": lambda c: np.nan,
+    "B = sum(cbind(C[, 1:7], C[, 1:7] > 3) %*% sqrt(seq(2, 15)) > 70)": lambda c: (
+        np.hstack([c.C[:, :7], c.C[:, :7] > 3]) @ np.sqrt(np.arange(2, 16)) > 70
+    ).sum(),
     "B = sum(C %*% (points / 10) > 1012.35)": lambda c: (c.C @ c.points > 10123).sum(),
     "B = sum(C %*% (points / 8) > 1265.5)": lambda c: (c.C @ c.points > 10124).sum(),
     "B = sum(X %*% w > 1.3)": lambda c: (c.X @ c.w > 1.3).sum(),
@@ -171,7 +187,8 @@ VANISHING = {
     **{f"v = T[, {j}]; B = sum(v + 1e-17 * abs(y)) - sum(v)": lambda c: 1e-17 * abs(c.y).sum() for j in range(1, 6)},
 }
 
-# Each lender's columns `Z` are centred already, and its `swings` are large and nearly cancel. `U` holds its residuals.
+# Each lender's columns `Z` are centred already, and its `swings` are large and nearly cancel. `U` holds its residuals,
+# and `P` its matched pairs, whose squares cancel too under the weights `arm`.
 WITHIN_SITES = {
     "B = colMeans(Z)": lambda c: c.Z.mean(axis=0),
     "B = sum(Z[, 1])": lambda c: c.Z[:, 0].sum(),
@@ -187,6 +204,9 @@ WITHIN_SITES = {
             [("V * abs(side)", lambda c: c.X * abs(c.side)), ("V * side", lambda c: c.X * c.side), ("max(V, -99)", lambda c: c.X)]
         )
     },
+    "B = t(P * arm) %*% P": lambda c: (c.P * c.arm).T @ c.P,
+    "B = t(P * arm) %*% P + 1e-9": lambda c: (c.P * c.arm).T @ c.P + 1e-9,
+    "A = t(P * arm) %*% P; B = A[1, 2] + 1e-8": lambda c: (c.P * c.arm)[:, 0] @ c.P[:, 1] + 1e-8,
     "B = colSds(Z)": lambda c: c.Z.std(axis=0, ddof=1),
     "Z = Z - colMeans(Z); B = t(Z) %*% Z": lambda c: c.Z.T @ c.Z,
 }
@@ -230,9 +250,18 @@ ROW_SUMS = {
     "s = X %*% seq(1, 10); B = sum(s > mean(s))": lambda c: (c.X @ c.w > (c.X @ c.w).mean()).sum(),
     "s = rowSums(min(tenths[, 1:3], 0.3)); B = sum(s < max(s))": lambda c: (c.C[:, :3].min(axis=1) < 3).sum(),
     "B = sum((tenths[, 1:4] - 0.5) %*% points[1:4, ] > -1.1)": lambda c: np.nan,
+    "B = sum(rowSums(tenths[, 1:4] + 5e9) > 2e10 + 1.4)": lambda c: np.nan,
+    "B = sum(rowSums(C[, 1:4] + 5e9) > 2e10 + 14)": lambda c: (c.C[:, :4].sum(axis=1) > 14).sum(),
     "m = rowSums(C) >= 2043; " + _loop("t(X * m) %*% (tanh(X %*% b) - y)"): lambda c: _descend(
         c.X, lambda b: (c.X * (c.C.sum(axis=1, keepdims=True) >= 2043)).T @ (np.tanh(c.X @ b) - c.y)
     ),
+}
+
+# In rows where every `F` is 0.3 these sums are exactly zero as written, but not once a site has folded the shift into the weights.
+FOLDED = {
+    f"B = sum((F - 0.3) %*% {weights} {test} 0)": lambda c, f=f: f((c.F > 0.3).any(axis=1)).sum()
+    for weights in ("points", "sqrt(points + 1)")
+    for test, f in ((">", lambda above: above), (">=", np.ones_like))
 }
 
 FAMILIES = {
@@ -244,6 +273,7 @@ FAMILIES = {
     "within sites": WITHIN_SITES,
     "exact zeros": EXACT_ZEROS,
     "row sums": ROW_SUMS,
+    "folded": FOLDED,
 }
 
 

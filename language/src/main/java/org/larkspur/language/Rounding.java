@@ -11,7 +11,7 @@ public interface Rounding {
     /** @param magnitude the size of the terms that were added up to give {@code value} */
     double disturb(double value, double magnitude);
 
-    /** A place where the script asks which of two numbers is the larger. */
+    /** A place where the script compares two numbers. */
     record Test(int line, BinaryOp function) {}
 
     /** Whether it leaves every value as it is. */
@@ -24,7 +24,7 @@ public interface Rounding {
         return false;
     }
 
-    /** Whether the rows' sums of decimals come out a little high (1), a little low (-1) or as they are (0). */
+    /** Whether the sums within a row come out a little high (1), a little low (-1) or as they are (0). */
     default int lean() {
         return 0;
     }

@@ -8,9 +8,9 @@ public enum Caution {
     KEEP_WEIGHTS,
     /** The accuracy check's twins are evaluated at every site. */
     FULL_TWIN,
-    /** The accuracy check tells true zeros from cancelled ones, by twins with far larger rounding errors. */
+    /** The accuracy check tells true zeros and ties from those of rounding, by twins with far larger rounding errors. */
     LOUD_TWINS,
-    /** The accuracy check has two twins, in which sums of decimals within a row come out a little high and a little low. */
+    /** The accuracy check has two twins, in which sums within a row come out a little high and a little low. */
     LEANING_TWINS;
 
     public Needed needed() {

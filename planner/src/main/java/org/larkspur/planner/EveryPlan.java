@@ -26,6 +26,7 @@ import org.larkspur.planner.cost.GramFamily;
 import org.larkspur.planner.cost.GramPlace;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.linear.Gradient;
 import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.planner.rewrite.LeanSums;
 import org.larkspur.planner.rewrite.SeparateSites;
@@ -56,8 +57,13 @@ public final class EveryPlan implements Repertoire {
         Lowering rewriting = new Lowering(groups, Set.of());
         Lowering naive = new Lowering(groups, Set.of(Caution.KEEP_MASKS));
         FuseProducts fusing = new FuseProducts();
-        int lean = scenario.rounding().lean();
-        List<LeanSums> leanings = List.of(LeanSums.by(lean), LeanSums.whateverTheWeights(lean));
+        List<LeanSums> leanings = List.of(
+                LeanSums.by(0),
+                LeanSums.by(1),
+                LeanSums.by(-1),
+                LeanSums.whateverTheWeights(1),
+                LeanSums.whateverTheWeights(-1));
+        List<LeanSums> nudges = List.of(LeanSums.nudging(1, true, Set.of()), LeanSums.nudging(-1, true, Set.of()));
         Map<Integer, Integer> turns = new HashMap<>();
         Rehearsal rehearsal = script.rehearse(args, catalog, Speculation.ON, scenario);
         try {
@@ -69,9 +75,14 @@ public final class EveryPlan implements Repertoire {
                             .map(leaning -> leaning.apply(asked))
                             .distinct()
                             .toList()) {
-                        routes(rewriting, rewriting.lower(demand, variant), fusing)
-                                .forEach(fragment -> audience.sees(fragment, turn));
-                        passes(naive.lower(demand, variant)).forEach(fragment -> audience.sees(fragment, turn));
+                        List<Fragment> fragments = routes(rewriting, rewriting.lower(demand, variant), fusing);
+                        passes(naive.lower(demand, variant)).forEach(fragments::add);
+                        for (Fragment fragment : fragments) {
+                            audience.sees(fragment, turn);
+                            if (variant == asked) {
+                                checksOf(fragment, nudges).forEach(check -> audience.sees(check, turn));
+                            }
+                        }
                     }
                     demand.supply(Matrix.filled(asked.resultRows(), asked.resultCols(), 0));
                 }
@@ -86,6 +97,17 @@ public final class EveryPlan implements Repertoire {
     private static Stream<Fragment> passes(Lowering.Lowered lowered) {
         return Stream.concat(lowered.pieces().stream().map(SeparateSites.Piece::fragment), lowered.scans().stream())
                 .distinct();
+    }
+
+    /** What the accuracy check may ask beside one of the script's own questions. */
+    private static List<Fragment> checksOf(Fragment fragment, List<LeanSums> nudges) {
+        List<Fragment> checks = new ArrayList<>();
+        nudges.forEach(nudge -> checks.add(nudge.apply(fragment)));
+        Gradient.of(fragment)
+                .ifPresent(gradient -> gradient.premises()
+                        .forEach(bound ->
+                                checks.add(bound.count(fragment.cohort().base()))));
+        return checks;
     }
 
     private List<Fragment> routes(Lowering lowering, Lowering.Lowered lowered, FuseProducts fusing) {

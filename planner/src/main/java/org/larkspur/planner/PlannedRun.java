@@ -96,6 +96,14 @@ public final class PlannedRun {
         return asking.stream().flatMap(route -> route.questions().stream()).toList();
     }
 
+    /** The last questions, without those that only confirm a premise and come after the others. */
+    public List<Question> aggregates() {
+        return asking.stream()
+                .filter(route -> !(route instanceof Premises.Confirmation))
+                .flatMap(route -> route.questions().stream())
+                .toList();
+    }
+
     /** @param replies one for each of the last questions, in order */
     public void answer(List<Reply> replies) {
         int first = 0;

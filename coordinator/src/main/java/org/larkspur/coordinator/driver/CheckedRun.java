@@ -16,9 +16,8 @@ import org.larkspur.planner.Plan;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Planner;
 import org.larkspur.planner.Question;
+import org.larkspur.planner.Reply;
 import org.larkspur.planner.rewrite.KeepCarried;
-import org.larkspur.planner.rewrite.LeanSums;
-import org.larkspur.planner.rewrite.Ties;
 
 /**
  * A script run side by side with its twins: the same script, with every sum disturbed as another order of summing might
@@ -34,14 +33,9 @@ final class CheckedRun {
     private static final int TRIPS_OF_GRACE = 20;
     private static final int MOST_ROUND_TRIPS = 20_000;
 
-    /** Where the twins end within this share of the tolerance, the script has converged however its tests fell. */
-    private static final double SETTLED = 0.03;
-
     private final Function<Rounding, PlannedRun> start;
     private final Temperament own = new Temperament(Rounding.NONE, 0);
-    private final Ties ties = new Ties();
-    private final LeanSums sums = LeanSums.by(1);
-    private final boolean leaning;
+    private final TieScouts scouts;
     private final PlannedRun primary;
     private final List<Twin> twins = new ArrayList<>();
     private final List<ZeroDoubt> doubts = new ArrayList<>();
@@ -56,10 +50,12 @@ final class CheckedRun {
         this.federation = federation;
         this.combine = combine;
         this.keeping = new KeepCarried(plan.residence());
-        this.sample = new SampleSites(federation.catalog(), !forcing.cautions().contains(Caution.FULL_TWIN));
         this.start = rounding -> planner.start(plan, rounding);
+        this.sample =
+                new SampleSites(start, federation.catalog(), !forcing.cautions().contains(Caution.FULL_TWIN));
         this.primary = start.apply(own);
-        this.leaning = forcing.cautions().contains(Caution.LEANING_TWINS);
+        this.scouts = new TieScouts(forcing.cautions());
+        boolean leaning = forcing.cautions().contains(Caution.LEANING_TWINS);
         boolean loud = forcing.cautions().contains(Caution.LOUD_TWINS);
         int count = leaning || plan.estimate().passes() <= PASSES_OF_A_SHORT_PLAN ? TWINS_OF_A_SHORT_PLAN : 1;
         for (int number = 0; number < count; number++) {
@@ -82,11 +78,8 @@ final class CheckedRun {
                         .max()
                         .orElse(0)
                 / tolerance;
-        if (used <= SETTLED) {
-            return result;
-        }
         List<Twin> soft = twins.subList(0, doubts.size());
-        Map<Rounding.Test, Double> closeCalls = own.comparisons()
+        Map<Rounding.Test, Reach> closeCalls = own.comparisons()
                 .closeCalls(soft.stream().map(Twin::comparisons).toList(), used);
         if (closeCalls.isEmpty()) {
             return result;
@@ -137,26 +130,23 @@ final class CheckedRun {
                 settleDoubts();
             }
         }
-        if (!leaning
-                && questions.stream()
-                        .map(Question::fragment)
-                        .anyMatch(fragment -> ties.mayDecide(fragment) || sums.mayDecide(fragment))) {
-            throw Caution.LEANING_TWINS.needed();
-        }
         RoundTrip trip = new RoundTrip();
         questions.forEach(trip::ask);
-        sample.expect(questions);
+        sample.expect(trip, questions);
         twins.forEach(twin -> twin.ask(trip, questions, sample));
+        scouts.ask(trip, primary.aggregates(), twins.getFirst().questions());
         if (trip.isEmpty()) {
             return false;
         }
         keeping.follow(primary.residence());
         trip.make(federation, keeping, this::liveRows);
-        primary.answer(questions.stream()
+        scouts.report(trip, combine);
+        List<Reply> replies = questions.stream()
                 .map(question -> combine.of(trip.answersTo(question)).reply())
-                .toList());
+                .toList();
+        primary.answer(replies);
         twins.forEach(twin -> twin.answer(trip, combine));
-        sample.observe(trip);
+        sample.observe(trip, combine, replies);
         return true;
     }
 

@@ -1,9 +1,11 @@
 package org.larkspur.coordinator.driver;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import org.larkspur.language.Rounding;
 
 /**
@@ -21,54 +23,104 @@ final class Comparisons {
      */
     private static final double WIDEST_RATIO = 1e4;
 
+    /** Twins that end within this share of the tolerance, although their values drifted apart, had converged by then. */
+    private static final double SETTLED = 0.03;
+
+    /** Values that are this close have not drifted apart. Their loop may be making progress whatever the twins say. */
+    private static final double IN_STEP = 0.01;
+
+    /** Values that have wandered by the same amount all along, within this factor, do so for the rounding of others. */
+    private static final double STEADY = 16;
+
     /** Two runs that have drifted apart can meet again by chance, but hardly so many times running. */
     private static final int TURNS_COMPARED = 3;
 
     private static final int MOST_NOTED = 1 << 15;
 
-    private final Map<Rounding.Test, List<Double>> gaps = new HashMap<>();
-    private int noted;
+    private record Turn(double left, double right) {
+        /** It is not finite unless they have the same sign. */
+        double ratio() {
+            return Math.log(left / right);
+        }
 
-    /** The logarithm of their ratio. It is not finite unless they have the same sign. */
-    static double gap(double left, double right) {
-        return Math.log(left / right);
+        double difference() {
+            return left - right;
+        }
     }
+
+    private final Map<Rounding.Test, List<Turn>> turns = new HashMap<>();
+    private int noted;
 
     void note(Rounding.Test test, double left, double right) {
         if (noted < MOST_NOTED) {
             noted++;
-            gaps.computeIfAbsent(test, _ -> new ArrayList<>()).add(gap(left, right));
+            turns.computeIfAbsent(test, _ -> new ArrayList<>()).add(new Turn(left, right));
         }
     }
 
     /**
-     * The tests that had a close call, each with the gap within which rounding might have decided it.
+     * The tests that had a close call, each with how far rounding might have moved it.
      *
      * @param used the share of the tolerance that the twins' results have used up
      */
-    Map<Rounding.Test, Double> closeCalls(List<Comparisons> twins, double used) {
-        double widest = Math.log(WIDEST_RATIO * used);
-        Map<Rounding.Test, Double> reaches = new HashMap<>();
-        gaps.forEach((test, own) -> {
+    Map<Rounding.Test, Reach> closeCalls(List<Comparisons> twins, double used) {
+        Map<Rounding.Test, Reach> reaches = new HashMap<>();
+        turns.forEach((test, own) -> {
             for (Comparisons twin : twins) {
-                List<Double> other = twin.gaps.getOrDefault(test, List.of());
-                for (int turn = 0; turn < Math.min(own.size(), other.size()); turn++) {
-                    double reach = Math.min(widest, SAFETY * wander(own, other, turn));
-                    if (Math.min(Math.abs(own.get(turn)), Math.abs(other.get(turn))) < reach) {
-                        reaches.merge(test, reach, Math::max);
-                    }
+                List<Turn> other = twin.turns.getOrDefault(test, List.of());
+                Reach reach = new Reach(ratioReached(own, other, used), distanceReached(own, other));
+                if (reach.ratio() > 0 || reach.distance() > 0) {
+                    reaches.merge(test, reach, Reach::or);
                 }
             }
         });
         return reaches;
     }
 
-    private static double wander(List<Double> own, List<Double> other, int last) {
-        double widest = 0;
-        for (int turn = Math.max(0, last + 1 - TURNS_COMPARED); turn <= last; turn++) {
-            double apart = Math.abs(own.get(turn) - other.get(turn));
-            widest = apart > widest ? apart : widest;
+    private static double ratioReached(List<Turn> own, List<Turn> other, double used) {
+        double[] wanders = wanders(own, other, Turn::ratio);
+        double reached = 0;
+        for (int turn = 0; turn < wanders.length; turn++) {
+            double widest = used > SETTLED ? Math.log(WIDEST_RATIO * used) : wanders[turn] < IN_STEP ? 1 : 0;
+            double reach = Math.min(widest, SAFETY * wanders[turn]);
+            if (margin(own.get(turn), other.get(turn), Turn::ratio) < reach) {
+                reached = Math.max(reached, reach);
+            }
         }
-        return widest;
+        return reached;
+    }
+
+    /** A loss that no longer falls is such a value. The residual of conjugate gradient is not, since it shrinks. */
+    private static double distanceReached(List<Turn> own, List<Turn> other) {
+        double[] wanders = wanders(own, other, Turn::difference);
+        double[] sorted =
+                Arrays.stream(wanders).filter(wander -> wander > 0).sorted().toArray();
+        if (sorted.length == 0 || sorted[3 * sorted.length / 4] > STEADY * sorted[sorted.length / 4]) {
+            return 0;
+        }
+        double usual = sorted[3 * sorted.length / 4];
+        for (int turn = 0; turn < wanders.length; turn++) {
+            boolean stillSo = wanders[turn] == 0 || wanders[turn] * STEADY >= usual;
+            if (stillSo && margin(own.get(turn), other.get(turn), Turn::difference) < SAFETY * usual) {
+                return SAFETY * usual;
+            }
+        }
+        return 0;
+    }
+
+    private static double margin(Turn own, Turn other, ToDoubleFunction<Turn> gap) {
+        return Math.min(Math.abs(gap.applyAsDouble(own)), Math.abs(gap.applyAsDouble(other)));
+    }
+
+    /** For each turn that both runs took, how far apart their gaps have lately been. */
+    private static double[] wanders(List<Turn> own, List<Turn> other, ToDoubleFunction<Turn> gap) {
+        double[] wanders = new double[Math.min(own.size(), other.size())];
+        for (int turn = 0; turn < wanders.length; turn++) {
+            double apart = Math.abs(gap.applyAsDouble(own.get(turn)) - gap.applyAsDouble(other.get(turn)));
+            for (int later = turn; later < Math.min(wanders.length, turn + TURNS_COMPARED); later++) {
+                wanders[later] = apart > wanders[later] ? apart : wanders[later];
+            }
+        }
+        return wanders;
     }
 }

@@ -20,9 +20,6 @@ final class Nearness {
     private Nearness() {}
 
     static boolean within(double relative, Fragment one, Fragment other) {
-        if (one instanceof Fragment.KeptGramProduct mine && other instanceof Fragment.KeptGramProduct theirs) {
-            return within(relative, mine.asCross(), theirs.asCross());
-        }
         if (one.getClass() != other.getClass() || !one.cohort().equals(other.cohort())) {
             return false;
         }

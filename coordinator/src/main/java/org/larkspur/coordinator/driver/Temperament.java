@@ -2,6 +2,7 @@ package org.larkspur.coordinator.driver;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.fragment.Fragment;
@@ -14,26 +15,26 @@ final class Temperament implements Rounding {
 
     private final Rounding rounding;
     private final int lean;
-    private final Map<Test, Double> shifts;
-    private final Map<Test, Set<Double>> overruled = new HashMap<>();
+    private final Map<Test, Reach> closeCalls;
+    private final int side;
+    private final Map<Test, Set<List<Double>>> overruled = new HashMap<>();
     private final Comparisons comparisons = new Comparisons();
 
     /** @param lean see {@link Rounding#lean} */
     Temperament(Rounding rounding, int lean) {
-        this(rounding, lean, Map.of());
+        this(rounding, lean, Map.of(), 0);
     }
 
-    private Temperament(Rounding rounding, int lean, Map<Test, Double> shifts) {
+    private Temperament(Rounding rounding, int lean, Map<Test, Reach> closeCalls, int side) {
         this.rounding = rounding;
         this.lean = lean;
-        this.shifts = shifts;
+        this.closeCalls = closeCalls;
+        this.side = side;
     }
 
     /** The same again, but in each close call the left side is taken for the larger (1) or the smaller (-1). */
-    Temperament deciding(Map<Test, Double> closeCalls, int side) {
-        Map<Test, Double> signed = new HashMap<>(closeCalls);
-        signed.replaceAll((_, reach) -> side * reach);
-        return new Temperament(rounding, lean, signed);
+    Temperament deciding(Map<Test, Reach> calls, int way) {
+        return new Temperament(rounding, lean, calls, way);
     }
 
     Comparisons comparisons() {
@@ -43,18 +44,18 @@ final class Temperament implements Rounding {
     @Override
     public boolean overrules(Test test, double left, double right) {
         comparisons.note(test, left, right);
-        Double shift = shifts.get(test);
-        if (shift == null) {
+        Reach reach = closeCalls.get(test);
+        if (reach == null) {
             return false;
         }
-        double gap = Comparisons.gap(left, right);
-        if (!(gap * (gap + shift) < 0)) {
+        if (!reach.turns(test.function(), left, right, side)) {
             overruled.remove(test);
             return false;
         }
         // A loop that idles once it is done asks the same again and again, and must get the same answer.
-        Set<Double> running = overruled.computeIfAbsent(test, _ -> new HashSet<>());
-        return running.contains(gap) || (running.size() < MOST_OVERRULED_RUNNING && running.add(gap));
+        List<Double> sides = List.of(left, right);
+        Set<List<Double>> running = overruled.computeIfAbsent(test, _ -> new HashSet<>());
+        return running.contains(sides) || (running.size() < MOST_OVERRULED_RUNNING && running.add(sides));
     }
 
     @Override

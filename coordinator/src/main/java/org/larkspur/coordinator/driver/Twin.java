@@ -68,7 +68,7 @@ final class Twin {
     }
 
     /** This twin over again, but for the close calls. Until the first of them it needs only the replies that this one had. */
-    Twin deciding(Function<Rounding, PlannedRun> start, Map<Rounding.Test, Double> closeCalls, int side) {
+    Twin deciding(Function<Rounding, PlannedRun> start, Map<Rounding.Test, Reach> closeCalls, int side) {
         return new Twin(start, this, temperament.deciding(closeCalls, side));
     }
 
@@ -87,6 +87,11 @@ final class Twin {
             sample.ifPresentOrElse(some -> trip.askAt(question, some.sites()), () -> trip.ask(question));
             asked.add(new Asked(question, neighbour, sample.orElse(null)));
         }
+    }
+
+    /** Those of the round trip that is being put together. */
+    List<Question> questions() {
+        return asked.stream().map(Asked::question).toList();
     }
 
     void answer(RoundTrip trip, Combine combine) {

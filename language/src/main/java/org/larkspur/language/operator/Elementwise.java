@@ -26,8 +26,13 @@ import org.larkspur.language.value.Value;
 /** Functions of cells, with broadcasting of scalars, rows and columns. */
 public final class Elementwise {
     private static final int WORK_OF_A_TRANSCENDENTAL = 20;
-    private static final Set<BinaryOp> ORDERINGS =
-            Set.of(BinaryOp.LESS, BinaryOp.LESS_OR_EQUAL, BinaryOp.GREATER, BinaryOp.GREATER_OR_EQUAL);
+    private static final Set<BinaryOp> COMPARISONS = Set.of(
+            BinaryOp.LESS,
+            BinaryOp.LESS_OR_EQUAL,
+            BinaryOp.GREATER,
+            BinaryOp.GREATER_OR_EQUAL,
+            BinaryOp.EQUAL,
+            BinaryOp.NOT_EQUAL);
 
     private Elementwise() {}
 
@@ -150,7 +155,7 @@ public final class Elementwise {
         int line = graph.line();
         Supplier<Matrix> recipe = () -> {
             Matrix result = Cellwise.zip(function, left.matrix(), right.matrix());
-            if (rows == 1 && cols == 1 && ORDERINGS.contains(function)) {
+            if (rows == 1 && cols == 1 && COMPARISONS.contains(function)) {
                 Rounding.Test test = new Rounding.Test(line, function);
                 return Disturbance.outcome(graph.rounding(), test, left.number(), right.number(), result);
             }

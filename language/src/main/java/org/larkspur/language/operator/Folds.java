@@ -80,18 +80,17 @@ public final class Folds {
 
     private static Rows eachRow(Graph graph, RowFold function, Rows rows) {
         Lazy<RowExpr> input = rows.columns().expr(graph);
-        Supplier<RowExpr> recipe = () -> function == RowFold.SUM
-                ? rowSums(input.get(), graph.rounding().lean())
-                : input.get().fold(function);
+        Supplier<RowExpr> recipe = () ->
+                function == RowFold.SUM ? rowSums(input.get()) : input.get().fold(function);
         return rows.with(Columns.of(graph, 1, recipe, input));
     }
 
     /** {@code rowSums(X * w)} is the product {@code X %*% t(w)}, and as one it is planned and stacked with other jobs'. */
-    private static RowExpr rowSums(RowExpr cells, int lean) {
+    private static RowExpr rowSums(RowExpr cells) {
         for (int side = 0; side < 2 && cells.cols() > 1 && cells.op().equals(MULTIPLY); side++) {
             RowExpr other = cells.input(1 - side);
             if (cells.input(side).op() instanceof RowOp.Constant(Matrix row) && row.cols() == other.cols()) {
-                return other.times(Scores.nudged(other, row.transpose(), lean));
+                return other.times(row.transpose());
             }
         }
         return cells.fold(RowFold.SUM);

@@ -17,8 +17,6 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.Scenario;
-import org.larkspur.planner.rewrite.LeanSums;
-import org.larkspur.planner.rewrite.Ties;
 
 /**
  * Drafts the approval of one script. It rehearses the script with loops of several lengths, down both arms of each
@@ -39,10 +37,7 @@ public final class Approver {
     private final Catalog catalog;
     private final List<Take> takes = new ArrayList<>();
     private final Set<Lineage> bound = new HashSet<>();
-    private final Ties ties = new Ties();
-    private final LeanSums sums = LeanSums.whateverTheWeights(1);
     private boolean branches;
-    private boolean scores;
     private int seeds;
 
     /** @param whole whether any rehearsal reached the script's end. If none did, a real run may be refused late. */
@@ -50,19 +45,6 @@ public final class Approver {
 
     /** A scenario may hold a random generator, so it is made anew for each rehearsal. */
     private record Take(Catalog catalog, Supplier<Scenario> scenario) {}
-
-    /** The twins of a script whose scores may tie have weights of their own, which are bound as the script's are. */
-    private record Leaning(Rounding rounding, int lean) implements Rounding {
-        @Override
-        public double disturb(double value, double magnitude) {
-            return rounding.disturb(value, magnitude);
-        }
-
-        @Override
-        public boolean isExact() {
-            return rounding.isExact();
-        }
-    }
 
     private Approver(Repertoire repertoire, Catalog catalog) {
         this.repertoire = repertoire;
@@ -81,47 +63,36 @@ public final class Approver {
     }
 
     private void explore() {
-        explore(Rounding.NONE, ASKEW);
-        // Weights that a rehearsal does not know may bring about leaning twins too, and those nudge every score.
-        if (scores) {
-            for (int lean : new int[] {1, -1}) {
-                explore(new Leaning(Rounding.NONE, lean), new Leaning(ASKEW, lean));
-            }
-        }
-    }
-
-    private void explore(Rounding plain, Rounding askew) {
-        exploreWith(plain, askew, _ -> {
+        exploreWith(_ -> {
             branches = true;
             return true;
         });
         if (branches) {
-            exploreWith(plain, askew, _ -> false);
+            exploreWith(_ -> false);
         }
         for (int i = 0; i < ERRATIC_SCENARIOS; i++) {
             int seed = ++seeds;
             takes.add(new Take(catalog, () -> {
                 SplittableRandom random = new SplittableRandom(seed);
-                return new Scenario(seed, plain, 12, 1 + seed % 4, seed % 3, _ -> random.nextBoolean());
+                return new Scenario(seed, Rounding.NONE, 12, 1 + seed % 4, seed % 3, _ -> random.nextBoolean());
             }));
         }
     }
 
     /** Binds what stays the same while everything but the choice of arms changes. */
-    private void exploreWith(Rounding plain, Rounding askew, IntPredicate arms) {
+    private void exploreWith(IntPredicate arms) {
         List<Take> variants = new ArrayList<>();
         for (int length : LOOP_LENGTHS) {
-            variants.add(take(catalog, plain, length, arms));
+            variants.add(take(catalog, Rounding.NONE, length, arms));
         }
-        variants.add(take(catalog, askew, 2, arms));
-        variants.add(take(grown(catalog), plain, 2, arms));
+        variants.add(take(catalog, ASKEW, 2, arms));
+        variants.add(take(grown(catalog), Rounding.NONE, 2, arms));
         Set<Lineage> always = null;
         for (Take variant : variants) {
             Set<Lineage> seen = new HashSet<>();
             boolean whole = repertoire.rehearse(variant.catalog, variant.scenario.get(), (fragment, turn) -> {
                 if (turn <= TURNS_BOUND) {
                     note(fragment, seen);
-                    scores |= ties.hasScore(fragment) || sums.mayDecide(fragment);
                 }
             });
             if (always == null) {
@@ -132,7 +103,7 @@ public final class Approver {
         }
         bound.addAll(always);
         takes.addAll(variants);
-        takes.add(take(catalog, plain, 0, arms));
+        takes.add(take(catalog, Rounding.NONE, 0, arms));
     }
 
     private Take take(Catalog datasets, Rounding rounding, int length, IntPredicate arms) {

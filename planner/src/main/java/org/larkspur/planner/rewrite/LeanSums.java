@@ -1,60 +1,81 @@
 package org.larkspur.planner.rewrite;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.language.operator.Scores;
 
 /**
- * Rewrites a leaning twin's aggregates, so that a sum within a row with whole or dyadic weights is off by its {@link
- * Slack} wherever a tie could matter: at a discontinuity, and in an extreme, which the script may compare it with.
- * Elsewhere the sum stays as written, and so stays linear for the rules that come after.
+ * Rewrites aggregates so that each sum within a row is a little off wherever a tie could matter: at a discontinuity, and
+ * in an extreme, which the script may compare it with. Elsewhere the sum stays as written, and so stays linear for the
+ * rules that come after.
  */
 public final class LeanSums {
+    /** Some hundred units in the last place: more than any order of adding is off, and far less than a tolerance. */
+    private static final double NUDGE = 0x1p-46;
+
+    /** Larger, so that a weight's nudge does not undo it. */
+    private static final double NUDGE_OF_A_CONSTANT = 0x1p-44;
+
+    private static final double GOLDEN_RATIO = 0.6180339887498949;
+
     private final int lean;
-    private final Predicate<Matrix> exact;
+    private final BiFunction<RowExpr, Integer, RowExpr> move;
+    private final Predicate<RowExpr> looksFitted;
+    private final Set<RowExpr> constants;
+    private final boolean movesExtremes;
     private final RowMemo<Forms> forms = new RowMemo<>(this::formsOf);
 
     /**
      * @param smooth the value with only the sums beneath its discontinuities leaning
      * @param leaning the value as a discontinuity is to see it
      * @param whole whether the script itself makes it a short dyadic number
-     * @param fitted whether it varies with weights that give no two kinds of row the same sum
+     * @param fitted whether it varies with weights that a loop may be fitting
      */
     private record Forms(RowExpr smooth, RowExpr leaning, boolean whole, boolean fitted) {}
 
-    private LeanSums(int lean, Predicate<Matrix> exact) {
+    /** @param constants those that lean too */
+    private LeanSums(
+            int lean,
+            BiFunction<RowExpr, Integer, RowExpr> move,
+            Predicate<RowExpr> looksFitted,
+            Set<RowExpr> constants,
+            boolean movesExtremes) {
         this.lean = lean;
-        this.exact = exact;
+        this.move = move;
+        this.looksFitted = looksFitted;
+        this.constants = constants;
+        this.movesExtremes = movesExtremes;
     }
 
-    /** @param lean up (1), down (-1), or not at all (0) */
+    /**
+     * Moves each sum by its {@link Slack}, which spares the ties that are exact.
+     *
+     * @param lean up (1), down (-1), or not at all (0)
+     */
     public static LeanSums by(int lean) {
-        return new LeanSums(lean, LeanSums::isExact);
+        return new LeanSums(lean, Slack::leaning, sum -> !Ties.hasSimpleWeights(sum), Set.of(), true);
     }
 
     /** For a rehearsal, in which weights that come from the data may yet turn out whole. */
     public static LeanSums whateverTheWeights(int lean) {
-        return new LeanSums(lean, _ -> true);
+        return new LeanSums(lean, Slack::leaning, _ -> false, Set.of(), true);
     }
 
-    /** Whether such a sum reaches a discontinuity. */
-    public boolean mayDecide(Fragment fragment) {
-        return fragment.operands().stream()
-                        .anyMatch(operand -> !forms.of(operand).smooth.equals(operand))
-                || fragment.cohort().filters().stream()
-                        .anyMatch(filter -> !forms.of(filter).leaning.equals(filter));
+    /**
+     * Moves the products' weights, or some constants, or both. That breaks exact ties too, but costs a site no more than
+     * the aggregate itself does.
+     */
+    public static LeanSums nudging(int lean, boolean weights, Set<RowExpr> constants) {
+        return new LeanSums(lean, weights ? LeanSums::nudged : (sum, _) -> sum, _ -> false, constants, false);
     }
 
     public Fragment apply(Fragment fragment) {
@@ -66,7 +87,7 @@ public final class LeanSums {
                 .toList();
         List<RowExpr> operands = fragment.operands().stream()
                 .map(forms::of)
-                .map(fragment instanceof Fragment.Extremes ? Forms::leaning : Forms::smooth)
+                .map(movesExtremes && fragment instanceof Fragment.Extremes ? Forms::leaning : Forms::smooth)
                 .toList();
         return fragment.with(new Cohort(fragment.cohort().base(), filters), operands);
     }
@@ -83,23 +104,24 @@ public final class LeanSums {
     }
 
     private Forms formsOf(RowExpr node, List<Forms> inputs) {
-        boolean whole = isWhole(node.op(), inputs.stream().allMatch(Forms::whole));
-        if (Ties.jumps(node.op())) {
-            RowExpr decided = over(node, inputs, inputs.size());
-            return new Forms(decided, decided, whole, false);
+        boolean ofWholes = inputs.stream().allMatch(Forms::whole);
+        boolean whole = Slack.isWhole(node.op(), ofWholes);
+        if (node.op() instanceof RowOp.Constant(Matrix row) && constants.contains(node)) {
+            return new Forms(node, RowExpr.constant(nudged(row, -lean * NUDGE_OF_A_CONSTANT)), whole, false);
         }
-        RowExpr smooth = over(node, inputs, node.op() instanceof RowOp.Choose ? 1 : 0);
-        boolean weighted = node.op() instanceof RowOp.Product(Matrix factor) && !exact.test(factor);
-        boolean fitted = inputs.stream().anyMatch(Forms::fitted)
-                || (weighted
-                        && node.op() instanceof RowOp.Product(Matrix factor)
-                        && !Scores.mayTie(node.input(0), factor));
-        if (fitted && adds(node.op())) {
-            return new Forms(smooth, smooth, whole, true);
+        int deciding = Ties.inputsThatJump(node);
+        RowExpr smooth = over(node, inputs, deciding);
+        if (deciding == inputs.size()) {
+            return new Forms(smooth, smooth, whole, false);
+        }
+        boolean rounds = Slack.mayRound(node, ofWholes);
+        boolean fitted = inputs.stream().anyMatch(Forms::fitted) || (rounds && looksFitted.test(node));
+        if (fitted && Slack.adds(node.op()) && inputs.stream().noneMatch(input -> input.leaning == input.smooth)) {
+            // A score that a loop updates has a term for each iteration. If only one leans, the others can be fused.
+            return new Forms(smooth, over(node, inputs, 1), whole, true);
         }
         RowExpr leaning = over(node, inputs, inputs.size());
-        boolean slack = !weighted && !fitted && Slack.hasOrder(node) && !inputs.getFirst().whole;
-        return new Forms(smooth, slack ? Slack.leaning(leaning, lean) : leaning, whole, fitted);
+        return new Forms(smooth, rounds ? move.apply(leaning, lean) : leaning, whole, fitted);
     }
 
     /** The node on its inputs' forms, of which the first few lean. */
@@ -109,27 +131,18 @@ public final class LeanSums {
         return chosen.equals(node.inputs()) ? node : node.with(chosen);
     }
 
-    private static boolean adds(RowOp op) {
-        return op instanceof RowOp.Binary(BinaryOp function)
-                && (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT);
+    private static RowExpr nudged(RowExpr sum, int lean) {
+        return sum.op() instanceof RowOp.Product(Matrix factor)
+                ? sum.input(0).times(nudged(factor, lean * NUDGE))
+                : sum;
     }
 
-    private static boolean isWhole(RowOp op, boolean inputsAre) {
-        return switch (op) {
-            case RowOp.Constant(Matrix row) -> isExact(row);
-            case RowOp.Unary(UnaryOp function) ->
-                switch (function) {
-                    case SIGN, ROUND, FLOOR, CEIL -> true;
-                    default -> function.isLogical();
-                };
-            case RowOp.Binary(BinaryOp function) -> function.isLogical() || (inputsAre && adds(op));
-            case RowOp.Fold(RowFold function) -> inputsAre && function != RowFold.PRODUCT;
-            case RowOp.Select _, RowOp.Concat _ -> inputsAre;
-            default -> false;
-        };
-    }
-
-    private static boolean isExact(Matrix values) {
-        return Arrays.stream(values.values()).allMatch(Scores::isExact);
+    /** Each moves by a share of its own, so that terms which cancel do not move alike. */
+    private static Matrix nudged(Matrix factor, double share) {
+        double[] weights = factor.values().clone();
+        for (int i = 0; i < weights.length; i++) {
+            weights[i] += share * Math.abs(weights[i]) * (1 + i * GOLDEN_RATIO % 1);
+        }
+        return new Matrix(factor.rows(), factor.cols(), weights);
     }
 }

@@ -1,0 +1,126 @@
+package org.larkspur.coordinator.driver;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.Caution;
+import org.larkspur.planner.Question;
+import org.larkspur.planner.Reply;
+import org.larkspur.planner.cost.CallSite;
+import org.larkspur.planner.rewrite.LeanSums;
+import org.larkspur.planner.rewrite.Ties;
+
+/**
+ * Looks for rows that lie within rounding of a discontinuity. A twin is a poor witness of those, since it may well round
+ * them to the script's side. So the script's own question is asked twice more in the same round trip, with its fitted
+ * weights and its computed thresholds nudged up and down.
+ */
+final class TieScouts {
+    /** A loop with a discontinuity would otherwise do three times the work to its end. */
+    private static final int TRIPS_OF_A_CALL_SITE = 4;
+
+    /** Well above what the nudge does to a smooth aggregate, and well below a tolerance. */
+    private static final double MOVED = 1e-11;
+
+    private final Ties ties = new Ties();
+    private final boolean scoutsSums;
+    private final boolean scoutsThresholds;
+
+    /** A script has only so many call sites. */
+    private final Map<CallSite, Integer> trips = new HashMap<>();
+
+    private final List<Scout> out = new ArrayList<>();
+
+    /** @param called the twins that can tell whether a tie which it finds is an exact one */
+    private record Scout(Question own, Question nudged, Caution called) {}
+
+    TieScouts(Set<Caution> cautions) {
+        scoutsSums = !cautions.contains(Caution.LEANING_TWINS);
+        scoutsThresholds = !cautions.contains(Caution.LOUD_TWINS);
+    }
+
+    /**
+     * @param ofTwin a twin's questions. A constant that they lack was rounded on its way.
+     * @throws Caution.Needed if ties are so likely that it is no use looking
+     */
+    void ask(RoundTrip trip, List<Question> own, List<Question> ofTwin) {
+        Set<CallSite> seen = new HashSet<>();
+        Set<RowExpr> exact = null;
+        for (Question question : own) {
+            Ties.Chance chance = scoutsSums ? ties.in(question.fragment()) : Ties.Chance.NONE;
+            if (chance == Ties.Chance.HIGH) {
+                throw Caution.LEANING_TWINS.needed();
+            }
+            if (trips.getOrDefault(question.origin(), 0) < TRIPS_OF_A_CALL_SITE) {
+                seen.add(question.origin());
+                exact = exact == null ? constantsIn(ofTwin) : exact;
+                Set<RowExpr> rounded =
+                        scoutsThresholds && !ofTwin.isEmpty() ? constantsIn(List.of(question)) : new HashSet<>();
+                rounded.removeAll(exact);
+                send(trip, question, chance == Ties.Chance.SLIGHT, rounded);
+            }
+        }
+        seen.forEach(site -> trips.merge(site, 1, Integer::sum));
+    }
+
+    /** @throws Caution.Needed if a nudge has moved some row across */
+    void report(RoundTrip trip, Combine combine) {
+        for (Scout scout : out) {
+            Optional<Matrix> own = cellsOf(combine.of(trip.answersTo(scout.own)).reply());
+            Optional<Matrix> nudged =
+                    cellsOf(combine.of(trip.answersTo(scout.nudged)).reply());
+            if (own.isPresent()
+                    && (nudged.isEmpty()
+                            || differ(own.get().values(), nudged.get().values()))) {
+                throw scout.called.needed();
+            }
+        }
+        out.clear();
+    }
+
+    private void send(RoundTrip trip, Question own, boolean weights, Set<RowExpr> constants) {
+        for (int lean = -1; lean <= 1 && (weights || !constants.isEmpty()); lean += 2) {
+            Fragment fragment = LeanSums.nudging(lean, weights, constants).apply(own.fragment());
+            if (!fragment.equals(own.fragment())) {
+                Question nudged = new Question(fragment, own.sites(), own.origin());
+                trip.ask(nudged);
+                out.add(new Scout(own, nudged, weights ? Caution.LEANING_TWINS : Caution.LOUD_TWINS));
+            }
+        }
+    }
+
+    private static Set<RowExpr> constantsIn(List<Question> questions) {
+        List<RowExpr> roots = questions.stream()
+                .flatMap(question -> question.fragment().roots().stream())
+                .toList();
+        return RowExpr.inputsFirst(roots).stream()
+                .filter(node -> node.op() instanceof RowOp.Constant)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** Cell by cell, since the script may pick a small one. */
+    private static boolean differ(double[] own, double[] nudged) {
+        return IntStream.range(0, own.length)
+                .anyMatch(cell -> Double.compare(own[cell], nudged[cell]) != 0
+                        && !(Math.abs(own[cell] - nudged[cell]) <= MOVED * Math.abs(own[cell])));
+    }
+
+    private static Optional<Matrix> cellsOf(Reply reply) {
+        return switch (reply) {
+            case Reply.Value(Matrix cells) -> Optional.of(cells);
+            case Reply.Table(MomentTable table) -> Optional.of(table.cells());
+            case Reply.Refused _ -> Optional.empty();
+        };
+    }
+}
