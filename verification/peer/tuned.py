@@ -8,29 +8,42 @@ import re
 
 from ..benchmark.jobs import DENSE_COLUMNS, Job, Logistic, Pca, Ridge
 from ..benchmark.scripts import CONVERGED, MOST_CG_ITERATIONS
+from .setting import Setting
 
 WIDTH = DENSE_COLUMNS + 1
+
+# A job that takes a few columns at a time needs no room for a copy of X.
+STRIPS = [f"{first}:{first + 39}" for first in range(1, DENSE_COLUMNS, 40)]
 
 # SystemDS rewrites nothing across a loop, even an empty one.
 BARRIER = "while (FALSE) { }"
 
 
-def tuned_script(job: Job, gathering: bool) -> str:
-    """With `gathering`, each iteration pulls every loan's score to the coordinator: a leak, but fewer round trips."""
+def tuned_script(job: Job, setting: Setting) -> str:
     match job:
         case Ridge():
-            return _design(job) + _ridge(job)
+            on_gram = setting.ridge == "gram"
+            return _design(job, _gram(job, setting) if on_gram else []) + _ridge(job, on_gram)
         case Pca():
-            return _design(job) + _pca(job)
+            return _design(job, _gram(job, setting)) + _pca(job)
         case Logistic():
-            return _design(job) + _logistic(job, gathering)
+            script = _design(job, []) + _logistic(job, setting)
+            return _for_planner(job, script) if setting.scores == "planned" and setting.planner != "runtime" else script
+
+
+def _for_planner(job, script):
+    script = re.sub(r"codes\[, (\d+)\]", r"(codes %*% table(seq(1, 1) * \1, seq(1, 1), 40, 1))", script)
+    script = re.sub(r"squares\[1, .*\n.*\n", "", script).replace(
+        "matrix(0, rows = 1, cols = ncol(X))", "t(inside) %*% (X ^ 2)"
+    )
+    return script.replace("exp(-z)", "0.36787944117144233 ^ z")
 
 
 def _weighted(job: Job, rows: str) -> str:
     return f"({rows} * inside)" if job.design.cohort.conditions else rows
 
 
-def _design(job: Job) -> str:
+def _design(job: Job, gram: list[str]) -> str:
     design, lines = job.design, ['X = read("design")', f"I = diag(matrix(1, rows = {WIDTH}, cols = 1))"]
     if design.cohort.conditions:
         test = re.sub(r"loans\[, (\d+)", lambda m: f"codes[, {int(m[1]) - DENSE_COLUMNS}", design.cohort.dml())
@@ -38,12 +51,10 @@ def _design(job: Job) -> str:
     else:
         lines.append("sums = colSums(X)")
     lines += [BARRIER, f"n = as.scalar(sums[1, {WIDTH}])", "centre = sums / n", BARRIER]
-    if isinstance(job, Pca):
-        lines += [f"Xc = {_weighted(job, 'X')}", "scatter = t(Xc) %*% Xc - n * (t(centre) %*% centre)"]
-        lines.append("squares = t(diag(scatter))")
+    if gram:
+        lines += [*gram, BARRIER, "scatter = gram - n * (t(centre) %*% centre)", "squares = t(diag(scatter))"]
     elif design.standardized:
-        total = "t(inside) %*% (X ^ 2)" if design.cohort.conditions else "colSums(X ^ 2)"
-        lines.append(f"squares = {total} - n * centre ^ 2")
+        lines += _squares(job)
     lines.append("A = I")
     if design.standardized:
         lines += [f"A[{WIDTH}, ] = -centre", "A = A / sqrt(max(squares, 1) / (n - 1))"]
@@ -52,9 +63,30 @@ def _design(job: Job) -> str:
     return "\n".join(lines)
 
 
-def _ridge(job: Ridge) -> str:
-    """The product in the loop is one fused instruction, and one round trip."""
-    product = "(inside * (X %*% v))" if job.design.cohort.conditions else "(X %*% v)"
+def _gram(job: Job, setting: Setting) -> list[str]:
+    if setting.gram == "whole":
+        # With a native BLAS, 3.3.0 leaves the lower triangle of X'X empty.
+        upper = "U = upper.tri(target = t(Xc) %*% Xc, diag = TRUE, values = TRUE)"
+        return [f"Xc = {_weighted(job, 'X')}", upper, "gram = U + t(U) - diag(diag(U))"]
+    lines = ["gram = matrix(0, rows = ncol(X), cols = ncol(X))", f"gram[{WIDTH}, ] = sums"]
+    for strip in STRIPS:
+        lines += [f"strip = t({_weighted(job, f'X[, {strip}]')})", BARRIER, f"gram[{strip}, ] = strip %*% X", BARRIER]
+    return lines
+
+
+def _squares(job: Job) -> list[str]:
+    """Of each column's distances from its mean."""
+    if not job.design.cohort.conditions:
+        return ["squares = colSums(X ^ 2) - n * centre ^ 2"]
+    lines = ["squares = matrix(0, rows = 1, cols = ncol(X))"]
+    for strip in STRIPS:
+        lines += [f"squares[1, {strip}] = t(inside) %*% (X[, {strip}] ^ 2)", BARRIER]
+    return lines + ["squares = squares - n * centre ^ 2"]
+
+
+def _ridge(job: Ridge, on_gram: bool) -> str:
+    """Without X'X, the product in the loop is one fused instruction, and one round trip."""
+    scores = "(inside * (X %*% v))" if job.design.cohort.conditions else "(X %*% v)"
     return f"""
 y = read("margins")
 r = t(t({_weighted(job, "y")}) %*% X %*% T)
@@ -62,7 +94,7 @@ beta = matrix(0, rows = ncol(T), cols = 1); p = r; rr = sum(r * r); target = rr 
 while (i < {MOST_CG_ITERATIONS} & rr > target) {{
   v = T %*% p
   {BARRIER}
-  u = t(X) %*% {product}
+  u = {"gram %*% v" if on_gram else f"t(X) %*% {scores}"}
   {BARRIER}
   q = t(T) %*% u + {job.reg} * n * p
   alpha = rr / sum(p * q); beta = beta + alpha * p; r = r - alpha * q
@@ -80,15 +112,20 @@ write(variances, "variances"); write(components, "components")
 """
 
 
-def _logistic(job: Logistic, gathering: bool) -> str:
-    """X times a vector comes back to the coordinator, but X times two columns stays."""
+def _logistic(job: Logistic, setting: Setting) -> str:
+    """X times a vector comes back to the coordinator, which is a leak. It stays if doubled, or if a planner says so."""
     loss = f"losses[i, 1] = (sum({_weighted(job, 'log(1 + exp(z))')}) / ncol(v) - sum(observed %*% point)) / n"
-    local_filter = ""
-    if gathering and job.design.cohort.conditions:
+    scores, local_filter = setting.scores, ""
+    if scores == "gathered" and job.design.cohort.conditions:
         column = job.design.cohort.conditions[0][0]
         pick = f"pick = matrix(0, rows = ncol(codes), cols = 1); pick[{column - DENSE_COLUMNS}, 1] = 1"
         test = job.design.cohort.dml().replace(f"loans[, {column}]", "code")
         local_filter = "\n".join([BARRIER, pick, BARRIER, "code = codes %*% pick", f"inside = {test}"])
+        local_filter += f"""
+if (n < {setting.copied_below} * nrow(X)) {{
+  X = removeEmpty(target = X, margin = "rows", select = inside)
+  inside = matrix(1, rows = nrow(X), cols = 1)
+}}"""
     return f"""
 y = read("defaults")
 observed = t({_weighted(job, "y")}) %*% X %*% T
@@ -96,7 +133,7 @@ observed = t({_weighted(job, "y")}) %*% X %*% T
 beta = matrix(0, rows = ncol(T), cols = 1); velocity = beta; losses = matrix(0, rows = {job.iterations}, cols = 1)
 for (i in 1:{job.iterations}) {{
   point = beta + {job.momentum * job.nesterov} * velocity
-  v = T %*% {"point" if gathering else "cbind(point, point)"}
+  v = T %*% {"cbind(point, point)" if scores == "doubled" else "point"}
   {BARRIER}
   z = X %*% v
   {loss if job.monitored else ""}

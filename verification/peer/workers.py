@@ -16,6 +16,7 @@ from ..harness import systemds
 from ..harness.cluster import eventually
 from ..harness.command import ROOT
 from ..harness.data import LoanData
+from .setting import Setting
 
 LENDERS = 14
 MAIN = "org.apache.sysds.api.DMLScript"
@@ -35,13 +36,8 @@ HOLDINGS = {
     "codes": lambda data, rows: data["loans"][rows, DENSE_COLUMNS:],
 }
 
-CONFIGURATION = """<root>
-  <sysds.federated.initialization.timeout>600</sysds.federated.initialization.timeout>
-  <sysds.federated.timeout>86400</sysds.federated.timeout>
-  <sysds.federated.par_conn>64</sysds.federated.par_conn>
-  <sysds.localtmpdir>{folder}/tmp</sysds.localtmpdir>
-  <sysds.scratch>{folder}/scratch</sysds.scratch>
-</root>"""
+RTT_MS, MBIT = 80, 1000
+SPARE_HEAP = 128 << 20  # bytes, whatever a worker holds
 
 
 @dataclass(frozen=True)
@@ -53,7 +49,6 @@ class Workers:
     @staticmethod
     def prepare(data: LoanData, folder: Path, datasets: list[str]) -> "Workers":
         bounds = np.searchsorted(data["lender"][:, 0], np.arange(1, LENDERS + 2)).tolist()
-        (folder / "config.xml").write_text(CONFIGURATION.format(folder=folder))
 
         def convert(lender):
             arguments = []
@@ -66,7 +61,7 @@ class Workers:
             for raw in arguments[::3]:
                 raw.unlink()
 
-        with ThreadPoolExecutor(4) as converters:
+        with ThreadPoolExecutor(3) as converters:
             list(converters.map(convert, range(LENDERS)))
         return Workers(folder, bounds, {name: HOLDINGS[name](data, slice(0, 1)).shape[1] for name in datasets})
 
@@ -77,15 +72,19 @@ class Workers:
         ranges = (f"list({first}, 0), list({end}, {width})" for first, end in zip(self.bounds, self.bounds[1:]))
         return f"federated(addresses = list({', '.join(addresses)}), ranges = list({', '.join(ranges)}))"
 
-    def job_command(self, script: Path, args: dict) -> list:
+    def job_command(self, script: Path, args: dict, setting: Setting, logistic: bool) -> list:
         """Its optimizer transposes X in every iteration unless the heap could hold X, though it never does hold it."""
         heap = max(2 << 30, 4 * 8 * self.bounds[-1] * max(self.widths.values()))
-        named = [f"{name}={value}" for name, value in args.items()]
-        return [*_java(heap), "-Xms128m", "-Xmn96m", "-XX:+UseSerialGC", *self._main(), "-f", script, "-nvargs", *named]
+        java = [*_java(heap), "-Xms256m", "-Xmn160m", "-XX:+UseSerialGC"]
+        if setting.archive:
+            classes = script.parents[1] / "classes.jsa"
+            java.append(f"-XX:{'SharedArchiveFile' if classes.exists() else 'ArchiveClassesAtExit'}={classes}")
+        main = _main(script.parent, setting.job_properties(logistic), setting)
+        return [*java, *main, "-f", script, "-nvargs", *(f"{name}={value}" for name, value in args.items())]
 
     @contextmanager
-    def running(self, rtt_ms: float, mbit: float, memory_share: float, options: list[str]):
-        """The workers divide this share of the machine's memory by their rows."""
+    def running(self, setting: Setting, folder: Path):
+        """Their logs go to the folder."""
         routes = [
             {
                 "from": "coordinator",
@@ -96,31 +95,53 @@ class Workers:
             }
             for n in range(LENDERS)
         ]
-        network = {"rtt_ms": rtt_ms, "mbit": mbit, "control_port": CONTROL_PORT, "secret": "none", "routes": routes}
-        (self.folder / "network.json").write_text(json.dumps(network))
+        network = {"rtt_ms": RTT_MS, "mbit": MBIT, "control_port": CONTROL_PORT, "secret": "none", "routes": routes}
+        (folder / "network.json").write_text(json.dumps(network))
+        main = _main(folder, setting.worker_properties(), setting)
         with ExitStack() as processes:
-            processes.enter_context(self._process("shaper", [*shaper_command(), self.folder / "network.json"]))
+            processes.enter_context(_process(folder, "shaper", [*shaper_command(), folder / "network.json"]))
             for n, rows in enumerate(np.diff(self.bounds)):
-                heap = max(1 << 30, int(memory_share * MEMORY * rows / self.bounds[-1]))
-                command = [*_java(heap), "-XX:+UseParallelGC", *self._main(), "-w", str(WORKER_PORT + n), *options]
-                processes.enter_context(self._process(f"worker-{n}", command))
+                java = _worker_java(SPARE_HEAP + int(setting.memory * MEMORY * rows / self.bounds[-1]), setting)
+                processes.enter_context(_process(folder, f"worker-{n}", [*java, *main, "-w", str(WORKER_PORT + n)]))
             for port in [LINK_PORT + LENDERS - 1, *range(WORKER_PORT, WORKER_PORT + LENDERS)]:
                 eventually(lambda: _listens(port), 120, f"port {port}")
             yield
 
-    def _main(self) -> list:
-        return [MAIN, "-exec", "singlenode", "-config", self.folder / "config.xml"]
 
-    @contextmanager
-    def _process(self, name: str, command: list):
-        with open(self.folder / f"{name}.log", "w") as log:
-            with subprocess.Popen(
-                command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, cwd=self.folder
-            ) as process:
-                try:
-                    yield
-                finally:
-                    process.kill()
+def _main(folder: Path, properties: dict, setting: Setting) -> list:
+    properties = properties | {"localtmpdir": folder / "tmp", "scratch": folder / "scratch"}
+    elements = (f"<sysds.{name}>{value}</sysds.{name}>" for name, value in properties.items())
+    (folder / "config.xml").write_text(f"<root>{''.join(elements)}</root>")
+    return [MAIN, "-exec", "singlenode", "-config", folder / "config.xml", *setting.arguments()]
+
+
+def _worker_java(heap: int, setting: Setting) -> list:
+    """SystemDS holds its data by soft references, and reads it again if they are cleared."""
+    flags = [f"-XX:+Use{setting.collector}GC", "-XX:+AlwaysPreTouch", "-XX:SoftRefLRUPolicyMSPerMB=1000000", "-Xlog:gc"]
+    return [
+        *_java(heap),
+        f"-Xms{heap >> 20}m",
+        f"-Xmn{heap // 6 >> 20}m",
+        *flags,
+        *["-XX:+UseTransparentHugePages"] * setting.huge_pages,
+    ]
+
+
+@contextmanager
+def _process(folder: Path, name: str, command: list):
+    with open(folder / f"{name}.log", "w") as log:
+        streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+        with subprocess.Popen(command, **streams, cwd=folder, env=os.environ | _widest_blas_kernels()) as process:
+            try:
+                yield
+            finally:
+                process.kill()
+
+
+def _widest_blas_kernels() -> dict:
+    """The system's OpenBLAS may be older than the processor, and then falls back to slow ones."""
+    flags = Path("/proc/cpuinfo").read_text().split()
+    return {"OPENBLAS_CORETYPE": "SkylakeX"} if "avx512f" in flags else {}
 
 
 def shaper_command() -> list[str]:

@@ -1,0 +1,95 @@
+"""One burst on fresh workers: a SystemDS process for each job, so many at a time."""
+
+import os
+import re
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from ..benchmark.jobs import Job, Logistic
+from ..benchmark.scripts import submission
+from ..benchmark.usage import machine_seconds
+from ..harness import systemds
+from ..harness.error import TOLERANCE, worst_error
+from .setting import Setting
+from .tuned import tuned_script
+from .workers import Workers
+
+LOADING_SECONDS = 900
+
+
+@dataclass(frozen=True)
+class Run:
+    kind: str
+    ended: float  # seconds after the burst's start
+    verdict: str  # right, wrong, failed or unfinished
+
+
+@dataclass(frozen=True)
+class Burst:
+    runs: list[Run]
+    busy: float  # the share of the machine's processor time that was used
+
+    @property
+    def jobs_per_hour(self) -> float:
+        """A burst that does not finish has no rate: what is left of it is its longest jobs."""
+        verdicts = [run.verdict for run in self.runs]
+        return 0 if "unfinished" in verdicts else verdicts.count("right") / max(run.ended for run in self.runs) * 3600
+
+
+def datasets_of(setting: Setting) -> list[str]:
+    return ["margins", "defaults", *(["loans"] if setting.scripts == "unchanged" else ["design", "codes"])]
+
+
+def run_burst(workers: Workers, setting: Setting, answers: dict[Job, dict], folder: Path, timeout: float) -> Burst:
+    """The clock starts once the workers have read their data."""
+
+    def execute(name: str, script: str, args: dict, logistic: bool, seconds: float) -> bool:
+        file = folder / name / "script.dml"
+        file.parent.mkdir()
+        file.write_text(_federated(script, args, workers))
+        return _ends_within(seconds, workers.job_command(file, args or {"unused": 0}, setting, logistic), file.parent)
+
+    def run(number: int, job: Job) -> Run:
+        name = f"{job.kind}-{number}"
+        script, args = submission(job) if setting.scripts == "unchanged" else (tuned_script(job, setting), {})
+        in_time = execute(name, script, args, isinstance(job, Logistic), started + timeout - time.monotonic())
+        ended = time.monotonic() - started
+        return Run(job.kind, ended, _verdict(folder / name, answers[job]) if in_time else "unfinished")
+
+    folder.mkdir()
+    with workers.running(setting, folder):
+        loading = "\n".join(f'{name} = read("{name}")\nprint(sum({name}))' for name in datasets_of(setting))
+        execute("loading", loading, {}, False, LOADING_SECONDS)
+        started, used = time.monotonic(), machine_seconds()
+        with ThreadPoolExecutor(setting.logistic_at_once) as long, ThreadPoolExecutor(setting.others_at_once) as short:
+            lanes = [long if isinstance(job, Logistic) else short for job in answers]
+            queued = [lane.submit(run, number, job) for number, (lane, job) in enumerate(zip(lanes, answers))]
+        busy = (machine_seconds() - used) / (time.monotonic() - started) / len(os.sched_getaffinity(0))
+    return Burst([each.result() for each in queued], busy)
+
+
+def _federated(script: str, args: dict, workers: Workers) -> str:
+    def federated(read: re.Match) -> str:
+        return workers.federated(args[read[1]] if read[1] else read[2])
+
+    return re.sub(r'read\((?:\$(\w+)|"(\w+)")\)', federated, script)
+
+
+def _ends_within(seconds: float, command: list, folder: Path) -> bool:
+    with open(folder / "log", "w") as log:
+        try:
+            subprocess.run(command, stdout=log, stderr=log, cwd=folder, timeout=max(seconds, 0))
+        except subprocess.TimeoutExpired:
+            return False
+    return True
+
+
+def _verdict(folder: Path, answer: dict) -> str:
+    """It exits 0 even when the script fails."""
+    outputs = {file.stem: systemds.read_output(file) for file in folder.glob("*.mtd")}
+    if outputs.keys() != answer.keys():
+        return "failed"
+    return "right" if worst_error(outputs, answer) <= TOLERANCE else "wrong"
