@@ -51,7 +51,7 @@ def summary(burst: Burst) -> str:
         ", ".join(f"{count} {verdict}" for verdict, count in verdicts.items()),
         "last " + ", ".join(f"{kind} {seconds:.1f} s" for kind, seconds in ends.items()),
         f"cores {burst.busy:.0%} busy",
-        f"{burst.jobs_per_hour:.0f} an hour",
+        f"{burst.jobs_per_hour:.0f} jobs an hour" if burst.jobs_per_hour else "no rate",
     ]
     return "; ".join(parts)
 

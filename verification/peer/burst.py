@@ -4,7 +4,9 @@ import os
 import re
 import subprocess
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,6 +20,7 @@ from .tuned import tuned_script
 from .workers import Workers
 
 LOADING_SECONDS = 900
+POLL_SECONDS = 1
 
 
 @dataclass(frozen=True)
@@ -33,10 +36,11 @@ class Burst:
     busy: float  # the share of the machine's processor time that was used
 
     @property
-    def jobs_per_hour(self) -> float:
-        """A burst that does not finish has no rate: what is left of it is its longest jobs."""
-        verdicts = [run.verdict for run in self.runs]
-        return 0 if "unfinished" in verdicts else verdicts.count("right") / max(run.ended for run in self.runs) * 3600
+    def jobs_per_hour(self) -> float | None:
+        """None unless every answer is right: the jobs that fail are the long ones, and would flatter the rest."""
+        if any(run.verdict != "right" for run in self.runs):
+            return None
+        return len(self.runs) / max(run.ended for run in self.runs) * 3600
 
 
 def datasets_of(setting: Setting) -> list[str]:
@@ -46,23 +50,24 @@ def datasets_of(setting: Setting) -> list[str]:
 def run_burst(workers: Workers, setting: Setting, answers: dict[Job, dict], folder: Path, timeout: float) -> Burst:
     """The clock starts once the workers have read their data."""
 
-    def execute(name: str, script: str, args: dict, logistic: bool, seconds: float) -> bool:
+    def execute(name: str, script: str, args: dict, deadline: float) -> bool:
         file = folder / name / "script.dml"
         file.parent.mkdir()
         file.write_text(_federated(script, args, workers))
-        return _ends_within(seconds, workers.job_command(file, args or {"unused": 0}, setting, logistic), file.parent)
+        command = workers.job_command(file, args or {"unused": 0}, setting)
+        return _ends(command, file.parent, lambda: alive() and time.monotonic() < deadline)
 
     def run(number: int, job: Job) -> Run:
         name = f"{job.kind}-{number}"
         script, args = submission(job) if setting.scripts == "unchanged" else (tuned_script(job, setting), {})
-        in_time = execute(name, script, args, isinstance(job, Logistic), started + timeout - time.monotonic())
+        in_time = execute(name, script, args, started + timeout)
         ended = time.monotonic() - started
         return Run(job.kind, ended, _verdict(folder / name, answers[job]) if in_time else "unfinished")
 
     folder.mkdir()
-    with workers.running(setting, folder):
+    with workers.running(setting, folder) as alive:
         loading = "\n".join(f'{name} = read("{name}")\nprint(sum({name}))' for name in datasets_of(setting))
-        execute("loading", loading, {}, False, LOADING_SECONDS)
+        execute("loading", loading, {}, time.monotonic() + LOADING_SECONDS)
         started, used = time.monotonic(), machine_seconds()
         with ThreadPoolExecutor(setting.logistic_at_once) as long, ThreadPoolExecutor(setting.others_at_once) as short:
             lanes = [long if isinstance(job, Logistic) else short for job in answers]
@@ -78,13 +83,15 @@ def _federated(script: str, args: dict, workers: Workers) -> str:
     return re.sub(r'read\((?:\$(\w+)|"(\w+)")\)', federated, script)
 
 
-def _ends_within(seconds: float, command: list, folder: Path) -> bool:
-    with open(folder / "log", "w") as log:
-        try:
-            subprocess.run(command, stdout=log, stderr=log, cwd=folder, timeout=max(seconds, 0))
-        except subprocess.TimeoutExpired:
-            return False
-    return True
+def _ends(command: list, folder: Path, hopeful: Callable[[], bool]) -> bool:
+    """A job whose worker has died hangs, so it is stopped once there is no hope."""
+    with open(folder / "log", "w") as log, subprocess.Popen(command, stdout=log, stderr=log, cwd=folder) as job:
+        while hopeful():
+            with suppress(subprocess.TimeoutExpired):
+                job.wait(POLL_SECONDS)
+                return True
+        job.kill()
+        return False
 
 
 def _verdict(folder: Path, answer: dict) -> str:

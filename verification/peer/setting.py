@@ -1,4 +1,4 @@
-"""Everything about SystemDS that was searched. The defaults are the best that journal/0173 found."""
+"""How SystemDS is run. The defaults are the best that the search of journal/0173 found."""
 
 from dataclasses import dataclass, fields
 
@@ -7,7 +7,7 @@ from dataclasses import dataclass, fields
 class Setting:
     # The scripts
     scripts: str = "tuned"  # by hand, or `unchanged`: just as Larkspur gets them
-    scores: str = "gathered"  # a logistic job's X times v: `gathered` at the coordinator, `doubled`, or `planned`
+    scores: str = "gathered"  # a logistic job's X times v: `gathered` at the coordinator, or `doubled` to stay put
     copied_below: float = 0.6  # a logistic job copies its cohort out of X if that is less than this share of the rows
     ridge: str = "gram"  # CG on X'X at the coordinator, or `passes` over X
     gram: str = "whole"  # X'X in one instruction, or in `strips` of columns: twice the arithmetic, but no copy of X
@@ -17,8 +17,6 @@ class Setting:
     others_at_once: int = 2
 
     # SystemDS's own options
-    planner: str = "runtime"  # of logistic jobs; also compile_fed_heuristic or compile_fed_all
-    codegen: bool = False  # of logistic jobs
     threads: int = 2  # for each instruction at a worker; 0 is one for each processor
     connections: int = 64  # requests that a worker serves at once
     blas: str = "openblas"  # or none
@@ -29,7 +27,7 @@ class Setting:
     buffer_pool: int = 70  # per cent of a heap
 
     # The JVMs
-    archive: bool = False  # jobs start from an archive of the classes that an earlier one loaded
+    archive: bool = True  # jobs start from an archive of the classes that an earlier one loaded
     memory: float = 0.55  # the share of the machine's that the workers' heaps divide, by their rows
     collector: str = "G1"  # or Parallel
     huge_pages: bool = True
@@ -48,7 +46,7 @@ class Setting:
         return ",".join(f"{name}={getattr(self, name)}" for name in changed) or "best"
 
     def worker_properties(self) -> dict:
-        return self._shared_properties() | {
+        return self.job_properties() | {
             "federated.par_inst": self.threads,
             "federated.par_conn": self.connections,
             "federated.readcache": self.read_cache,
@@ -57,16 +55,11 @@ class Setting:
             "caching.bufferpoollimit": self.buffer_pool,
         }
 
-    def job_properties(self, logistic: bool) -> dict:
-        """For CG and PCA the compiling planners gather all of X (journal/0001), so those never get one."""
-        own = {"federated.planner": self.planner, "codegen.enabled": self.codegen, "codegen.compiler": "janino"}
-        return self._shared_properties() | (own if logistic else {})
-
     def arguments(self) -> list[str]:
         """A worker reuses a result only if the job sends the lineage of its inputs, so both get these."""
         return [] if self.lineage == "none" else ["-lineage", self.lineage]
 
-    def _shared_properties(self) -> dict:
+    def job_properties(self) -> dict:
         return {
             "federated.initialization.timeout": 600,
             "federated.timeout": 86400,

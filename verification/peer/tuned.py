@@ -27,16 +27,7 @@ def tuned_script(job: Job, setting: Setting) -> str:
         case Pca():
             return _design(job, _gram(job, setting)) + _pca(job)
         case Logistic():
-            script = _design(job, []) + _logistic(job, setting)
-            return _for_planner(job, script) if setting.scores == "planned" and setting.planner != "runtime" else script
-
-
-def _for_planner(job, script):
-    script = re.sub(r"codes\[, (\d+)\]", r"(codes %*% table(seq(1, 1) * \1, seq(1, 1), 40, 1))", script)
-    script = re.sub(r"squares\[1, .*\n.*\n", "", script).replace(
-        "matrix(0, rows = 1, cols = ncol(X))", "t(inside) %*% (X ^ 2)"
-    )
-    return script.replace("exp(-z)", "0.36787944117144233 ^ z")
+            return _design(job, []) + _logistic(job, setting)
 
 
 def _weighted(job: Job, rows: str) -> str:
@@ -112,28 +103,33 @@ write(variances, "variances"); write(components, "components")
 """
 
 
-def _logistic(job: Logistic, setting: Setting) -> str:
-    """X times a vector comes back to the coordinator, which is a leak. It stays if doubled, or if a planner says so."""
-    loss = f"losses[i, 1] = (sum({_weighted(job, 'log(1 + exp(z))')}) / ncol(v) - sum(observed %*% point)) / n"
-    scores, local_filter = setting.scores, ""
-    if scores == "gathered" and job.design.cohort.conditions:
-        column = job.design.cohort.conditions[0][0]
-        pick = f"pick = matrix(0, rows = ncol(codes), cols = 1); pick[{column - DENSE_COLUMNS}, 1] = 1"
-        test = job.design.cohort.dml().replace(f"loans[, {column}]", "code")
-        local_filter = "\n".join([BARRIER, pick, BARRIER, "code = codes %*% pick", f"inside = {test}"])
-        local_filter += f"""
+def _gathered_cohort(job: Logistic, setting: Setting) -> str:
+    """The weights come to the coordinator too, where the scores will be."""
+    column = job.design.cohort.conditions[0][0]
+    return f"""
+{BARRIER}
+pick = matrix(0, rows = ncol(codes), cols = 1); pick[{column - DENSE_COLUMNS}, 1] = 1
+{BARRIER}
+code = codes %*% pick
+inside = {job.design.cohort.dml().replace(f"loans[, {column}]", "code")}
 if (n < {setting.copied_below} * nrow(X)) {{
   X = removeEmpty(target = X, margin = "rows", select = inside)
   inside = matrix(1, rows = nrow(X), cols = 1)
 }}"""
+
+
+def _logistic(job: Logistic, setting: Setting) -> str:
+    """X times a vector comes back to the coordinator, which is a leak. X times two columns stays at the workers."""
+    gathered = setting.scores == "gathered"
+    loss = f"losses[i, 1] = (sum({_weighted(job, 'log(1 + exp(z))')}) / ncol(v) - sum(observed %*% point)) / n"
     return f"""
 y = read("defaults")
 observed = t({_weighted(job, "y")}) %*% X %*% T
-{local_filter}
+{_gathered_cohort(job, setting) if gathered and job.design.cohort.conditions else ""}
 beta = matrix(0, rows = ncol(T), cols = 1); velocity = beta; losses = matrix(0, rows = {job.iterations}, cols = 1)
 for (i in 1:{job.iterations}) {{
   point = beta + {job.momentum * job.nesterov} * velocity
-  v = T %*% {"cbind(point, point)" if scores == "doubled" else "point"}
+  v = T %*% {"point" if gathered else "cbind(point, point)"}
   {BARRIER}
   z = X %*% v
   {loss if job.monitored else ""}

@@ -72,19 +72,19 @@ class Workers:
         ranges = (f"list({first}, 0), list({end}, {width})" for first, end in zip(self.bounds, self.bounds[1:]))
         return f"federated(addresses = list({', '.join(addresses)}), ranges = list({', '.join(ranges)}))"
 
-    def job_command(self, script: Path, args: dict, setting: Setting, logistic: bool) -> list:
+    def job_command(self, script: Path, args: dict, setting: Setting) -> list:
         """Its optimizer transposes X in every iteration unless the heap could hold X, though it never does hold it."""
         heap = max(2 << 30, 4 * 8 * self.bounds[-1] * max(self.widths.values()))
         java = [*_java(heap), "-Xms256m", "-Xmn160m", "-XX:+UseSerialGC"]
         if setting.archive:
             classes = script.parents[1] / "classes.jsa"
             java.append(f"-XX:{'SharedArchiveFile' if classes.exists() else 'ArchiveClassesAtExit'}={classes}")
-        main = _main(script.parent, setting.job_properties(logistic), setting)
+        main = _main(script.parent, setting.job_properties(), setting)
         return [*java, *main, "-f", script, "-nvargs", *(f"{name}={value}" for name, value in args.items())]
 
     @contextmanager
     def running(self, setting: Setting, folder: Path):
-        """Their logs go to the folder."""
+        """Yields a test of whether they all still live. Their logs go to the folder."""
         routes = [
             {
                 "from": "coordinator",
@@ -97,15 +97,17 @@ class Workers:
         ]
         network = {"rtt_ms": RTT_MS, "mbit": MBIT, "control_port": CONTROL_PORT, "secret": "none", "routes": routes}
         (folder / "network.json").write_text(json.dumps(network))
+        shaper = [*shaper_command(), folder / "network.json"]
         main = _main(folder, setting.worker_properties(), setting)
         with ExitStack() as processes:
-            processes.enter_context(_process(folder, "shaper", [*shaper_command(), folder / "network.json"]))
+            started = [processes.enter_context(_process(folder, "shaper", shaper))]
             for n, rows in enumerate(np.diff(self.bounds)):
                 java = _worker_java(SPARE_HEAP + int(setting.memory * MEMORY * rows / self.bounds[-1]), setting)
-                processes.enter_context(_process(folder, f"worker-{n}", [*java, *main, "-w", str(WORKER_PORT + n)]))
+                worker = _process(folder, f"worker-{n}", [*java, *main, "-w", str(WORKER_PORT + n)])
+                started.append(processes.enter_context(worker))
             for port in [LINK_PORT + LENDERS - 1, *range(WORKER_PORT, WORKER_PORT + LENDERS)]:
                 eventually(lambda: _listens(port), 120, f"port {port}")
-            yield
+            yield lambda: all(process.poll() is None for process in started)
 
 
 def _main(folder: Path, properties: dict, setting: Setting) -> list:
@@ -116,14 +118,16 @@ def _main(folder: Path, properties: dict, setting: Setting) -> list:
 
 
 def _worker_java(heap: int, setting: Setting) -> list:
-    """SystemDS holds its data by soft references, and reads it again if they are cleared."""
-    flags = [f"-XX:+Use{setting.collector}GC", "-XX:+AlwaysPreTouch", "-XX:SoftRefLRUPolicyMSPerMB=1000000", "-Xlog:gc"]
     return [
         *_java(heap),
         f"-Xms{heap >> 20}m",
         f"-Xmn{heap // 6 >> 20}m",
-        *flags,
-        *["-XX:+UseTransparentHugePages"] * setting.huge_pages,
+        "-XX:+AlwaysPreTouch",
+        f"-XX:+Use{setting.collector}GC",
+        f"-XX:{'+' if setting.huge_pages else '-'}UseTransparentHugePages",
+        "-XX:SoftRefLRUPolicyMSPerMB=1000000",  # it holds its data softly, and would read it again
+        "-XX:+ExitOnOutOfMemoryError",  # or it would live on, and its jobs would wait for ever
+        "-Xlog:gc",
     ]
 
 
@@ -133,7 +137,7 @@ def _process(folder: Path, name: str, command: list):
         streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
         with subprocess.Popen(command, **streams, cwd=folder, env=os.environ | _widest_blas_kernels()) as process:
             try:
-                yield
+                yield process
             finally:
                 process.kill()
 
