@@ -3,9 +3,11 @@ package org.larkspur.coordinator.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -49,6 +51,29 @@ class JobMemoryTest {
 
         assertThat(jobs).allMatch(job -> job.state() == Future.State.SUCCESS);
         assertThat(most.get()).isBetween((long) CELLS, 2L * CELLS);
+    }
+
+    @Test
+    void theOverdraftGoesRoundInTheOrderOfAsking() throws Exception {
+        JobMemory.Account overdrawn = memory.open();
+        overdrawn.hold(this, CELLS);
+        List<Integer> served = new CopyOnWriteArrayList<>();
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            for (int job = 0; job < 8; job++) {
+                int number = job;
+                JobMemory.Account account = memory.open();
+                threads.submit(() -> {
+                    try (account) {
+                        account.hold(this, CELLS);
+                        return served.add(number);
+                    }
+                });
+                await().pollDelay(Duration.ZERO).atMost(Coordinators.PATIENCE).until(account::isWaiting);
+            }
+            overdrawn.close();
+        }
+
+        assertThat(served).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
     }
 
     @Test
