@@ -79,10 +79,15 @@ class Saboteur:
             os.kill(pid, signal.SIGSTOP)
             time.sleep(0.1)
 
+    def let_run(self, pause: Fault, seconds: float) -> None:
+        os.kill(self._pid(pause.node), signal.SIGCONT)
+        time.sleep(seconds)
+        os.kill(self._pid(pause.node), signal.SIGSTOP)
+
     def lift(self, fault: Fault, disk="kept") -> None:
         """A node that was killed comes back on its own disk, or on an empty, old or corrupt one."""
         pid = self._pid(fault.node)
-        if fault.kind == "cut" and fault.node in self._cluster.sites:
+        if fault.kind == "cut" and fault.node in self._cluster.sites and not self._is_paused(fault.node):
             gauges = eventually(lambda: self._watch.gauges(fault.node), 60, f"the metrics of {fault.node}")
             fault.intermediates_when_lifted = gauges[INTERMEDIATES]
         fault.disk, fault.lifted = disk, time.time()
@@ -133,6 +138,9 @@ class Saboteur:
     def _pid(self, node: str) -> int:
         description = self._cluster.description
         return (description["nodes"] | description["masters"])[node]["pid"]
+
+    def _is_paused(self, node: str) -> bool:
+        return any((each.kind, each.node, each.lifted) == ("pause", node, math.inf) for each in self._record.faults)
 
     def _has_its_workers(self) -> bool:
         workers = self._record.workers

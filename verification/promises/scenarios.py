@@ -8,7 +8,7 @@ from typing import Callable
 
 from .book import Book
 from .draws import draw_rounds
-from .record import Fault, Order
+from .record import Fault
 from .stage import ITERATIONS, Inconclusive, Stage
 from .watch import INTERMEDIATES
 from .work import Chain, Joined, Reweighted, Weighted, Wide
@@ -19,7 +19,7 @@ OUTAGE_SECONDS = 150
 LEADER_CHANGE_SECONDS = 60
 MINORITY_SECONDS = 20
 ROT_SECONDS = 10
-COLD_ANSWER_SECONDS = 5  # for a site that has just started to answer all the open steps
+ANSWER_SECONDS = 3  # for a site to answer all the open steps
 WITNESS_SECONDS = 3  # for its peers to hear that a coordinator has moved on since its backup
 
 
@@ -80,16 +80,22 @@ def rot_then_death(stage: Stage) -> None:
 
 
 def late_replies(stage: Stage) -> None:
-    """A lender is paused while two others restart, so it wakes to answer tries that have been given up. Five times."""
+    """A lender is paused while others restart, so it wakes to answer tries that have been given up. Four times."""
+    saboteur, (slow, *others) = stage.saboteur, stage.book.size.lenders[:3]
     stage.await_round_trips(stage.burst(), 10)
-    stage.saboteur.publish(stage.book.publishers[0])
+    saboteur.publish(stage.book.publishers[0])
     for _ in range(3):
-        _sleep_through_restarts(stage, stage.carriers(10, 40), 0)
-    # A carrier's next step replays its last, so there a late reply would be the right one. Not so for these. And they
-    # travel in no convoy, so their next step is open by the time that the second late reply comes.
-    for turn in range(2):
-        works = [Reweighted(40, round(0.3 + turn / 10 + n / 100, 2)) for n in range(10)]
-        _sleep_through_restarts(stage, [stage.analysts.place(work) for work in works], COLD_ANSWER_SECONDS)
+        stage.await_round_trips(stage.carriers(10, 40), 5)
+        deaths = [saboteur.strike("kill", site) for site in others]
+        # Time to answer the open step, so that the later tries need no pass and are answered one by one.
+        time.sleep(1)
+        pause = saboteur.strike("pause", slow)
+        for death in deaths:
+            saboteur.lift(death)
+            saboteur.await_site(death.node)
+        saboteur.stutter(pause)
+        _hold(stage, pause, 0)
+    _answer_one_try_late(stage, slow, others[0])
 
 
 def leader_lost(stage: Stage) -> None:
@@ -248,18 +254,18 @@ def _outage(stage: Stage, site: str) -> None:
     stage.await_fresh_results()
 
 
-def _sleep_through_restarts(stage: Stage, orders: list[Order], seconds_after: float) -> None:
-    saboteur, (slow, *others) = stage.saboteur, stage.book.size.lenders[:3]
+def _answer_one_try_late(stage: Stage, slow: str, other: str) -> None:
+    """Leaves nothing to chance. The reply to try 1 comes while try 2 is open, and that to try 2 only long afterwards."""
+    saboteur = stage.saboteur
+    orders = [stage.analysts.place(Reweighted(40, round(0.3 + n / 100, 2))) for n in range(10)]
     stage.await_round_trips(orders, 5)
-    deaths = [saboteur.strike("kill", site) for site in others]
-    # Time to answer the open step, so that the later tries need no pass and are answered one by one.
-    time.sleep(1)
-    pause = saboteur.strike("pause", slow)
-    for death in deaths:
-        saboteur.lift(death)
-        saboteur.await_site(death.node)
-    time.sleep(seconds_after)
-    saboteur.stutter(pause)
+    pause, death = saboteur.strike("pause", slow), saboteur.strike("kill", other)
+    cut = saboteur.strike("cut", slow)
+    saboteur.let_run(pause, ANSWER_SECONDS)
+    saboteur.lift(death)
+    saboteur.await_site(other)
+    saboteur.lift(cut)
+    time.sleep(2 * ANSWER_SECONDS)
     _hold(stage, pause, 0)
 
 

@@ -242,7 +242,7 @@ class Weighted:
 
 @dataclass(frozen=True)
 class Reweighted:
-    """X'WX under a new weight in each iteration. It keeps nothing at the sites, so no step of it repeats the last."""
+    """X'WX under a new weight in each iteration. It joins no convoy and keeps nothing, so no step waits or repeats."""
 
     iterations: int
     rate: float
