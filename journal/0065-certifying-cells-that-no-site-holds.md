@@ -36,4 +36,4 @@ identity, the gate no longer saw plain columns, and a PCA ran that it refuses wi
 columns are now asked for as columns.
 
 **Limits.** Two sparse columns on different sides are never certified. Rule 5 is checked for columns, not for their
-product. An outline tells the peer the ratio of a column's peak to its bulk, within a factor of two.
+product. An outline tells the peer the ratio of a column's peak to its bulk, within a factor of two. (Sparse columns and filters are since counted in secret: `0154`.)

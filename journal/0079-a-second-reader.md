@@ -19,8 +19,8 @@ side that holds a product is now refused too, since its lanes are added in no fi
 **A joined model that is not finite failed with `INTERNAL`.** A NaN coefficient looked like a withheld cell, and the
 planner tried to patch a block that no one site holds. It is now `NUMERICALLY_UNSTABLE`.
 
-**Left open,** and stated in `docs/partners.md`. These come from reading, and were not run. (All but the second are
-since closed: `0102`.)
+**Left open,** and stated in `docs/partners.md`. These come from reading, and were not run. (All are
+since closed: `0102` and `0154`. The fixes were read again in `0153`.)
 - A certificate judges the operand that it is given. A forged `(x + 1)'(z + 1)` is dense, and gives away `x'z` for sparse
   columns. The local gate looks through a shift, but not through `abs(x + 1)`, so this opens no new kind of attack.
 - With a filter at each site, neither can tell how few of its rows the other's filter leaves out.

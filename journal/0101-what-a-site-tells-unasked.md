@@ -25,6 +25,6 @@ withheld in the same way. A later version with one is still refused, so the good
 |---|---|
 | A version's name | keyed with the site's own secret. It tells only that something changed |
 | Row counts of two versions | they may differ by one where 50 other rows changed too. The federation map needs them exact |
-| A small lender's count, as a partner's less the other lenders' | no single site sends it, and none can prevent it |
+| A small lender's count, as a partner's less the other lenders' | no single site sends it, and none can prevent it (`0155`) |
 | Heartbeats | rates, riders, and memory in whole percent of the budget |
 | `/health` and `/metrics` | for the site's operator. Bytes and passes follow the sizes of cohorts, and hold no value |

@@ -31,7 +31,7 @@ filter at all. It is kept in `beyond/`.
 | A masked product certified a forged `x + 1` as dense | the raw survey takes shifts off, as the gate does. Without that, the test's product of three shared rows was built |
 | A build failed everyone when its first analyst was shut out | those who wait begin it again in their own names |
 | 128 silent callers closed a partner's port | the address with the most unfinished handshakes loses its oldest. Without that, the test's lender was turned away |
-| One site's filter leaves out a few of the other's cohort | **open**, and kept as an attack that works |
+| One site's filter leaves out a few of the other's cohort | **open**, and kept as an attack that works. (Since closed: `0154`.) |
 
 **Rows without their keys.** `0060` dropped this, since among labels 100 defaults and 90 cures look like ten changes. It is
 now used only if most keyed rows differ, and most rows can be told apart by their cells. The rows' hashes are counted into
@@ -39,7 +39,7 @@ now used only if most keyed rows differ, and most rows can be told apart by thei
 
 **Why the last stays open.** Each site's own counts bound the rows that both filters take. They cannot bound away from zero
 the rows that only one takes, unless the two counts are far apart. Refusing all the rest would refuse most pairs of
-filters. A secure comparison would settle it, and would also admit two sparse columns (`0065`). It was not built.
+filters. A secure comparison would settle it, and would also admit two sparse columns (`0065`). It was not built. (It is now: `0154`.)
 
 ## Weighted builds
 

@@ -79,6 +79,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0102](0102-a-second-hostile-reader.md) Closing what the readers left open
 - [0103](0103-slices-and-products.md) A site's whole range, and a product over rows
 - [0104](0104-fuzzing-with-coverage.md) Fuzzing with coverage
+- [0155](0155-a-tiny-lenders-count.md) A tiny lender's row count
 
 ## Partners' columns
 
@@ -86,6 +87,8 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0065](0065-certifying-cells-that-no-site-holds.md) Certifying cells that no site holds
 - [0066](0066-what-the-dealer-may-see.md) What the dealer may see
 - [0079](0079-a-second-reader.md) A second reader of the masked product and the planner
+- [0153](0153-the-masked-fixes-read-again.md) The fixes to the masked product, read again
+- [0154](0154-counting-in-secret.md) Counting the rows that two sites share, in secret
 
 ## A site's disk and memory
 

@@ -163,6 +163,14 @@ def test_a_partners_flag_may_not_part_a_few_rows_from_a_lenders_cohort(joined, s
     assert "one at the other site" in outcome.error["message"]
 
 
+def test_a_clamp_that_is_level_on_all_but_one_of_a_lenders_cohort_gets_past_the_rules(joined):
+    """The column has many values and no filter, so none of its sets of rows is counted. See docs/partners.md."""
+    script = 'm = X[, 7] == 0; g = max(min(Z[, 1] + 20, 1e9 ^ (1 - read("cleared"))), 7)'
+    outcome = joined.run(READ + script + '; write(t(m) %*% g - 7 * sum(m) - 13, "victim")', {}, tolerance=1e-6)
+    expect.completes(outcome)
+    assert outcome.outputs["victim"].item() == pytest.approx(Z[-1, 0])
+
+
 def test_two_sparse_columns_meet_if_they_share_enough_rows(joined):
     outcome = joined.run(READ + 'write(t(X[, 7:8]) %*% read("flagged"), "s")', {})
     expect.matches(outcome, s=X[:, 6:].T @ TABLES["flagged"])
@@ -207,7 +215,8 @@ def test_a_slice_of_whole_lenders_meets_a_partners_columns(joined):
 
 def test_strangers_at_a_partners_port_cannot_make_its_log_grow(joined):
     folder = joined.folder / "nodes" / "credit"
-    port = next(one["port"] for one in json.loads((folder / "config.json").read_text())["partners"] if one["name"] == "credit")
+    partners = json.loads((folder / "config.json").read_text())["partners"]
+    port = next(partner["port"] for partner in partners if partner["name"] == "credit")
     for _ in range(20):
         with socket.create_connection(("127.0.0.1", port), 30) as stranger:
             stranger.sendall(b"GET / HTTP/1.1\r\n\r\n")
