@@ -5,7 +5,8 @@ against 64 MiB.
 
 **Decision.** A value is one page for each block, holding the cohort's rows only. A page goes to memory while half the
 budget is free, then to the value's spill file, and beyond the spill limit nowhere. Reading a missing page gives the
-value up, and the coordinator sends its recipe. So a full disk, a failed write and a restart are one case.
+value up, and the coordinator sends its recipe. So a full disk, a failed write and a restart are one case. Jobs now wait for room
+rather than crowd each other out (`0143`).
 
 Nothing is evicted to make room. Every value is read once in each lap and then replaced, so recency says nothing about
 which page is needed next. The other half of the budget is for what cannot spill: the pages' indexes, and the cohorts'

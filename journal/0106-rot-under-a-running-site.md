@@ -32,7 +32,7 @@ step's reads (`Verifier`).
   rebuild it tells each that it is spoiled, and the job starts a new attempt.
 - A table over 8 GiB is likely to come off the disk in each pass, where a check afterwards would be a pass of its own and
   would see other bytes. Its blocks are checked each time that they are fetched, and again when the scan is done with
-  them. Until `eba503d` they were checked only before, which on a worker gave wrong answers (`0133`). That path has not been timed.
+  them. Until `eba503d` they were checked only before, which on a worker gave wrong answers (`0133`). `0144` tries that path on a real table.
 - A spilled page of a kept value has a checksum too. One that fails is missing, and is recomputed (`0020`).
 
 **A wrong guess.** A burst was expected to need a handful of checks. Its tables are finished one after another, and a
@@ -42,6 +42,5 @@ only a job's first three such steps ask, and none once it is bound to verify at 
 **Shown by** `RotTest`, and by the scenario `site-rot`, which flips cells under two running lenders. The break `rot`
 lets the attempts carry on.
 
-**Limits.** A site that dies after reading rot and before finding it mends the block at its next start, and spoils
-nobody. It cannot tell that from damage done while it was down, which must cost no attempt. The scrub bounds that window
-as before. A bit that flips in memory and back again is for the hardware to catch.
+**Limits.** At first a site that died after reading rot and before finding it spoiled nobody. `0144` mends that, and says what is left.
+A bit that flips in memory and back again is for the hardware to catch.

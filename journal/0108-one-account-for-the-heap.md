@@ -16,7 +16,7 @@ three runs. This was found by adding up, not by a failure.
 **At a site** (`WorkMemory`). There are 540 MiB, and the heap is the row budget plus 700. Rides and builds have floors that fit
 the largest of their kind, so one of each can always go ahead, and nobody has to be woken by another kind's release. Heavy
 work leaves 64 MiB of the common part to gradients. A cache evicts its own entries to make room, or goes without. A step
-that does not fit is told that the site is busy, and its job shows that as the reason for waiting.
+that does not fit is told that the site is busy, and its job shows that as the reason for waiting. It now keeps its place in line too (`0143`).
 
 **At the coordinator** (`JobMemory`). Jobs share three eighths of the heap. A run says what it holds whenever that may have
 grown by a quarter, and before it makes a large matrix. A round trip says how large its answers will be. A job that does

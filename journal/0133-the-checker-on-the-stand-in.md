@@ -21,7 +21,7 @@ that only the sites which will need an old disk are backed up.
 
 **What was wrong in the checker.** The first run of `long-chain` failed `carries-on` and `one-attempt`: it allowed two stages, and
 the site took four. `0109` promises a stage for each 2 MiB of recipe. The log showed two fragments in every step, the script's and its
-twin's, and only one had been counted. The allowance is now worked out from both, and has no slack.
+twin's, and only one had been counted. The allowance is now worked out from both, and has no slack. A second reader found that weaker, and it was undone (`0145`).
 
 **Eight cores are not thirty-two.** The first nine runs at size `stand-in` were given up. An iteration took 3.3 s, short jobs came faster
 than they ended, and the spill of their vectors filled most of the disks. One failed for that, and the others were stopped. `stand-in-slowly` has

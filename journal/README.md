@@ -122,6 +122,8 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0107](0107-witnesses-and-mending.md) A machine that is restored whole, and a result that rots
 - [0108](0108-one-account-for-the-heap.md) One account for the heap
 - [0109](0109-checkpoints.md) Long chains are replayed in stages
+- [0143](0143-a-turn-for-everyone.md) A turn for everyone
+- [0144](0144-rot-that-a-start-finds.md) Rot that a start finds
 
 ## Checking the promises
 
@@ -130,6 +132,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0077](0077-a-seed-that-replays.md) A seed that replays
 - [0080](0080-tests-that-were-changed.md) Tests that their authors changed
 - [0133](0133-the-checker-on-the-stand-in.md) The checker on the stand-in
+- [0145](0145-two-checks-read-again.md) Two checks, read again
 - [0134](0134-two-new-releases.md) Two new things that a site releases
 
 ## The benchmark and the local cluster
