@@ -2,16 +2,18 @@ package org.larkspur.coordinator.driver;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.language.Rounding;
@@ -43,14 +45,14 @@ final class Descent {
     private final List<List<Reply>> before = new ArrayList<>();
 
     private final List<PlannedRun> probes = new ArrayList<>();
-    private final Map<Series, Optional<Gradient>> gradients = new HashMap<>();
+    private final Map<List<Object>, Optional<Gradient>> gradients = new HashMap<>();
+    private final Set<Bound> premisesAsked = new HashSet<>();
     private final Map<RowExpr, Push> pushes = new HashMap<>();
     private final List<Question> premises = new ArrayList<>();
 
     /** For each question of this round trip that the probes have too, the gradient that it is. */
     private final List<Optional<Gradient>> asked = new ArrayList<>();
 
-    private List<Series> series = List.of();
     private boolean givenUp;
     private boolean disproved;
 
@@ -59,15 +61,17 @@ final class Descent {
         this.catalog = catalog;
     }
 
-    /** Starts a round trip with the script's own questions, and the series that each belongs to. */
-    void expect(RoundTrip trip, List<Question> own, List<Series> ofEach) {
-        series = ofEach;
+    /** Starts a round trip with the script's own questions. */
+    void expect(RoundTrip trip, List<Question> own) {
         asked.clear();
         premises.clear();
         for (int i = 0; i < own.size() && !givenUp; i++) {
-            asked.add(gradientOf(own.get(i), series.get(i)));
+            asked.add(gradientOf(own.get(i)));
         }
         premises.forEach(trip::ask);
+        if (pushes.size() + premisesAsked.size() > MOST_GRADIENTS) {
+            giveUp();
+        }
         try {
             if (probes.isEmpty() && asked.stream().anyMatch(Optional::isPresent)) {
                 catchUp();
@@ -81,10 +85,8 @@ final class Descent {
     }
 
     /** Whether a sample may stand in for this question: it is the gradient, or a single number such as the loss. */
-    boolean covers(int index) {
-        return !probes.isEmpty()
-                && index < asked.size()
-                && (asked.get(index).isPresent() || series.get(index).cells() == 1);
+    boolean covers(int index, int cells) {
+        return !probes.isEmpty() && index < asked.size() && (asked.get(index).isPresent() || cells == 1);
     }
 
     /** Whether the loop has turned out to be something else, which a twin should have followed at all sites. */
@@ -112,18 +114,19 @@ final class Descent {
         }
     }
 
-    private Optional<Gradient> gradientOf(Question question, Series its) {
-        if (!(question.fragment() instanceof Fragment.Cross) || gradients.size() > MOST_GRADIENTS) {
-            return Optional.empty();
+    private Optional<Gradient> gradientOf(Question question) {
+        if (gradients.size() > MOST_GRADIENTS) {
+            gradients.clear();
         }
-        return gradients.computeIfAbsent(its, _ -> {
-            Optional<Gradient> found = Gradient.of(question.fragment());
-            DatasetName base = question.fragment().cohort().base();
-            found.ifPresent(gradient -> gradient.premises()
-                    .forEach(bound ->
-                            premises.add(new Question(bound.count(base), question.sites(), question.origin()))));
-            return found;
-        });
+        Fragment fragment = question.fragment();
+        Optional<Gradient> found = Gradient.outlineOf(fragment)
+                .flatMap(outline -> gradients.computeIfAbsent(outline, _ -> Gradient.of(fragment)));
+        for (Bound bound : found.map(Gradient::premises).orElse(List.of())) {
+            if (premisesAsked.add(bound)) {
+                premises.add(new Question(bound.count(fragment.cohort().base()), question.sites(), question.origin()));
+            }
+        }
+        return found;
     }
 
     private boolean holds(Question premise, Reply reply) {
@@ -177,7 +180,9 @@ final class Descent {
                 .toList();
         Push push = pushes.get(gradient.view());
         return coefficients.size() == 1 + PROBES
-                && (push == null || push.isGivenWayTo(coefficients.get(0), coefficients.get(1), coefficients.get(2)));
+                && (push == null
+                        || push.isGivenWayTo(
+                                gradient.slope(), coefficients.get(0), coefficients.get(1), coefficients.get(2)));
     }
 
     private Reply pushed(Reply reply, Optional<Gradient> gradient, int probe) {
@@ -186,7 +191,7 @@ final class Descent {
         }
         Push push = pushes.computeIfAbsent(
                 gradient.get().view(), view -> new Push(view.lineage().a(), cells));
-        return new Reply.Value(push.addedTo(cells, probe, gradient.get().slope()));
+        return new Reply.Value(push.addedTo(cells, probe));
     }
 
     private void giveUp() {

@@ -36,23 +36,26 @@ final class Push {
         firstGiven = new double[cells];
     }
 
-    /** @param slope see {@link Gradient#slope} */
-    Matrix addedTo(Matrix gradient, int probe, int slope) {
+    Matrix addedTo(Matrix gradient, int probe) {
         double[] cells = gradient.values().clone();
         for (int cell = 0; cell < cells.length; cell++) {
-            cells[cell] += slope * pushes[probe][cell];
+            cells[cell] += pushes[probe][cell];
         }
         return new Matrix(gradient.rows(), gradient.cols(), cells);
     }
 
-    /** Takes the next iteration's coefficients: the script's own, and each probe's. */
-    boolean isGivenWayTo(double[] own, double[] first, double[] second) {
+    /**
+     * Takes the next iteration's coefficients: the script's own, and each probe's.
+     *
+     * @param slope that of the gradient in these coefficients, which the planner may have negated
+     */
+    boolean isGivenWayTo(int slope, double[] own, double[] first, double[] second) {
         iterations++;
         for (int cell = 0; cell < own.length; cell++) {
             largest[cell] = Math.max(largest[cell], Math.abs(own[cell]));
             double noise = ROUNDING * largest[cell] / Math.abs(pushes[0][cell]);
-            double given = (own[cell] - first[cell]) / pushes[0][cell];
-            double apart = Math.abs(given - (own[cell] - second[cell]) / pushes[1][cell]);
+            double given = slope * (own[cell] - first[cell]) / pushes[0][cell];
+            double apart = Math.abs(given - slope * (own[cell] - second[cell]) / pushes[1][cell]);
             if (firstGiven[cell] <= noise) {
                 firstGiven[cell] = given;
             }

@@ -62,7 +62,7 @@ final class SampleSites {
         if (allowed) {
             questions = own;
             series = Series.of(own);
-            descent.expect(trip, own, series);
+            descent.expect(trip, own);
         }
         if (used && descent.isDisproved()) {
             throw Caution.FULL_TWIN.needed();
@@ -71,7 +71,7 @@ final class SampleSites {
 
     /** The sample for a twin of one of those questions, if it has earned that and the twin is near enough. */
     Optional<Sample> standingIn(int index, BooleanSupplier near) {
-        Trail trail = descent.covers(index) ? trails.get(series.get(index)) : null;
+        Trail trail = mayStandIn(index) ? trails.get(series.get(index)) : null;
         if (trail == null || !trail.isTrusted() || !near.getAsBoolean()) {
             return Optional.empty();
         }
@@ -92,8 +92,7 @@ final class SampleSites {
         for (int i = 0; i < questions.size(); i++) {
             Question question = questions.get(i);
             Partials all = trip.answersTo(question);
-            Optional<Sample> sample =
-                    descent.covers(i) && all.refusal().isEmpty() ? sampleFor(question) : Optional.empty();
+            Optional<Sample> sample = mayStandIn(i) && all.refusal().isEmpty() ? sampleFor(question) : Optional.empty();
             if (sample.isPresent()) {
                 List<Matrix> parts = all.cells();
                 Trail trail = trails.computeIfAbsent(series.get(i), next -> new Trail(next.cells()));
@@ -108,6 +107,10 @@ final class SampleSites {
                 }
             }
         }
+    }
+
+    private boolean mayStandIn(int index) {
+        return index < series.size() && descent.covers(index, series.get(index).cells());
     }
 
     private static double[] plainSum(List<Matrix> parts, double scale) {

@@ -22,7 +22,7 @@ class HiddenModeTest {
     private final MemoryConsortium consortium = new MemoryConsortium().atLenders("W", mirrored());
     private final Scripts scripts = new Scripts(consortium, """
             W = read('W'); n = nrow(W); X = W[, 1:2]; y = W[, 3]; signed = W[, 4]; exposure = W[, 5]
-            B = matrix(0.25, 2, 1); B[1, 1] = 0.25 + 2 ^ -54; swap = matrix('0 1 1 0', 2, 2); v = 0 * B
+            B = matrix(0.25, 2, 1); B[1, 1] = 0.25 + 2 ^ -54; swap = matrix('0 1 1 0', 2, 2); v = 0 * B; score = X %*% B
             """);
 
     @ParameterizedTest
@@ -50,6 +50,7 @@ class HiddenModeTest {
                 "s = 2 * y - 1; B = B + 0.03 * (t(X) / n) %*% (s / (1 + exp(s * (X %*% B))))",
                 "B = B - 0.03 * t(X * exposure) %*% (exp(X %*% B / 9) - y) / n",
                 "r = sigmoid(X %*% B + as.scalar(v[1, 1])) - y; B = B - 0.03 * t(X) %*% r / n; v = v - 0.03 * mean(r)",
+                "d = 0.03 * t(X) %*% (1 / (1 + exp(-score)) - y) / n; B = B - d; score = score - X %*% d",
                 "print(sum(log(1 + exp(X %*% B)))); B = B - 0.03 * LOGISTIC"
             })
     void aDescentOnAConvexLossHasItsTwinAtTheSmallestLender(String step) throws InterruptedException {

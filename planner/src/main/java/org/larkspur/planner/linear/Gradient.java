@@ -73,6 +73,18 @@ public record Gradient(RowExpr view, int slope, List<Bound> premises) {
         return Optional.empty();
     }
 
+    /** The recipe without its coefficients, and so the same in each iteration. It is far cheaper than {@link #of}. */
+    public static Optional<List<Object>> outlineOf(Fragment fragment) {
+        return scoreOf(fragment).map(score -> {
+            List<Object> outline = new ArrayList<>(List.of(score.input(0)));
+            for (RowExpr node : RowExpr.inputsFirst(fragment.operands(), score::equals)) {
+                boolean step = node.op() instanceof RowOp.Unary || node.op() instanceof RowOp.Binary;
+                outline.add(step || node.op() instanceof RowOp.Choose ? node.op() : node);
+            }
+            return outline;
+        });
+    }
+
     /** The one product that a cross product's recipe has, if it has one column and the recipe is short. */
     public static Optional<RowExpr> scoreOf(Fragment fragment) {
         if (!(fragment instanceof Fragment.Cross)) {
