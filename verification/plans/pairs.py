@@ -26,6 +26,8 @@ for (i in 1:$iterations) { w = w - $step * t(scores) %*% (sigmoid(scores %*% w) 
 # Sixteen values that cannot be fused. Kept, each is written once and read once; recomputed, a short chain is a few products.
 _MANY_CARRIED = """w = matrix(sin(seq(1, 16 * ncol(X))) / 99, rows = ncol(X), cols = 16); memory = X %*% w
 for (i in 1:$iterations) { w = w - $step * t(X) %*% (memory - y) / n; memory = abs(memory - X %*% w) }"""
+_TWICE_CARRIED = """w = matrix(sin(seq(1, 16 * ncol(X))) / 99, rows = ncol(X), cols = 16); high = abs(X %*% w); low = -high
+for (i in 1:$iterations) { w = w - $step * t(X) %*% (high + low - y) / n; score = X %*% w; high = max(high, score); low = min(low, score) }"""
 # A partner holds every row, so next to nothing of what it keeps fits in its memory.
 _AT_A_PARTNER = """
 bureau = read("bureau"); inside = bureau[, 40] - $middle < 0.45
@@ -104,5 +106,7 @@ PAIRS = {
         _pair("blend, thin", _BLENDED, THIN, 100, ROWS, "defaults"),
         _pair("16 carried, narrow", _MANY_CARRIED, NARROW, 6, ROWS),
         _pair("16 carried at a partner", _MANY_CARRIED, NARROW, 6, ROWS, read=_AT_A_PARTNER),
+        _pair("16 carried, narrow", _MANY_CARRIED, NARROW, 30, ROWS),
+        _pair("32 carried at a partner", _TWICE_CARRIED, NARROW, 6, ROWS, read=_AT_A_PARTNER),
     ],
 }

@@ -29,6 +29,9 @@ public record RowTraits(RowExpr product, boolean logical, int products, double f
     /** Loading a cell takes as long as multiplying it with this many columns, so a thin product runs below the peak. */
     private static final int COLUMNS_WORTH_A_LOAD = 2;
 
+    /** A product's columns are computed apart, and then put side by side one cell at a time. */
+    private static final int FLOPS_TO_LAY_OUT_A_CELL = 64;
+
     private static final RowTraits LEAF = new RowTraits(null, false, 0, 0, 0);
 
     public static RowMemo<RowTraits> memo() {
@@ -101,7 +104,9 @@ public record RowTraits(RowExpr product, boolean logical, int products, double f
     private static double ownFlops(RowExpr node) {
         return switch (node.op()) {
             case RowOp.Source _, RowOp.Constant _, RowOp.Select _, RowOp.Concat _, RowOp.Keep _, RowOp.Recall _ -> 0;
-            case RowOp.Product(Matrix factor) -> flopsOfProduct(factor.rows(), factor.cols());
+            case RowOp.Product(Matrix factor) ->
+                flopsOfProduct(factor.rows(), factor.cols())
+                        + (factor.cols() > 1 ? FLOPS_TO_LAY_OUT_A_CELL * factor.cols() : 0);
             case RowOp.Fold _, RowOp.HeldBy _ -> node.input(0).cols();
             // A site folds a column's shift and scale into the product that uses it.
             case RowOp.Binary(BinaryOp function)

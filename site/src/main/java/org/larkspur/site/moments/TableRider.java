@@ -59,6 +59,11 @@ final class TableRider extends MomentRider<TableRider.Found> {
     }
 
     @Override
+    public boolean countsFlopsExactly() {
+        return true;
+    }
+
+    @Override
     public long bytesPerLane() {
         return super.bytesPerLane() + (long) Double.BYTES * shape.length();
     }

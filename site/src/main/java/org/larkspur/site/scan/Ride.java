@@ -12,6 +12,7 @@ final class Ride {
     final CohortName cohort;
     final Membership membership;
     final long flopsPerRow;
+    final boolean countsFlopsExactly;
     final CompletableFuture<Lap> done = new CompletableFuture<>();
 
     private final Rider rider;
@@ -58,6 +59,7 @@ final class Ride {
         this.rider = rider;
         Optional<RowProgram> filters = membership.survey().map(CohortSurvey::program);
         flopsPerRow = rider.flopsPerRow() + filters.map(RowProgram::flopsPerRow).orElse(0L);
+        countsFlopsExactly = rider.countsFlopsExactly();
         bytesPerLane =
                 rider.bytesPerLane() + filters.map(RowProgram::bytesPerFrame).orElse(0L);
         Boarding.checkLimits(flopsPerRow, bytesPerLane);

@@ -5,6 +5,11 @@ public interface Rider {
     /** The arithmetic for each of the cohort's rows, by which cheap riders board first. */
     long flopsPerRow();
 
+    /** Whether that is exactly what it does, and not only a bound. Only then does it show how fast the site multiplies. */
+    default boolean countsFlopsExactly() {
+        return false;
+    }
+
     /** The memory that one lane holds, by which riders wait their turn. */
     long bytesPerLane();
 

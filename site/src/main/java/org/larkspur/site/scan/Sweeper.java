@@ -24,6 +24,7 @@ final class Sweeper implements AutoCloseable {
     private List<TableStacks> stacks = List.of();
     private List<Ride.Seat> arranged = List.of();
     private int blocksSinceArranged;
+    private boolean showsRate;
 
     Sweeper(ScanMeter meter) {
         this.meter = meter;
@@ -39,7 +40,7 @@ final class Sweeper implements AutoCloseable {
                 arrange(riding);
             }
             long flops = sweepTiles((long) block * Table.BLOCK_ROWS, any.cohort.rows());
-            meter.swept(any.blocks(), flops, System.nanoTime() - start - cache.copyNanos());
+            meter.swept(any.blocks(), showsRate ? flops : 0, System.nanoTime() - start - cache.copyNanos());
             cache.confirmBlock();
         } catch (RuntimeException | Error e) {
             riding.forEach(seat -> seat.ride().fail(e));
@@ -92,6 +93,7 @@ final class Sweeper implements AutoCloseable {
         }
         stacks = List.copyOf(byTable.values());
         arranged = seats;
+        showsRate = seats.stream().anyMatch(seat -> seat.ride().countsFlopsExactly);
     }
 
     /** Returns the arithmetic that it took. */
