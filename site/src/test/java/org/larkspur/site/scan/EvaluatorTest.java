@@ -194,6 +194,16 @@ class EvaluatorTest {
     }
 
     @Test
+    void productsOfAFewColumnsSayNothingOfHowFastTheSiteMultiplies() {
+        double before = lender.evaluator().gauges().flopsPerSecond();
+        RowExpr thin = complete.select(new int[] {3, 4});
+        Fragment sums = new Fragment.Sums(below(10), thin.times(weights(2, 200)).map(UnaryOp.SIGMOID));
+
+        lender.assertRight(lender.submit(ATTEMPT, Set.of(), sums).join().getFirst(), sums);
+        assertThat(lender.evaluator().gauges().flopsPerSecond()).isEqualTo(before);
+    }
+
+    @Test
     void centringAColumnWithAHugeMeanLosesNoDigits() {
         RowExpr year = zip(loans.select(YEAR), SUBTRACT, 1e6 + 0.01);
         lender.assertAnswers(gradient(EVERYONE, RowExpr.concat(List.of(year, complete))));
