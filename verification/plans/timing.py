@@ -30,7 +30,7 @@ class Runs:
         return statistics.median(self.seconds)
 
     def __str__(self) -> str:
-        if self.cancelled == len(self.seconds):
+        if self.cancelled:
             return f"over {min(self.seconds):.1f}"
         return f"{self.median:.2f} ({min(self.seconds):.2f}-{max(self.seconds):.2f})"
 

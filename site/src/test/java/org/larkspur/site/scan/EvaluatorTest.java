@@ -194,10 +194,10 @@ class EvaluatorTest {
     }
 
     @Test
-    void productsOfAFewColumnsSayNothingOfHowFastTheSiteMultiplies() {
+    void productsWhoseCountIsOnlyABoundSayNothingOfHowFastTheSiteMultiplies() {
         double before = lender.evaluator().gauges().flopsPerSecond();
-        RowExpr thin = complete.select(new int[] {3, 4});
-        Fragment sums = new Fragment.Sums(below(10), thin.times(weights(2, 200)).map(UnaryOp.SIGMOID));
+        Fragment sums = new Fragment.Sums(
+                EVERYONE, complete.times(weights(complete.cols(), 200)).map(UnaryOp.SIGMOID));
 
         lender.assertRight(lender.submit(ATTEMPT, Set.of(), sums).join().getFirst(), sums);
         assertThat(lender.evaluator().gauges().flopsPerSecond()).isEqualTo(before);
