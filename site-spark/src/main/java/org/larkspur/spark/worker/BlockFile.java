@@ -106,7 +106,7 @@ final class BlockFile implements AutoCloseable {
 
     /** Leaves the page cache as much of a shard as it can keep. */
     void expectLapsOf(Shard shard) {
-        residence = Residence.of(shard.rows(rows()) * rowBytes());
+        residence = Residence.of(shard.rows(rows()), rowBytes());
     }
 
     /** False once the file has been removed, replaced or cut short. */

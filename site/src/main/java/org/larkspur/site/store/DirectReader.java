@@ -24,8 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class DirectReader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DirectReader.class);
 
-    /** The block that far ahead is resident only if this one is. */
-    private static final int AHEAD = Residence.PERIOD;
+    static final int AHEAD = 8;
 
     /** Enough for two circles. */
     private static final int MOST_READ_AHEAD = 2 * AHEAD;

@@ -5,28 +5,34 @@ import java.lang.management.ManagementFactory;
 
 /**
  * Which of a table's blocks are left to the page cache. A cache that is smaller than a circle evicts each block before
- * the scan returns to it. So it is given only as many as it can keep, evenly spread to keep the disk busy too.
+ * the scan returns to it, so it is given only as many as it can keep ({@code journal/0168}).
  *
- * @param blocks of every {@link #PERIOD}
+ * @param blocks the first so many of every {@link #PERIOD}
  */
 public record Residence(int blocks) {
-    static final int PERIOD = 8;
+    /** Short beside a shard, and long beside the megabytes that the kernel reads around a missing page. */
+    private static final int PERIOD = 512;
 
     public static final Residence ALL = new Residence(PERIOD);
-    public static final Residence NONE = new Residence(0);
+
+    /** A narrower table's blocks are too small to be worth a read of their own. */
+    private static final long LEAST_DIRECT_ROW_BYTES = 256;
 
     /** For what the process holds outside its heap, and for the system. */
     private static final long RESERVE_BYTES = 1L << 30;
 
     private static final long CACHE_BYTES = cacheBytes();
 
-    /** On this machine, for a circle of that size. */
-    public static Residence of(long circleBytes) {
-        return of(circleBytes, CACHE_BYTES);
+    /** On this machine, for a circle over so many rows. */
+    public static Residence of(long rows, long rowBytes) {
+        return of(rows, rowBytes, CACHE_BYTES);
     }
 
-    static Residence of(long circleBytes, long cacheBytes) {
-        return circleBytes <= cacheBytes ? ALL : new Residence((int) (PERIOD * cacheBytes / circleBytes));
+    static Residence of(long rows, long rowBytes, long cacheBytes) {
+        long circleBytes = rows * rowBytes;
+        return circleBytes <= cacheBytes || rowBytes < LEAST_DIRECT_ROW_BYTES
+                ? ALL
+                : new Residence((int) (PERIOD * cacheBytes / circleBytes));
     }
 
     public boolean includes(int block) {

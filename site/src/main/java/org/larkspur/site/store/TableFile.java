@@ -34,7 +34,7 @@ final class TableFile implements AutoCloseable {
         this.arena = arena;
         this.bytes = bytes;
         this.footer = footer;
-        this.residence = Residence.of(bytes.byteSize());
+        this.residence = Residence.of(footer.rows(), footer.rowBytes());
         this.disk = new DirectReader(path, bytes.asSlice(0, footer.rows() * footer.rowBytes()), footer.rowBytes());
     }
 

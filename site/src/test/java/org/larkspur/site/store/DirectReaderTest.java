@@ -47,11 +47,11 @@ class DirectReaderTest {
     void aCopyOutlastsOtherReadersAndTheFile() throws IOException {
         try (BlockBuffer buffer = new BlockBuffer()) {
             reader.read(0, buffer);
-            MemorySegment readAhead = reader.read(Residence.PERIOD, buffer);
+            MemorySegment readAhead = reader.read(DirectReader.AHEAD, buffer);
             goRound(0);
             Files.write(file, new byte[cells.length]);
             assertThat(buffer.holds(readAhead)).isTrue();
-            assertThat(readAhead.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(expected(Residence.PERIOD));
+            assertThat(readAhead.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(expected(DirectReader.AHEAD));
         }
     }
 
@@ -63,10 +63,14 @@ class DirectReaderTest {
 
     @Test
     void theCacheIsLeftNoMoreThanItCanKeep() {
-        assertThat(Residence.of(1000, 1000)).isEqualTo(Residence.ALL);
-        assertThat(Residence.of(25_000, 1000)).isEqualTo(Residence.NONE);
-        assertThat(IntStream.range(0, 800).filter(Residence.of(2100, 1000)::includes))
-                .hasSize(300);
+        assertThat(Residence.of(1000, 3200, 3_200_000)).isEqualTo(Residence.ALL);
+        assertThat(IntStream.range(0, 10_240).filter(Residence.of(4000, 3200, 3_200_000)::includes))
+                .hasSize(2560);
+    }
+
+    @Test
+    void aNarrowTableIsAlwaysPaged() {
+        assertThat(Residence.of(1_000_000, Double.BYTES, 1000)).isEqualTo(Residence.ALL);
     }
 
     private void goRound(int first) {
