@@ -19,13 +19,13 @@ the step, and try 3 must come once the next step is open.
 |---|---|
 | Two rounds of jobs that keep nothing, with time for the cold sites to answer | 3, none of them of the new jobs: they had joined the convoys |
 | The same jobs, wide enough to ask for tables of moments, which travel in no convoy | 1. On a busy machine both late replies left together |
-| One round of those jobs, in which the link holds the first reply back | 14: **chosen** |
+| One round of those jobs, in which the link holds the first reply back | 14, and 34 and 16 in two more runs: **chosen** |
 
 In that round the sleeper answers try 1 while it is cut off, and is paused again. Try 2 is sent, and the link heals. Only six seconds later does
 the sleeper wake and answer try 2. No race is left to win.
 
 `one-attempt` is stricter too. Some try of each step must be whole in the logs *before* any site logs the next step. That sees a mixed combine even
-where the answer comes out right: 57 times in the last run. And a line that says "busy" no longer counts as an answer.
+where the answer comes out right: 50 to 127 times in those three runs. And a line that says "busy" no longer counts as an answer.
 
 ## The allowance of `long-chain` was weaker
 
