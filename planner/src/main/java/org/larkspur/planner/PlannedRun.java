@@ -27,7 +27,6 @@ import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.planner.rewrite.KeepGramAtSites;
-import org.larkspur.planner.rewrite.LeanSums;
 import org.larkspur.planner.rewrite.Residence;
 import org.larkspur.planner.rewrite.SiteGroups;
 
@@ -40,7 +39,7 @@ public final class PlannedRun {
     private final Execution execution;
     private final Rounding rounding;
     private final Lowering lowering;
-    private final LeanSums leaning;
+    private final Leaning leaning;
     private final Premises premises;
     private final Overruns overruns;
     private final Scouts scouts;
@@ -66,7 +65,7 @@ public final class PlannedRun {
         this.execution = execution;
         this.rounding = rounding;
         this.lowering = new Lowering(groups, plan.forcing().cautions());
-        this.leaning = LeanSums.by(rounding.lean());
+        this.leaning = new Leaning(rounding.lean());
         this.premises = new Premises(lowering);
         CostModel costs = new CostModel(groups, conditions);
         this.overruns = new Overruns(plan, lowering, costs, windfalls);
@@ -120,7 +119,7 @@ public final class PlannedRun {
     }
 
     public Collection<RowExpr> liveRows() {
-        return finished == null ? lowering.asScanned(leaning.apply(execution.liveRows())) : List.of();
+        return finished == null ? lowering.asScanned(leaning.formsOf(execution.liveRows())) : List.of();
     }
 
     /** It may change when the plan is revised. */
@@ -145,8 +144,7 @@ public final class PlannedRun {
             case Progress.Waiting(List<Demand> demands) -> {
                 revise();
                 for (Demand demand : rounding.isExact() ? revisions.noting(demands) : demands) {
-                    route(lowering.lower(demand, leaning.apply(demand.fragment())))
-                            .ifPresent(open::add);
+                    route(lowering.lower(demand, leaning.fragmentOf(demand))).ifPresent(open::add);
                 }
             }
         }

@@ -84,9 +84,14 @@ final class Descent {
         }
     }
 
-    /** Whether a sample may stand in for this question: it is the gradient, or a single number such as the loss. */
-    boolean covers(int index, int cells) {
-        return !probes.isEmpty() && index < asked.size() && (asked.get(index).isPresent() || cells == 1);
+    /** Whether a sample may stand in for this question: it is the gradient, or one number of the same score, as a loss is. */
+    boolean covers(int index, Fragment fragment) {
+        if (probes.isEmpty() || index >= asked.size()) {
+            return false;
+        }
+        return asked.get(index).isPresent()
+                || (fragment.resultRows() * fragment.resultCols() == 1
+                        && Gradient.viewOf(fragment).filter(pushes::containsKey).isPresent());
     }
 
     /** Whether the loop has turned out to be something else, which a twin should have followed at all sites. */
@@ -119,6 +124,9 @@ final class Descent {
             gradients.clear();
         }
         Fragment fragment = question.fragment();
+        if (!(fragment instanceof Fragment.Cross)) {
+            return Optional.empty();
+        }
         Optional<Gradient> found = Gradient.outlineOf(fragment)
                 .flatMap(outline -> gradients.computeIfAbsent(outline, _ -> Gradient.of(fragment)));
         for (Bound bound : found.map(Gradient::premises).orElse(List.of())) {

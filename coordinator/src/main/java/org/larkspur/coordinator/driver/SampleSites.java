@@ -110,7 +110,8 @@ final class SampleSites {
     }
 
     private boolean mayStandIn(int index) {
-        return index < series.size() && descent.covers(index, series.get(index).cells());
+        return index < series.size()
+                && descent.covers(index, questions.get(index).fragment());
     }
 
     private static double[] plainSum(List<Matrix> parts, double scale) {

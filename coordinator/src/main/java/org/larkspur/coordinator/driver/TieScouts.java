@@ -3,6 +3,7 @@ package org.larkspur.coordinator.driver;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,8 +28,8 @@ import org.larkspur.planner.rewrite.Ties;
  * weights and its computed thresholds nudged up and down.
  */
 final class TieScouts {
-    /** A loop with a discontinuity would otherwise do three times the work to its end. */
-    private static final int TRIPS_OF_A_CALL_SITE = 4;
+    /** A loop that fits its weights, or carries a vector, would otherwise do twice the work to its end. */
+    private static final int MOST_CHANGES = 4;
 
     /** Well above what the nudge does to a smooth aggregate, and well below a tolerance. */
     private static final double MOVED = 1e-11;
@@ -38,9 +39,12 @@ final class TieScouts {
     private final boolean scoutsThresholds;
 
     /** A script has only so many call sites. */
-    private final Map<CallSite, Integer> trips = new HashMap<>();
+    private final Map<CallSite, Weights> weights = new HashMap<>();
 
     private final List<Scout> out = new ArrayList<>();
+
+    /** The products of a call site's last round trip, and how often they have changed. */
+    private record Weights(Set<RowExpr> products, int changes) {}
 
     /** @param called the twins that can tell whether a tie which it finds is an exact one */
     private record Scout(Question own, Question nudged, Caution called) {}
@@ -55,23 +59,27 @@ final class TieScouts {
      * @throws Caution.Needed if ties are so likely that it is no use looking
      */
     void ask(RoundTrip trip, List<Question> own, List<Question> ofTwin) {
-        Set<CallSite> seen = new HashSet<>();
-        Set<RowExpr> exact = null;
+        Map<CallSite, List<Question>> scouted = new LinkedHashMap<>();
         for (Question question : own) {
-            Ties.Chance chance = scoutsSums ? ties.in(question.fragment()) : Ties.Chance.NONE;
-            if (chance == Ties.Chance.HIGH) {
+            if (chanceIn(question) == Ties.Chance.HIGH) {
                 throw Caution.LEANING_TWINS.needed();
             }
-            if (trips.getOrDefault(question.origin(), 0) < TRIPS_OF_A_CALL_SITE) {
-                seen.add(question.origin());
-                exact = exact == null ? constantsIn(ofTwin) : exact;
-                Set<RowExpr> rounded =
-                        scoutsThresholds && !ofTwin.isEmpty() ? constantsIn(List.of(question)) : new HashSet<>();
-                rounded.removeAll(exact);
-                send(trip, question, chance == Ties.Chance.SLIGHT, rounded);
+            Weights last = weights.get(question.origin());
+            if (last == null || last.changes < MOST_CHANGES) {
+                scouted.computeIfAbsent(question.origin(), _ -> new ArrayList<>())
+                        .add(question);
             }
         }
-        seen.forEach(site -> trips.merge(site, 1, Integer::sum));
+        boolean thresholds = scoutsThresholds && !scouted.isEmpty() && !ofTwin.isEmpty();
+        Set<RowExpr> exact = thresholds ? among(stepsOf(ofTwin), RowOp.Constant.class) : Set.of();
+        scouted.forEach((origin, questions) -> {
+            note(origin, questions);
+            for (Question question : questions) {
+                Set<RowExpr> rounded = among(thresholds ? stepsOf(List.of(question)) : List.of(), RowOp.Constant.class);
+                rounded.removeIf(exact::contains);
+                send(trip, question, chanceIn(question) == Ties.Chance.SLIGHT, rounded);
+            }
+        });
     }
 
     /** @throws Caution.Needed if a nudge has moved some row across */
@@ -89,24 +97,37 @@ final class TieScouts {
         out.clear();
     }
 
-    private void send(RoundTrip trip, Question own, boolean weights, Set<RowExpr> constants) {
-        for (int lean = -1; lean <= 1 && (weights || !constants.isEmpty()); lean += 2) {
-            Fragment fragment = LeanSums.nudging(lean, weights, constants).apply(own.fragment());
+    private void send(RoundTrip trip, Question own, boolean products, Set<RowExpr> constants) {
+        for (int lean = -1; lean <= 1 && (products || !constants.isEmpty()); lean += 2) {
+            Fragment fragment = LeanSums.nudging(lean, products, constants).apply(own.fragment());
             if (!fragment.equals(own.fragment())) {
                 Question nudged = new Question(fragment, own.sites(), own.origin());
                 trip.ask(nudged);
-                out.add(new Scout(own, nudged, weights ? Caution.LEANING_TWINS : Caution.LOUD_TWINS));
+                out.add(new Scout(own, nudged, products ? Caution.LEANING_TWINS : Caution.LOUD_TWINS));
             }
         }
     }
 
-    private static Set<RowExpr> constantsIn(List<Question> questions) {
-        List<RowExpr> roots = questions.stream()
+    private Ties.Chance chanceIn(Question question) {
+        return scoutsSums ? ties.in(question.fragment()) : Ties.Chance.NONE;
+    }
+
+    private void note(CallSite origin, List<Question> questions) {
+        List<RowExpr> steps = stepsOf(questions);
+        Set<RowExpr> products = among(steps, RowOp.Product.class);
+        Weights last = weights.getOrDefault(origin, new Weights(Set.of(), 0));
+        boolean changed = !last.products.equals(products) || steps.size() > Nearness.MOST_STEPS * questions.size();
+        weights.put(origin, new Weights(products, last.changes + (changed ? 1 : 0)));
+    }
+
+    private static List<RowExpr> stepsOf(List<Question> questions) {
+        return RowExpr.inputsFirst(questions.stream()
                 .flatMap(question -> question.fragment().roots().stream())
-                .toList();
-        return RowExpr.inputsFirst(roots).stream()
-                .filter(node -> node.op() instanceof RowOp.Constant)
-                .collect(Collectors.toCollection(HashSet::new));
+                .toList());
+    }
+
+    private static Set<RowExpr> among(List<RowExpr> steps, Class<? extends RowOp> kind) {
+        return steps.stream().filter(step -> kind.isInstance(step.op())).collect(Collectors.toCollection(HashSet::new));
     }
 
     /** Cell by cell, since the script may pick a small one. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
@@ -57,6 +58,20 @@ class HiddenModeTest {
         scripts.assertRight(loop(step));
         assertThat(gradientsAt(3)).isLessThan(170);
         assertThat(gradientsAt(0)).isGreaterThan(200);
+    }
+
+    @Test
+    void aLoopOfSingleSumsGetsNoTrustFromADescentBeforeIt() {
+        scripts.assertFails("""
+                for (i in 1:5) { v = v - 0.03 * t(X) %*% (sigmoid(X %*% v) - y) / n }
+                a = as.scalar(B[1, 1]); b = as.scalar(B[2, 1])
+                for (i in 1:150) {
+                  r = signed * (sigmoid(a * X[, 1] + b * X[, 2]) - y)
+                  a = a - 0.03 * mean(X[, 1] * r)
+                  b = b - 0.03 * mean(X[, 2] * r)
+                }
+                B = a
+                """, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     private long gradientsAt(int lender) {

@@ -67,6 +67,15 @@ class UnlikelyTiesTest {
                 FIT + "same = read('same'); B = sum(b) + sum(" + test + ")", ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {200, 350, 500, 650, 800, 950})
+    void aSearchThatClosesInOnATieIsRefused(int wanted) {
+        scripts.assertFails("""
+                s = C %*% sqrt(points + 4 * (points < 0) + 4); low = 0; high = 32; B = 0
+                for (i in 1:60) { cut = (low + high) / 2; B = sum(s > cut); if (B > WANTED) low = cut else high = cut }
+                """.replace("WANTED", Integer.toString(wanted)), ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
     @Test
     void lookingForThemCostsNoRoundTrip() throws InterruptedException {
         scripts.assertRight(FIT + "B = sum(C %*% b > 0.1)");

@@ -56,7 +56,7 @@ public record Gradient(RowExpr view, int slope, List<Bound> premises) {
 
     public static Optional<Gradient> of(Fragment fragment) {
         Optional<RowExpr> found = scoreOf(fragment);
-        if (found.isEmpty()) {
+        if (found.isEmpty() || !(fragment instanceof Fragment.Cross)) {
             return Optional.empty();
         }
         RowExpr product = found.get();
@@ -85,11 +85,13 @@ public record Gradient(RowExpr view, int slope, List<Bound> premises) {
         });
     }
 
-    /** The one product that a cross product's recipe has, if it has one column and the recipe is short. */
+    /** The X of an aggregate's one score. */
+    public static Optional<RowExpr> viewOf(Fragment fragment) {
+        return scoreOf(fragment).map(score -> Weighted.of(score.input(0)).core);
+    }
+
+    /** The one product that an aggregate's recipe has, if it has one column and the recipe is short. */
     public static Optional<RowExpr> scoreOf(Fragment fragment) {
-        if (!(fragment instanceof Fragment.Cross)) {
-            return Optional.empty();
-        }
         Set<RowExpr> products = new HashSet<>();
         int[] steps = {0};
         RowExpr.inputsFirst(fragment.operands(), node -> {
