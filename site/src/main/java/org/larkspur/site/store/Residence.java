@@ -21,6 +21,9 @@ public record Residence(int blocks) {
     /** For what the process holds outside its heap, and for the system. */
     private static final long RESERVE_BYTES = 1L << 30;
 
+    /** With one page too many, the cache keeps nothing. */
+    private static final double SHARE_OF_CACHE = 0.7;
+
     private static final long CACHE_BYTES = cacheBytes();
 
     /** On this machine, for a circle over so many rows. */
@@ -32,7 +35,7 @@ public record Residence(int blocks) {
         long circleBytes = rows * rowBytes;
         return circleBytes <= cacheBytes || rowBytes < LEAST_DIRECT_ROW_BYTES
                 ? ALL
-                : new Residence((int) (PERIOD * cacheBytes / circleBytes));
+                : new Residence((int) (PERIOD * SHARE_OF_CACHE * cacheBytes / circleBytes));
     }
 
     public boolean includes(int block) {

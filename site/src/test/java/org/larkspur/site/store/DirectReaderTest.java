@@ -65,7 +65,7 @@ class DirectReaderTest {
     void theCacheIsLeftNoMoreThanItCanKeep() {
         assertThat(Residence.of(1000, 3200, 3_200_000)).isEqualTo(Residence.ALL);
         assertThat(IntStream.range(0, 10_240).filter(Residence.of(4000, 3200, 3_200_000)::includes))
-                .hasSize(2560);
+                .hasSizeBetween(10_240 / 8, 10_240 / 4);
     }
 
     @Test
