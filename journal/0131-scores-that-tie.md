@@ -10,7 +10,7 @@ the threshold, and the order of the product's terms decides each. A twin got the
 - *Nudge the weights, in scripts that can tie.* **Chosen.**
 
 **Design.** A product is a *score* if all its weights are simple fractions, and a weight or a scale that the script gave its
-column is not dyadic (`Scores`). Fitted weights are not, unless they were rounded. If a score reaches a comparison, a rounding,
+column is not dyadic (`Scores`, until `77c5c15`). Fitted weights are not, unless they were rounded. If a score reaches a comparison, a rounding,
 a sign, a root or a filter (`Ties`), the script starts again with two twins. Their scores' weights are 4 to 8 units in the last
 place higher, and lower. That is seen before the fragment is sent, so with literal weights no round trip is lost. If no row
 ties, the twins agree with the script to the last row.

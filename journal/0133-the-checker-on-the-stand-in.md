@@ -33,7 +33,7 @@ answers to the burst were worked out beforehand, by the checker's own code, on o
 1. *Wrong answers.* A worker checked a block and then scanned the file. Cells that rotted in between were used, and lived on in kept vectors.
    Both runs on the stand-in showed it, with 5 and 17 results off by up to 6.4e-7. One at 210,000 rows had not, and the unit test rotted a block only
    between laps. A check after the scan would come too late for the kept vectors, and another thread may have mended the block by then.
-   So each thread now scans its own copy, and checks that. `TableCopyTest` fails without it. Tables over 8 GiB had the same gap (`0106`).
+   So each thread now scans its own copy, and checks that. Its test failed without it, and `0c73231` later replaced both. Tables over 8 GiB had the same gap (`0106`).
 2. *Nine replays for four faults.* Kept vectors were lost each time that a shard moved, and after a restart the workers came back one by
    one. The check's bound was first widened, which a second reader found too weak (`0080`). The gateway now waits for its workers (`0112`).
 3. *Workers that were not all ready after 120 s.* A worker's warm-up pauses while it has riders, which is the likely cause. That is from

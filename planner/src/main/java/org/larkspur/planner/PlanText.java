@@ -15,21 +15,7 @@ final class PlanText {
     private PlanText() {}
 
     static String of(Plan plan, List<Explanation.Operator> operators, List<String> warnings, boolean endedEarly) {
-        StringBuilder text = new StringBuilder(
-                "%4s  %-12s %-30s %-12s %6s  %s%n".formatted("line", "place", "operator", "shape", "times", "sites"));
-        for (Explanation.Operator operator : operators) {
-            String sites = SiteGroups.describe(
-                    operator.sites().stream().map(SiteId::new).toList());
-            String row = "%4d  %-12s %-30s %-12s %6d  %s"
-                    .formatted(
-                            operator.line(),
-                            operator.place(),
-                            operator.name(),
-                            operator.shape(),
-                            operator.times(),
-                            sites);
-            text.append(row.stripTrailing()).append('\n');
-        }
+        StringBuilder text = new StringBuilder(listing(operators));
         text.append('\n')
                 .append(PRICES.formatted("", "round trips", "from sites", "to sites", "passes", "memory", "seconds"));
         text.append(price("this plan", plan.estimate()));
@@ -56,6 +42,25 @@ final class PlanText {
         }
         if (endedEarly) {
             text.append("\nThe rest of the script depends on the data, and is planned as it runs.\n");
+        }
+        return text.toString();
+    }
+
+    private static String listing(List<Explanation.Operator> operators) {
+        StringBuilder text = new StringBuilder(
+                "%4s  %-12s %-30s %-12s %6s  %s%n".formatted("line", "place", "operator", "shape", "times", "sites"));
+        for (Explanation.Operator operator : operators) {
+            String sites = SiteGroups.describe(
+                    operator.sites().stream().map(SiteId::new).toList());
+            String row = "%4d  %-12s %-30s %-12s %6d  %s"
+                    .formatted(
+                            operator.line(),
+                            operator.place(),
+                            operator.name(),
+                            operator.shape(),
+                            operator.times(),
+                            sites);
+            text.append(row.stripTrailing()).append('\n');
         }
         return text.toString();
     }

@@ -30,6 +30,7 @@ public final class MatrixProduct {
 
     private MatrixProduct() {}
 
+    /** A diagonal or a selection goes first, since a product with one is some cheaper operation. */
     public static Value times(Graph graph, Value left, Value right) {
         if (left instanceof Diagonal(Rows weights) && right instanceof Tall tall && !tall.transposed()) {
             return Elementwise.binary(graph, BinaryOp.MULTIPLY, weights, tall);
@@ -46,6 +47,10 @@ public final class MatrixProduct {
         if (right instanceof Diagonal(Rows weights) && left instanceof Tall tall && tall.transposed()) {
             return Elementwise.binary(graph, BinaryOp.MULTIPLY, tall, weights.turned());
         }
+        return withoutDiagonals(graph, left, right);
+    }
+
+    private static Value withoutDiagonals(Graph graph, Value left, Value right) {
         if (left instanceof Pairing pairing && right instanceof Tall tall && !tall.transposed()) {
             return times(graph, pairing.left(), times(graph, pairing.right().turned(), tall));
         }
@@ -69,6 +74,10 @@ public final class MatrixProduct {
                             .turned()
                     : cross(graph, Shapes.transpose(graph, left), rows);
         }
+        return withoutRows(graph, left, right);
+    }
+
+    private static Value withoutRows(Graph graph, Value left, Value right) {
         if (left instanceof Filled filled && !filled.transposed()) {
             return filled.with(central(graph, filled.row(), Shapes.central(graph, right, NAME)));
         }
