@@ -9,7 +9,7 @@
   masses, the certificates, all exact recounts, and a table's audit lap. The log describes, hashes and writes nothing.
   It leaves the filters' counts, the columns' profiles that pivots need, and the zeros and mass that are measured in one
   loop with the weights' sum. So it understates the cost a little.
-- `twin` starts no twin. The careful sums and the proofs of bounds stay.
+- `twin` starts no twin. The careful sums and the proofs of bounds stay. It applies to `37d8825`, and has not been made again.
 
 **Measured** at `37d8825`, on a quiet 32-core AMD EPYC, in the order whole, gate, twin, gate, twin, whole, twin, whole, gate.
 
