@@ -19,9 +19,13 @@ final class Push {
     /** A plain step gives way by the same amount in each iteration, and momentum by at most so many times as much. */
     private static final double MOST_GAIN = 256;
 
+    /** Momentum may overshoot by this many steps. A loop that takes back more has begun to climb. */
+    private static final double MOST_TAKEN_BACK = 4;
+
     private final double[][] pushes;
     private final double[] largest;
     private final double[] firstGiven;
+    private final double[] mostGiven;
     private int iterations;
 
     Push(long seed, Matrix gradient) {
@@ -34,6 +38,7 @@ final class Push {
         }
         largest = new double[cells];
         firstGiven = new double[cells];
+        mostGiven = new double[cells];
     }
 
     Matrix addedTo(Matrix gradient, int probe) {
@@ -59,7 +64,9 @@ final class Push {
             if (firstGiven[cell] <= noise) {
                 firstGiven[cell] = given;
             }
-            boolean yields = given >= -noise
+            // A coefficient that has given nothing has been set anew, as for the next of several fits.
+            mostGiven[cell] = given <= noise ? 0 : Math.max(mostGiven[cell], given);
+            boolean yields = given >= Math.max(0, mostGiven[cell] - MOST_TAKEN_BACK * firstGiven[cell]) - noise
                     && apart <= OUT_OF_PROPORTION * given + noise
                     && given <= MOST_GAIN * iterations * Math.max(firstGiven[cell], noise);
             if (!yields) {

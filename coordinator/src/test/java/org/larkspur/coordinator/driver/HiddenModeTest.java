@@ -74,6 +74,13 @@ class HiddenModeTest {
                 """, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
+    /** The climb is shorter than the descent, so on the whole each coefficient has still given way. */
+    @Test
+    void aDescentThatTurnsIntoAClimbLosesItsSample() throws InterruptedException {
+        scripts.assertRight(loop("B = B - ifelse(i <= 100, 0.01, -0.01) * LOGISTIC"));
+        assertThat(gradientsAt(3)).isGreaterThan(250);
+    }
+
     private long gradientsAt(int lender) {
         return consortium.received.get(MemoryConsortium.lender(lender)).stream()
                 .filter(Fragment.Cross.class::isInstance)

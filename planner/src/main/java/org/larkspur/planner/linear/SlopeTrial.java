@@ -26,8 +26,8 @@ final class SlopeTrial {
     private static final int NOT_NEGATIVE = 4;
     private static final double ROUNDING = 1e-12;
 
-    /** From -23 to 23, and ever closer towards zero, so that a turn is seen on any scale. */
-    private static final double[] SCORES = IntStream.rangeClosed(-60, 60)
+    /** From -724 to 724, and ever closer towards zero, so that a turn is seen on any scale. */
+    private static final double[] SCORES = IntStream.rangeClosed(-70, 70)
             .mapToDouble(at -> Math.signum(at) * Math.pow(2, Math.abs(at) / 2.0 - 25.5))
             .toArray();
 
