@@ -10,6 +10,7 @@ y = removeEmpty(target = read($Y), margin = "rows", select = inside)
 n = nrow(X); w = matrix(0.01, rows = ncol(X), cols = 1)
 """
 _LINEAR = "for (i in 1:$iterations) { w = w - $step * t(X) %*% (X %*% w - y) / n }"
+_POWER = "for (i in 1:$iterations) { w = t(X) %*% (X %*% w); w = w / sqrt(sum(w ^ 2)) }"
 _CARRIED = """memory = y
 for (i in 1:$iterations) { memory = 0.9 * memory + tanh(X %*% w - memory); w = w - $step * t(X) %*% memory / n }"""
 _SCORED = """score = X %*% w
@@ -109,4 +110,6 @@ PAIRS = {
         _pair("16 carried, narrow", _MANY_CARRIED, NARROW, 30, ROWS),
         _pair("32 carried at a partner", _TWICE_CARRIED, NARROW, 6, ROWS, read=_AT_A_PARTNER),
     ],
+    # This loop is no descent, so its twins go to every site under any plan.
+    Setting(5, 10): [_pair("power iteration, wide", _POWER, WIDE, 20, GRAM)],
 }

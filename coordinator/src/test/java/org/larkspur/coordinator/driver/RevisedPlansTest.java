@@ -20,8 +20,8 @@ class RevisedPlansTest {
     private static final String STEP = "B = B + t(X) %*% (y - X %*% B) / (4 * n)";
     private static final String START = "B = matrix(0.1, ncol(X), 1); i = 0\n";
 
-    /** X'X takes as long to send as 15 iterations, and a pass as long as one. */
-    private static final SiteRates THIN_LINK_SLOW_DISK = new SiteRates(0.001, 12e3, 5e5, 1e11, 64L << 20, 0);
+    /** X'X takes as long to send as seven iterations' vectors, and a pass longer than one's. */
+    private static final SiteRates THIN_LINK_SLOW_DISK = new SiteRates(0.001, 12e3, 2e5, 1e11, 64L << 20, 0);
 
     private final Random random = new Random(11);
     private final MemoryConsortium consortium = new MemoryConsortium()
@@ -54,8 +54,8 @@ class RevisedPlansTest {
     @Test
     void onAThinLinkTheTableStaysAtTheSites() throws InterruptedException {
         consortium.rates = THIN_LINK_SLOW_DISK;
-        scripts.assertRight(START + "for (i in 1:(8 * one)) { " + STEP + " }");
-        assertThat(received(Fragment.KeptGramProduct.class::isInstance)).hasSizeGreaterThanOrEqualTo(8);
+        scripts.assertRight(START + "for (i in 1:(4 * one)) { " + STEP + " }");
+        assertThat(received(Fragment.KeptGramProduct.class::isInstance)).hasSizeGreaterThanOrEqualTo(4);
         assertThat(received(Fragment.Cross.class::isInstance)).isEmpty();
     }
 

@@ -15,6 +15,9 @@ public record Load(
     /** The twins ask again, of the smallest sites at least, whatever rests on broadcast values. */
     static final double TRAFFIC_WITH_SAMPLED_TWINS = 1.5;
 
+    /** A plan of few passes has two twins, and both ask every site for each product with a kept table. */
+    private static final double TRAFFIC_WITH_TWO_TWINS = 3;
+
     public static Load ofTable(Coverage table, FederationMap group) {
         return new Load(group, 2.0 * table.cells(), table.key().left().cols(), 0, (double) table.cells(), 0);
     }
@@ -26,8 +29,8 @@ public record Load(
                 0,
                 0,
                 0,
-                TRAFFIC_WITH_SAMPLED_TWINS * product.resultRows() * product.resultCols(),
-                TRAFFIC_WITH_SAMPLED_TWINS * product.factor().values().length);
+                TRAFFIC_WITH_TWO_TWINS * product.resultRows() * product.resultCols(),
+                TRAFFIC_WITH_TWO_TWINS * product.factor().values().length);
     }
 
     /** The work without the traffic: a table that stays where it is built. */
