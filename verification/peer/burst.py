@@ -1,6 +1,5 @@
 """One burst on fresh workers: a SystemDS process for each job, so many at a time."""
 
-import os
 import re
 import subprocess
 import time
@@ -15,7 +14,7 @@ from ..benchmark.scripts import submission
 from ..benchmark.usage import machine_seconds
 from ..harness import systemds
 from ..harness.error import TOLERANCE, worst_error
-from .setting import Setting
+from .setting import CORES, Setting
 from .tuned import tuned_script
 from .workers import Workers
 
@@ -64,15 +63,17 @@ def run_burst(workers: Workers, setting: Setting, answers: dict[Job, dict], fold
         ended = time.monotonic() - started
         return Run(job.kind, ended, _verdict(folder / name, answers[job]) if in_time else "unfinished")
 
+    iterations = max((job.iterations for job in answers if isinstance(job, Logistic)), default=0)
+    at_once = setting.logistic_at_once or workers.room_for_logistic_jobs(setting, iterations)
     folder.mkdir()
     with workers.running(setting, folder) as alive:
         loading = "\n".join(f'{name} = read("{name}")\nprint(sum({name}))' for name in datasets_of(setting))
         execute("loading", loading, {}, time.monotonic() + LOADING_SECONDS)
         started, used = time.monotonic(), machine_seconds()
-        with ThreadPoolExecutor(setting.logistic_at_once) as long, ThreadPoolExecutor(setting.others_at_once) as short:
+        with ThreadPoolExecutor(at_once) as long, ThreadPoolExecutor(setting.others_at_once) as short:
             lanes = [long if isinstance(job, Logistic) else short for job in answers]
             queued = [lane.submit(run, number, job) for number, (lane, job) in enumerate(zip(lanes, answers))]
-        busy = (machine_seconds() - used) / (time.monotonic() - started) / len(os.sched_getaffinity(0))
+        busy = (machine_seconds() - used) / (time.monotonic() - started) / CORES
     return Burst([each.result() for each in queued], busy)
 
 

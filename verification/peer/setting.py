@@ -1,6 +1,9 @@
 """How SystemDS is run. The defaults are the best that the search of journal/0173 found."""
 
+import os
 from dataclasses import dataclass, fields
+
+CORES = len(os.sched_getaffinity(0))
 
 
 @dataclass(frozen=True)
@@ -13,8 +16,8 @@ class Setting:
     gram: str = "whole"  # X'X in one instruction, or in `strips` of columns: twice the arithmetic, but no copy of X
 
     # How many jobs run at once. Each is a JVM, and CG and PCA also hold a copy of their cohort at the workers.
-    logistic_at_once: int = 10
-    others_at_once: int = 2
+    logistic_at_once: int = 0  # 0 is as many as the workers' heaps hold
+    others_at_once: int = max(1, CORES // 16)
 
     # SystemDS's own options
     threads: int = 2  # for each instruction at a worker; 0 is one for each processor
@@ -24,12 +27,11 @@ class Setting:
     read_cache: bool = True
     compressed: str = "false"  # the matrices at the workers; also true or workload
     wire: str = "none"  # the compression of messages; also lz4, snappy or zlib
-    buffer_pool: int = 70  # per cent of a heap
 
     # The JVMs
     archive: bool = True  # jobs start from an archive of the classes that an earlier one loaded
-    memory: float = 0.55  # the share of the machine's that the workers' heaps divide, by their rows
-    collector: str = "G1"  # or Parallel
+    memory: float = 0.6  # the share of the machine's that the workers' heaps divide, by their rows
+    collector: str = "Parallel"  # or G1, which cannot move large arrays together and so runs out of room
     huge_pages: bool = True
 
     @staticmethod
@@ -52,7 +54,6 @@ class Setting:
             "federated.readcache": self.read_cache,
             "native.blas": self.blas,
             "compressed.linalg": self.compressed,
-            "caching.bufferpoollimit": self.buffer_pool,
         }
 
     def arguments(self) -> list[str]:

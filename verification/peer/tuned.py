@@ -121,7 +121,8 @@ if (n < {setting.copied_below} * nrow(X)) {{
 def _logistic(job: Logistic, setting: Setting) -> str:
     """X times a vector comes back to the coordinator, which is a leak. X times two columns stays at the workers."""
     gathered = setting.scores == "gathered"
-    loss = f"losses[i, 1] = (sum({_weighted(job, 'log(1 + exp(z))')}) / ncol(v) - sum(observed %*% point)) / n"
+    first_column = f"{BARRIER}\nz = z[, 1]\n{BARRIER}"
+    loss = f"losses[i, 1] = (sum({_weighted(job, 'log(1 + exp(z))')}) - sum(observed %*% point)) / n"
     return f"""
 y = read("defaults")
 observed = t({_weighted(job, "y")}) %*% X %*% T
@@ -132,6 +133,7 @@ for (i in 1:{job.iterations}) {{
   v = T %*% {"point" if gathered else "cbind(point, point)"}
   {BARRIER}
   z = X %*% v
+  {"" if gathered else first_column}
   {loss if job.monitored else ""}
   expected = t({_weighted(job, "(1 / (1 + exp(-z)))")}) %*% X
   {BARRIER}

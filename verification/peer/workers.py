@@ -16,7 +16,7 @@ from ..harness import systemds
 from ..harness.cluster import eventually
 from ..harness.command import ROOT
 from ..harness.data import LoanData
-from .setting import Setting
+from .setting import CORES, Setting
 
 LENDERS = 14
 MAIN = "org.apache.sysds.api.DMLScript"
@@ -38,6 +38,7 @@ HOLDINGS = {
 
 RTT_MS, MBIT = 80, 1000
 SPARE_HEAP = 128 << 20  # bytes, whatever a worker holds
+YOUNG_SHARE = 1 / 6
 
 
 @dataclass(frozen=True)
@@ -71,6 +72,14 @@ class Workers:
         width = self.widths[dataset]
         ranges = (f"list({first}, 0), list({end}, {width})" for first, end in zip(self.bounds, self.bounds[1:]))
         return f"federated(addresses = list({', '.join(addresses)}), ranges = list({', '.join(ranges)}))"
+
+    def room_for_logistic_jobs(self, setting: Setting, iterations: int) -> int:
+        """A worker keeps each vector of row length that it is sent until the job ends, and cannot spill it."""
+        column = 8 * self.bounds[-1]
+        heaps = (LENDERS * SPARE_HEAP + setting.memory * MEMORY) * (1 - YOUNG_SHARE)
+        free = heaps - column * (sum(self.widths.values()) + setting.others_at_once * DENSE_COLUMNS)
+        # On average a job's copy of its cohort is about a tenth of X.
+        return max(1, min(CORES, int(free / (column * (iterations + DENSE_COLUMNS / 10)))))
 
     def job_command(self, script: Path, args: dict, setting: Setting) -> list:
         """Its optimizer transposes X in every iteration unless the heap could hold X, though it never does hold it."""
@@ -121,11 +130,10 @@ def _worker_java(heap: int, setting: Setting) -> list:
     return [
         *_java(heap),
         f"-Xms{heap >> 20}m",
-        f"-Xmn{heap // 6 >> 20}m",
+        f"-Xmn{int(heap * YOUNG_SHARE) >> 20}m",
         "-XX:+AlwaysPreTouch",
         f"-XX:+Use{setting.collector}GC",
         f"-XX:{'+' if setting.huge_pages else '-'}UseTransparentHugePages",
-        "-XX:SoftRefLRUPolicyMSPerMB=1000000",  # it holds its data softly, and would read it again
         "-XX:+ExitOnOutOfMemoryError",  # or it would live on, and its jobs would wait for ever
         "-Xlog:gc",
     ]
