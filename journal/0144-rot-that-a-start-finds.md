@@ -42,4 +42,4 @@ One run each, at `e5811cb`. The six answers of the first two lines were off by 1
 about 70 s. The run cannot tell the check before a read from the one after it, since either finds rot that stays.
 
 Planning this run showed that a rebuild kept the damaged file until the new one was whole, so that the disk needed room for
-both. The damaged file now goes first, if its source is there.
+both. The damaged file is now emptied first, if its source is there.

@@ -246,7 +246,7 @@ public final class SiteStore implements AutoCloseable {
         if (damaged.isPresent()) {
             damage.note(damaged.get());
             if (Files.isRegularFile(archive.locate(part.source()))) {
-                Files.delete(damaged.get());
+                Files.write(damaged.get(), new byte[0]);
             }
         }
     }
