@@ -115,7 +115,7 @@ final class Yard implements Cluster {
     }
 
     void warmUpForever(int worker) {
-        stations.get(name(worker)).warmUp(_ -> demolished.thenApply(_ -> 1).join());
+        stations.get(name(worker)).warmUp(_ -> demolished.join());
     }
 
     void kill(int worker) {

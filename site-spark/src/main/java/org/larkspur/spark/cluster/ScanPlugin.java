@@ -13,7 +13,6 @@ import org.larkspur.site.WorkersConfig;
 import org.larkspur.site.warmup.WarmUp;
 import org.larkspur.spark.wire.Desk;
 import org.larkspur.spark.wire.Post;
-import org.larkspur.spark.worker.Sprint;
 import org.larkspur.spark.worker.Station;
 
 /**
@@ -66,10 +65,7 @@ public final class ScanPlugin implements SparkPlugin {
                 config.workerThreads(),
                 config.workerMemoryBytes(),
                 call -> ask(context, call));
-        station.warmUp(busy -> {
-            WarmUp.run(config.scratchDir().resolve("warm-up-" + worker.name()), busy);
-            return Sprint.pace(config.workerThreads());
-        });
+        station.warmUp(busy -> WarmUp.run(config.scratchDir().resolve("warm-up-" + worker.name()), busy));
         station.keepInTouch();
         return station;
     }

@@ -2,10 +2,8 @@ package org.larkspur.spark.gateway;
 
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.larkspur.spark.wire.Cut;
 import org.slf4j.Logger;
@@ -33,30 +31,21 @@ final class Balance {
     private static final Logger LOG = LoggerFactory.getLogger(Balance.class);
 
     private final LongSupplier nanos;
-    private final Supplier<Optional<double[]>> paces;
     private final Predicate<Cut> alone;
     private final double[] spent;
-    private Cut cut;
-    private boolean informed;
+    private volatile Cut cut;
     private int laps;
     private long watchingSince;
 
-    /**
-     * @param paces the workers' own word, which serves until they have been seen at work
-     * @param alone whether no attempt holds on to an earlier cut than that. Each cut in use takes passes of its own
-     */
-    Balance(int shards, LongSupplier nanos, Supplier<Optional<double[]>> paces, Predicate<Cut> alone) {
+    /** @param alone whether no attempt holds on to an earlier cut than that. Each cut in use takes passes of its own */
+    Balance(int shards, LongSupplier nanos, Predicate<Cut> alone) {
         this.nanos = nanos;
-        this.paces = paces;
         this.alone = alone;
         this.spent = new double[shards];
         this.cut = Cut.even(shards);
     }
 
-    synchronized Cut cut() {
-        if (!informed) {
-            paces.get().ifPresent(known -> adopt(Cut.forSpeeds(known)));
-        }
+    Cut cut() {
         return cut;
     }
 
@@ -84,14 +73,9 @@ final class Balance {
                         * Math.pow(Math.clamp(mean / spent[shard], 1 / LARGEST_FACTOR, LARGEST_FACTOR), DAMPING))
                 .toArray());
         if (slowestWith(better) < (1 - LEAST_GAIN) * slowestWith(cut) && alone.test(cut)) {
-            adopt(better);
+            LOG.info("The shards took unequal times, and are now cut at {}", better.bounds());
+            cut = better;
         }
-    }
-
-    private void adopt(Cut better) {
-        LOG.info("The shards are now cut at {}", better.bounds());
-        cut = better;
-        informed = true;
     }
 
     private double slowestWith(Cut other) {

@@ -64,7 +64,7 @@ public final class DividedScan implements Scan {
             SiteStore store, Scan own, List<String> workers, Function<Desk, Cluster> cluster, LongSupplier nanos) {
         this.own = own;
         this.roster = new Roster(workers, nanos);
-        this.balance = new Balance(workers.size(), nanos, roster::paces, guests::keepOnlyIn);
+        this.balance = new Balance(workers.size(), nanos, guests::keepOnlyIn);
         this.depot = new Depot(store, roster, guests);
         this.cluster = cluster.apply(depot);
     }

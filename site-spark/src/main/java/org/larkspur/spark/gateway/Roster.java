@@ -140,15 +140,6 @@ final class Roster {
                 .anyMatch(seat -> silentFor(LOST, heard.get(seat.first().worker())));
     }
 
-    /** Each worker's, in order, if all are known. */
-    synchronized Optional<double[]> paces() {
-        double[] paces = answering()
-                .mapToDouble(Call.Pulse::pace)
-                .filter(pace -> pace > 0)
-                .toArray();
-        return paces.length == shards() ? Optional.of(paces) : Optional.empty();
-    }
-
     synchronized int ready() {
         return (int) answering().filter(Call.Pulse::ready).count();
     }

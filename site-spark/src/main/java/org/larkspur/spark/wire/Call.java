@@ -10,12 +10,10 @@ public sealed interface Call {
      * Sent a few times a second, and answered with {@link Orders}.
      *
      * @param ready whether it has warmed up, and holds the blocks that it was last told to
-     * @param pace its speed on a made-up lap, or 0 until that is known
      * @param lanes the doubles in one of its vectors
      * @param guests the attempts for which it may hold kept values
      */
-    record Pulse(Post post, boolean ready, double pace, int lanes, ScanGauges gauges, Set<Long> guests)
-            implements Call {}
+    record Pulse(Post post, boolean ready, int lanes, ScanGauges gauges, Set<Long> guests) implements Call {}
 
     /** Answered with a list of {@link TableCard}s. */
     record Describe(DataVersion version) implements Call {}

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.ToDoubleFunction;
+import java.util.function.Consumer;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.memory.KeptValues;
@@ -51,7 +51,6 @@ public final class Station implements AutoCloseable {
     private volatile Optional<Orders> orders = Optional.empty();
     private volatile boolean stocked;
     private volatile boolean warming;
-    private volatile double pace;
     private volatile boolean closed;
 
     private interface Chore {
@@ -75,13 +74,13 @@ public final class Station implements AutoCloseable {
      * Runs that on a thread of its own. The worker is ready once it has ended, or once real laps have been taken: those
      * warm the same code, and on a busy site they would keep it from ever ending.
      *
-     * @param exercise given whether there are real laps, for which it is to stand still. It returns the pace
+     * @param exercise given whether there are real laps, for which it is to stand still
      */
-    public void warmUp(ToDoubleFunction<BooleanSupplier> exercise) {
+    public void warmUp(Consumer<BooleanSupplier> exercise) {
         warming = true;
         Thread.ofPlatform().daemon().name("warm-up").start(() -> {
             try {
-                pace = exercise.applyAsDouble(() -> scan.gauges(memory).riders() > 0);
+                exercise.accept(() -> scan.gauges(memory).riders() > 0);
             } finally {
                 warming = false;
             }
@@ -97,7 +96,7 @@ public final class Station implements AutoCloseable {
     /** Tells the gateway how things stand, and frees the values of attempts that are over. */
     public void pulse() throws IOException {
         Call call = new Call.Pulse(
-                post, stocked && !warming, pace, Panel.LANES, scan.gauges(memory), Set.copyOf(guests.keySet()));
+                post, stocked && !warming, Panel.LANES, scan.gauges(memory), Set.copyOf(guests.keySet()));
         Orders latest = Parcels.unpack(gateway.answer(Parcels.pack(call)), Orders.class);
         latest.departed().stream().map(guests::remove).filter(Objects::nonNull).forEach(KeptValues::close);
         orders = Optional.of(latest);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,8 +13,7 @@ import org.larkspur.spark.wire.Cut;
 class BalanceTest {
     private long now;
     private boolean alone = true;
-    private Optional<double[]> paces = Optional.empty();
-    private final Balance balance = new Balance(8, () -> now, () -> paces, _ -> alone);
+    private final Balance balance = new Balance(8, () -> now, _ -> alone);
 
     @Test
     void unevenMachinesEndTheirLapsTogether() {
@@ -30,16 +28,6 @@ class BalanceTest {
         double[] speeds = {1, 1, 1, 0.5, 0.5, 1, 1, 1};
         ride(speeds);
         assertThat(longestLap(speeds)).isLessThan(1.4);
-    }
-
-    @Test
-    void theWorkersOwnWordDecidesTheFirstCutAndNoLaterOne() {
-        double[] said = {1, 1.3, 0.8, 1, 0.7, 1.2, 1.1, 0.9};
-        paces = Optional.of(said);
-        assertThat(longestLap(said)).isLessThan(1.03);
-        double[] seen = {1, 1, 1, 1, 1, 1, 1, 1};
-        ride(seen);
-        assertThat(longestLap(seen)).isLessThan(1.08);
     }
 
     @Test
