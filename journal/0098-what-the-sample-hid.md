@@ -33,3 +33,5 @@ shown to pass before.
 **What it could still miss:** a direction that is no single cell, that only large lenders have, and that grows steadily from
 rounding to 1e-9 without swinging, while staying under the loop's own progress in every order. The loop would have to start on an
 unstable balance that is exact to the last bits. `force` with `twin=full` has no such blind spot.
+
+**Since.** `0148` has scripts that did pass here, and the repair.

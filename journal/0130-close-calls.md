@@ -37,3 +37,5 @@ sigmoid was saturated, so its denominator had two values (`0102`). A constant ov
 - *That a limit of 100 would do.* It was built first, and still returned the job. A residual near the goal says little about the error.
 - *That the job passed its first check.* On X'X it was refused. The second start, as written and with one twin, let it through.
 - *That a test is overruled by count.* A `for` that idles once it is done repeats its last test, and would have woken up again.
+
+**Since.** `0150` found that twins which agree do not prove convergence, and judges more close calls.

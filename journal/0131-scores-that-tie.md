@@ -54,3 +54,5 @@ twins were not admitted.
 - Every double above 2^32 is a multiple of 2^-20, so decimals of that size pass for exact.
 - A factor whose columns are partly whole and partly fitted gets no slack.
 - The slack follows the terms as written. If a site folds a large shift into a product, its error may be larger than that.
+
+**Since.** `0149` has scripts for these, and replaces the nudge and `Scores`.

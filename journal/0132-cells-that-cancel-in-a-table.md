@@ -21,3 +21,5 @@ the same spread, and more finely. The numbers are counted in the table's line of
 
 **Left.** From reading: under weights of both signs a column's squares can themselves cancel, and the size is then too small. A
 masked product across sites tells no sizes.
+
+**Since.** `0151` has scripts for both, and the repair.

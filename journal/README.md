@@ -42,6 +42,11 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0130](0130-close-calls.md) Close calls are taken the other way
 - [0131](0131-scores-that-tie.md) Scores that tie
 - [0132](0132-cells-that-cancel-in-a-table.md) Cells that cancel within a site, in any table
+- [0148](0148-a-sample-only-in-a-descent.md) The smallest sites stand in only in a descent
+- [0149](0149-ties-that-the-weights-do-not-foretell.md) Ties that the weights do not foretell
+- [0150](0150-a-test-that-has-sunk-into-rounding.md) A stopping test that has sunk into rounding
+- [0151](0151-sizes-of-masked-and-signed-cells.md) The sizes of masked cells, and of cells under signed weights
+- [0152](0152-fresh-seeds.md) Fresh seeds, and a long diagonal
 
 ## The shared scan and its kernels
 
