@@ -4,8 +4,8 @@ package org.larkspur.planner;
 public enum Caution {
     /** Masks stay weights, and no row is skipped for them. */
     KEEP_MASKS,
-    /** A weight multiplies the matrix that the script has it multiply. */
-    KEEP_WEIGHTS,
+    /** Wide operands are built as the script wrote them, though the sites then cannot stack them. */
+    KEEP_OPERANDS,
     /** The accuracy check's twins are evaluated at every site. */
     FULL_TWIN,
     /** The accuracy check tells true zeros and ties from those of rounding, by twins with far larger rounding errors. */

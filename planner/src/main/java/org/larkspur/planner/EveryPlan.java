@@ -93,7 +93,7 @@ public final class EveryPlan implements Repertoire {
         }
     }
 
-    /** With their weights moved, and with them where they were. */
+    /** Reshaped for the scan, and as written. */
     private static Stream<Fragment> passes(Lowering.Lowered lowered) {
         return Stream.concat(lowered.pieces().stream().map(SeparateSites.Piece::fragment), lowered.scans().stream())
                 .distinct();

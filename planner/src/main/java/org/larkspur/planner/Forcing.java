@@ -24,7 +24,7 @@ public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolea
             Optional.of(GramPlace.SCAN),
             Optional.of(Residence.KEEP_ALL),
             true,
-            Set.of(Caution.KEEP_MASKS, Caution.KEEP_WEIGHTS));
+            Set.of(Caution.KEEP_MASKS, Caution.KEEP_OPERANDS));
 
     public static Forcing parse(Map<String, String> alternatives) {
         Optional<GramPlace> gram = Optional.empty();

@@ -31,6 +31,7 @@ import org.larkspur.planner.rewrite.MoveWeights;
 import org.larkspur.planner.rewrite.PushFilter;
 import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
+import org.larkspur.planner.rewrite.ScaleEachPart;
 import org.larkspur.planner.rewrite.SeparateSites;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.planner.rewrite.SkippedRows;
@@ -41,7 +42,8 @@ final class Lowering {
     private final Set<Caution> cautions;
     private final RowMemo<RowTraits> traits = RowTraits.memo();
     private final PushFilter pushFilter = new PushFilter(traits);
-    private final MoveWeights moveWeights = new MoveWeights(traits);
+    private final MoveWeights moveWeights = new MoveWeights();
+    private final ScaleEachPart scaleEachPart = new ScaleEachPart();
     private final SkippedRows skippedRows;
     private final HoistGram hoistGram;
     private final SeparateSites separateSites;
@@ -66,7 +68,7 @@ final class Lowering {
             List<SeparateSites.Piece> pieces,
             List<Fragment> scans,
             Optional<Bilinear> bilinear) {
-        boolean movesWeights() {
+        boolean isReshaped() {
             return !scans.equals(
                     pieces.stream().map(SeparateSites.Piece::fragment).toList());
         }
@@ -113,16 +115,28 @@ final class Lowering {
                                 .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
         List<Fragment> scans = pieces.stream()
                 .map(SeparateSites.Piece::fragment)
-                .map(piece -> cautions.contains(Caution.KEEP_WEIGHTS) ? piece : moveWeights.apply(piece))
+                .map(this::asScanned)
                 .toList();
         return new Lowered(demand, CallSite.of(demand.line(), demand.fragment()), fragment, pieces, scans, bilinear);
     }
 
     /** The script's values as they occur in the scans, so that sites can keep them. */
     Collection<RowExpr> asScanned(Collection<RowExpr> values) {
-        return cautions.contains(Caution.KEEP_WEIGHTS)
+        return cautions.contains(Caution.KEEP_OPERANDS)
                 ? values
-                : values.stream().map(moveWeights::apply).toList();
+                : values.stream()
+                        .map(moveWeights::apply)
+                        .map(scaleEachPart::apply)
+                        .toList();
+    }
+
+    /** An aggregate that does not change with the model is asked once, and stays as it is. */
+    private Fragment asScanned(Fragment piece) {
+        boolean repeats =
+                piece.operands().stream().anyMatch(operand -> traits.of(operand).fitted());
+        return repeats && !cautions.contains(Caution.KEEP_OPERANDS)
+                ? scaleEachPart.apply(moveWeights.apply(piece))
+                : piece;
     }
 
     /** What must hold for the rows that its masks leave out to be skipped. */

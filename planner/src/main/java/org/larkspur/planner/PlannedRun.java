@@ -242,7 +242,7 @@ public final class PlannedRun {
         List<Question> questions = lowered.scans().stream()
                 .map(scan -> lowering.question(fused(scan), lowered.origin()))
                 .toList();
-        return Optional.of(new Route.Scan(lowered.demand(), lowered.pieces(), lowered.movesWeights(), questions));
+        return Optional.of(new Route.Scan(lowered.demand(), lowered.pieces(), lowered.isReshaped(), questions));
     }
 
     private Fragment fused(Fragment fragment) {

@@ -22,14 +22,14 @@ sealed interface Route
 
     /**
      * From the rows, in one piece for each group of sites. The gate judges each side of a product as well as its terms, so
-     * it may refuse with the weights moved what it would pass as written.
+     * it may refuse with its operands reshaped what it would pass as written.
      */
-    record Scan(Demand demand, List<SeparateSites.Piece> pieces, boolean weightsMoved, List<Question> questions)
+    record Scan(Demand demand, List<SeparateSites.Piece> pieces, boolean reshaped, List<Question> questions)
             implements Route {
         @Override
         public Optional<Route> settle(List<Reply> replies) {
-            if (weightsMoved && replies.stream().anyMatch(Reply.Refused.class::isInstance)) {
-                throw Caution.KEEP_WEIGHTS.needed();
+            if (reshaped && replies.stream().anyMatch(Reply.Refused.class::isInstance)) {
+                throw Caution.KEEP_OPERANDS.needed();
             }
             if (!refuses(demand, replies)) {
                 supply(demand, pieces.getFirst().isWhole() ? cellsOf(replies.getFirst()) : assemble(replies));

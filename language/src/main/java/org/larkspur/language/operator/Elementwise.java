@@ -12,6 +12,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.value.Central;
@@ -54,7 +55,9 @@ public final class Elementwise {
                 function.symbol(),
                 List.of(left, right),
                 (_, in) -> central(graph, function, in[0], in[1]),
-                in -> in[0].zip(function, in[1]));
+                in -> function == BinaryOp.MULTIPLY || function == BinaryOp.DIVIDE
+                        ? unrepeated(in[0], in[1]).zip(function, unrepeated(in[1], in[0]))
+                        : in[0].zip(function, in[1]));
     }
 
     public static Value choose(Graph graph, Value test, Value ifTrue, Value ifFalse) {
@@ -63,7 +66,19 @@ public final class Elementwise {
                 "ifelse",
                 List.of(test, ifTrue, ifFalse),
                 (_, in) -> chooseCentrally(graph, in[0], in[1], in[2]),
-                in -> in[0].choose(in[1], in[2]));
+                in -> unrepeated(in[0], in[1]).choose(in[1], in[2]));
+    }
+
+    /** Older scripts repeat a column of weights by {@code w %*% matrix(1, 1, k)}. Beside k other columns it repeats anyway. */
+    private static RowExpr unrepeated(RowExpr weights, RowExpr other) {
+        boolean needless = other.cols() == weights.cols() && !(other.op() instanceof RowOp.Constant);
+        return needless && repeatsColumn(weights) && !repeatsColumn(other) ? weights.input(0) : weights;
+    }
+
+    private static boolean repeatsColumn(RowExpr value) {
+        return value.op() instanceof RowOp.Product(Matrix factor)
+                && factor.rows() == 1
+                && Arrays.stream(factor.values()).allMatch(cell -> cell == 1);
     }
 
     private static Value anywhere(

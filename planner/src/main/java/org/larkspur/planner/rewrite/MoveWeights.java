@@ -20,9 +20,8 @@ import org.larkspur.algebra.rows.RowOp;
  */
 public final class MoveWeights {
     /** The sites stack nothing narrower. */
-    private static final int FEWEST_COLUMNS = 8;
+    static final int FEWEST_COLUMNS = 8;
 
-    private final RowMemo<RowTraits> traits;
     private final RowMemo<Form> forms = new RowMemo<>(MoveWeights::formOf);
 
     /** @param expr the node with the products beneath it rewritten, which is {@code matrix * weight} */
@@ -36,19 +35,11 @@ public final class MoveWeights {
         }
     }
 
-    public MoveWeights(RowMemo<RowTraits> traits) {
-        this.traits = traits;
-    }
-
     public RowExpr apply(RowExpr expr) {
         return forms.of(expr).expr;
     }
 
-    /** An aggregate that does not change with the model is asked once, and stays as it is. */
     public Fragment apply(Fragment fragment) {
-        if (fragment.operands().stream().noneMatch(operand -> traits.of(operand).fitted())) {
-            return fragment;
-        }
         List<Form> sides = fragment.operands().stream().map(forms::of).toList();
         Form first = sides.getFirst();
         Form last = sides.getLast();

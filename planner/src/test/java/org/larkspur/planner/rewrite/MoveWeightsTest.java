@@ -21,7 +21,7 @@ class MoveWeightsTest {
     private static final RowExpr SIGN = RowExpr.source(new DatasetName("labels"), 1);
     private static final RowExpr MISS = X.times(BETA).map(UnaryOp.SIGMOID);
 
-    private final MoveWeights rule = new MoveWeights(RowTraits.memo());
+    private final MoveWeights rule = new MoveWeights();
 
     @Test
     void labelsComeOutOfBothProducts() {
@@ -53,7 +53,6 @@ class MoveWeightsTest {
         RowExpr weighted = X.zip(MULTIPLY, MISS);
         for (Fragment fragment : List.of(
                 new Fragment.Cross(ALL, weighted, X),
-                new Fragment.Sums(ALL, X.zip(MULTIPLY, SIGN)),
                 new Fragment.Sums(ALL, weighted.map(UnaryOp.ABS)),
                 new Fragment.Sums(ALL, RowExpr.ONE.zip(DIVIDE, weighted)),
                 new Fragment.Sums(ALL, weighted.zip(MULTIPLY, X)),
