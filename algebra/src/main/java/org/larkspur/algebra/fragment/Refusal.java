@@ -17,8 +17,8 @@ public enum Refusal implements Answer {
     NARROW_FILTER(
             ErrorCode.TOO_FEW_ROWS,
             "a row filter takes, or leaves out, only a few rows",
-            "Choose a filter with at least 50 rows on each side, or none, at every site. An ifelse or a 0/1 factor is a filter: "
-                    + "to clip a value use min or max, and for the logistic function sigmoid."),
+            "Choose a filter with at least 50 rows on each side, or none, at every site. A 0/1 factor is a filter, "
+                    + "and so is an ifelse that jumps or mixes columns: write max(a, 0) for a * (a > 0)."),
     NEARLY_CONSTANT(
             ErrorCode.TOO_FEW_ROWS,
             "a summed column is the same in all but a few rows",
@@ -26,7 +26,7 @@ public enum Refusal implements Answer {
     RARE_EXTREME(
             ErrorCode.TOO_FEW_ROWS,
             "too few rows share this minimum or maximum",
-            "Count the rows beyond a threshold instead."),
+            "Count the rows beyond a threshold instead. For a scale or a step size, use a mean or a deviation."),
     SMALL_DATASET(
             ErrorCode.TOO_FEW_ROWS,
             "the site holds too few rows of a dataset to tell anything of it, even how many",

@@ -12,6 +12,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.algebra.seam.Seams;
 
 /**
  * Rewrites aggregates so that each sum within a row is a little off wherever a tie could matter: at a discontinuity, and
@@ -32,7 +33,7 @@ public final class LeanSums {
     private final Predicate<RowExpr> looksFitted;
     private final Set<RowExpr> constants;
     private final boolean movesExtremes;
-    private final RowMemo<Forms> forms = new RowMemo<>(this::formsOf);
+    private final RowMemo<Forms> forms = formsWith(Set.of());
 
     /**
      * @param smooth the value with only the sums beneath its discontinuities leaning
@@ -85,8 +86,11 @@ public final class LeanSums {
         List<RowExpr> filters = fragment.cohort().filters().stream()
                 .map(filter -> forms.of(filter).leaning)
                 .toList();
+        // No tie matters at a seam, and the gate would not know it for one if only its comparison leaned.
+        Set<RowExpr> seams = Seams.in(fragment.operands());
+        RowMemo<Forms> own = seams.isEmpty() ? forms : formsWith(seams);
         List<RowExpr> operands = fragment.operands().stream()
-                .map(forms::of)
+                .map(own::of)
                 .map(movesExtremes && fragment instanceof Fragment.Extremes ? Forms::leaning : Forms::smooth)
                 .toList();
         return fragment.with(new Cohort(fragment.cohort().base(), filters), operands);
@@ -103,13 +107,21 @@ public final class LeanSums {
                         .toList();
     }
 
-    private Forms formsOf(RowExpr node, List<Forms> inputs) {
+    private RowMemo<Forms> formsWith(Set<RowExpr> seams) {
+        return new RowMemo<>((node, inputs) -> {
+            boolean joins =
+                    seams.contains(node) || (node.op() instanceof RowOp.Choose && seams.contains(node.input(0)));
+            return formsOf(node, inputs, joins ? 0 : Ties.inputsThatJump(node));
+        });
+    }
+
+    /** @param deciding how many of the node's first inputs it is discontinuous in */
+    private Forms formsOf(RowExpr node, List<Forms> inputs, int deciding) {
         boolean ofWholes = inputs.stream().allMatch(Forms::whole);
         boolean whole = Slack.isWhole(node.op(), ofWholes);
         if (node.op() instanceof RowOp.Constant(Matrix row) && constants.contains(node)) {
             return new Forms(node, RowExpr.constant(nudged(row, -lean * NUDGE_OF_A_CONSTANT)), whole, false);
         }
-        int deciding = Ties.inputsThatJump(node);
         RowExpr smooth = over(node, inputs, deciding);
         if (deciding == inputs.size()) {
             return new Forms(smooth, smooth, whole, false);

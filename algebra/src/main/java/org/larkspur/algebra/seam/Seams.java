@@ -1,4 +1,4 @@
-package org.larkspur.site.scan;
+package org.larkspur.algebra.seam;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ import org.larkspur.algebra.rows.RowOp;
  * <p>A value stays <em>open</em> while it jumps at a threshold, or is zero on one side of it. A value's comparisons are
  * seams only if nothing open is summed, kept, or used with any other value of the row.
  */
-final class Seams {
+public final class Seams {
     /** Published formulas for the normal distribution meet their mirror images only to eight or nine digits. */
     private static final double WIDEST_GAP = 0x1p-26;
 
@@ -81,7 +81,7 @@ final class Seams {
     }
 
     /** The vectors inside an aggregate's operands that would pass for filters, but only join the pieces of a function. */
-    static Set<RowExpr> in(List<RowExpr> operands) {
+    public static Set<RowExpr> in(List<RowExpr> operands) {
         Uses uses = new Uses(new HashMap<>(), new HashSet<>(operands));
         Map<RowExpr, Set<RowExpr>> comparisons = new HashMap<>();
         for (RowExpr node : RowExpr.inputsFirst(operands)) {

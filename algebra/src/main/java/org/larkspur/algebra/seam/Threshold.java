@@ -1,4 +1,4 @@
-package org.larkspur.site.scan;
+package org.larkspur.algebra.seam;
 
 import java.util.Optional;
 import java.util.Set;
