@@ -13,6 +13,7 @@
   zeros and ones, or since `0102` any two values. Going by values and not by spelling catches `max(0, 1 - abs(id - 7))`, and masks that were kept in an
   earlier step. A wide comparison is judged column by column. It is counted on the cohort's rows, but a dataset's own
   0/1 column on the site's. So `z * (z > 0)` can be refused where `max(z, 0)` is not.
+  (Since `0162`, not where it only joins the pieces of a continuous function.)
 - **Filling in missing cells** is no filter, when the test for NaN is made on the dataset's own columns.
 - **A kept value** can be recalled only if a fragment that contains it was cleared.
 

@@ -26,6 +26,7 @@ nodes. A plain `for` does not say that this will pay, so five folds in one still
 **Refusals that stay.** Three scripts break rule 5 of `0004` as it is written. A squared hinge as `s * (s > 0)` leaves out only
 a few rows in some iteration, and a probit chooses by the sign of its score. The planner could turn the first into `max(s, 0)`,
 which passes. We did not: it would hide from the gate a filter that the script did write. The hint now names the other spelling.
+(The probit passes since `0162`.)
 SystemDS's `glm`, `multiLogReg` and `naiveBayes` each ask for the greatest or least value of some row, which rule 6 forbids. Its
 `kmeans`, `gnmf`, `cvlm` and `auc` address or sort rows.
 

@@ -28,6 +28,8 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0118](0118-a-residual-around-a-kept-gram.md) A residual around an X'X that stays at the sites
 - [0119](0119-scripts-in-other-styles.md) Scripts in other modellers' styles
 - [0120](0120-the-forced-plans-again.md) The chosen plan against the forced ones, again
+- [0163](0163-cliffs-beside-the-stacked-scan.md) Cliffs beside the stacked scan
+- [0164](0164-scripts-written-blind.md) Scripts written blind
 
 ## Accuracy
 
@@ -84,6 +86,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0102](0102-a-second-hostile-reader.md) Closing what the readers left open
 - [0103](0103-slices-and-products.md) A site's whole range, and a product over rows
 - [0104](0104-fuzzing-with-coverage.md) Fuzzing with coverage
+- [0162](0162-a-seam-is-not-a-filter.md) A seam is not a filter, and a label may have signs
 - [0155](0155-a-tiny-lenders-count.md) A tiny lender's row count
 
 ## Partners' columns

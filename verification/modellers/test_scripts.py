@@ -20,12 +20,16 @@ SPARE_TRIPS = 3
 THEIRS = {
     "cor": ("B = m_cor(X)", 2),
     "gaussianClassifier": ("[B, means, inverses, determinants] = m_gaussianClassifier(X, grade, verbose = FALSE)", 8),
+    "glm": ("B = m_glm(X = X, Y = bad, dfam = 2, link = 2, icpt = 1, tol = 1e-4)", 40),
     "l2svm": ("B = m_l2svm(X = X, Y = 2 * bad - 1, intercept = TRUE, maxIterations = 5)", 23),
     "lasso": ("B = m_lasso(X = X, y = y, maxi = 15)", 2),
     "lm": ("B = m_lm(X = X, y = y, icpt = 1)", 3, "lmDS", "lmCG"),
+    "multiLogReg": ("B = m_multiLogReg(X = X, Y = bad, icpt = 0, tol = 1e-4, verbose = FALSE)", 40),
     "multiLogRegPredict": ("[P, predicted, B] = m_multiLogRegPredict(X, matrix(0.1, 9, 1), bad + 1)", 5),
     "steplm": ("[B, chosen] = m_steplm(X = X, y = y, verbose = FALSE)", 5, "lm", "lmDS", "lmCG"),
 }
+# These size their first step by the longest row, which rule 6 refuses. They are run like that, and with a mean in its place.
+BY_LONGEST_ROW = ["glm", "multiLogReg"]
 THEIR_DATA = 'D = read("loans"); X = D[, 1:8]; grade = D[, 19]; y = read("margins"); bad = read("defaults")'
 
 OURS = {file.stem: file for file in sorted((Path(__file__).parent / "scripts").glob("*.dml"))}
@@ -44,6 +48,10 @@ def runs(tmp_path_factory):
     book.write(folder / "data")
     texts = {name: file.read_text() for name, file in OURS.items()} | {name: their_script(name) for name in THEIRS}
 
+    for name in BY_LONGEST_ROW:
+        texts[f"{name}-unchanged"] = f"# Refused: TOO_FEW_ROWS\n{texts[name]}"
+        texts[name] = re.sub(r"\bmax(?= ?\(sqrt)", "mean", texts[name])
+
     def pooled(name: str) -> dict:
         (folder / f"{name}.dml").write_text(texts[name])
         larkspur("run", "--pooled", folder / "data", "--out", folder / name, folder / f"{name}.dml")
@@ -57,7 +65,7 @@ def runs(tmp_path_factory):
         return dict(zip(texts, zip(texts.values(), outcomes, threads.map(pooled, texts))))
 
 
-@pytest.mark.parametrize("name", [*OURS, *THEIRS])
+@pytest.mark.parametrize("name", [*OURS, *THEIRS, *(f"{name}-unchanged" for name in BY_LONGEST_ROW)])
 def test_a_script_matches_its_pooled_run_within_its_round_trips(runs, name):
     text, outcome, references = runs[name]
     kind, expected = re.match(r"# (Refused|Round trips): (\w+)", text).groups()
