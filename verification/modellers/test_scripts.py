@@ -20,11 +20,11 @@ SPARE_TRIPS = 3
 THEIRS = {
     "cor": ("B = m_cor(X)", 2),
     "gaussianClassifier": ("[B, means, inverses, determinants] = m_gaussianClassifier(X, grade, verbose = FALSE)", 8),
-    "glm": ("B = m_glm(X = X, Y = bad, dfam = 2, link = 2, icpt = 1, tol = 1e-4)", 40),
+    "glm": ("B = m_glm(X = X, Y = bad, dfam = 2, link = 2, icpt = 1, tol = 1e-4)", 30),
     "l2svm": ("B = m_l2svm(X = X, Y = 2 * bad - 1, intercept = TRUE, maxIterations = 5)", 23),
     "lasso": ("B = m_lasso(X = X, y = y, maxi = 15)", 2),
     "lm": ("B = m_lm(X = X, y = y, icpt = 1)", 3, "lmDS", "lmCG"),
-    "multiLogReg": ("B = m_multiLogReg(X = X, Y = bad, icpt = 0, tol = 1e-4, verbose = FALSE)", 40),
+    "multiLogReg": ("B = m_multiLogReg(X = X, Y = bad, icpt = 0, tol = 1e-4, verbose = FALSE)", 25),
     "multiLogRegPredict": ("[P, predicted, B] = m_multiLogRegPredict(X, matrix(0.1, 9, 1), bad + 1)", 5),
     "steplm": ("[B, chosen] = m_steplm(X = X, y = y, verbose = FALSE)", 5, "lm", "lmDS", "lmCG"),
 }
