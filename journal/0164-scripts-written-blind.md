@@ -15,6 +15,9 @@ After reading the code we wrote 35 more, and 13 calls of SystemDS's own scripts.
 Two of the completed had no reference, since a pooled run then built `diag(w)` in full. Every descent of a fixed step took one round trip
 an iteration. Some of those trips were twenty times too dear (`0163`). What found something is in `bin/test-modellers`.
 
+Once Huber's weights passed, their twelve iterations took 25 round trips. The planner asked for a table of moments each time, the gate
+withheld it, and the sum was then asked for plainly. A line whose table fell short now goes to the sites at once: 15 round trips.
+
 **Refusals that stay.**
 
 | Script | Rule |

@@ -48,6 +48,7 @@ public final class PlannedRun {
     private final Deque<Route> open = new ArrayDeque<>();
     private final List<Route> asking = new ArrayList<>();
     private final Set<CallSite> unsplittable = new HashSet<>();
+    private final Set<CallSite> withheld = new HashSet<>();
     private Plan plan;
     private Progress.Finished finished;
     private long rounds;
@@ -178,6 +179,11 @@ public final class PlannedRun {
         if (decision.place() != GramPlace.CENTRE) {
             return atSites(lowered, decision.place());
         }
+        // Weights that change need a new table in each iteration. If one fell short, so would the next, a round trip
+        // later.
+        if (withheld.contains(lowered.origin()) && !shelf.has(bilinear.largestNeed())) {
+            return atSites(lowered, GramPlace.SITES);
+        }
         return scouts.errandFor(lowered, decision, shelf, () -> atCentre(lowered, decision))
                 .or(() -> atCentre(lowered, decision));
     }
@@ -187,13 +193,13 @@ public final class PlannedRun {
             return atSites(lowered, GramPlace.SITES);
         }
         // If the gate withholds a cell, the sites have built their tables by then, and may as well use them.
-        return Optional.of(central(
-                lowered,
-                lowered.bilinear().orElseThrow().needs(),
-                decision,
-                central -> lowered.pieces().isEmpty()
-                        ? Patched.of(central, lowering, lowered.origin())
-                        : atSites(lowered, GramPlace.SITES)));
+        return Optional.of(central(lowered, lowered.bilinear().orElseThrow().needs(), decision, central -> {
+            if (lowered.pieces().isEmpty()) {
+                return Patched.of(central, lowering, lowered.origin());
+            }
+            withheld.add(lowered.origin());
+            return atSites(lowered, GramPlace.SITES);
+        }));
     }
 
     private Route.Central central(
