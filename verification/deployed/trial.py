@@ -13,7 +13,7 @@ from ..promises.analysts import Analysts
 from ..promises.book import Book
 from ..promises.checks import boundary, ledger, memory, outages, results
 from ..promises.checks.findings import Findings
-from ..promises.record import Fault, Publication, Record
+from ..promises.record import Fault, Publication, Record, Skew
 from ..promises.sizes import SIZES
 from ..promises.stage import Stage
 from ..promises.trial import await_idle
@@ -73,6 +73,7 @@ def check(options: argparse.Namespace, book: Book) -> int:
     events = [json.loads(line) for line in (options.folder / "events.jsonl").read_text().splitlines()]
     record.faults += [Fault(**event["fault"]) for event in events if "fault" in event]
     record.publications += [Publication(**event["publication"]) for event in events if "publication" in event]
+    record.skews = tuple(Skew(**event["skew"]) for event in events if "skew" in event)
     for event in events:
         for node, most in event.get("anonymous_bytes", {}).items():
             record.highest[node, ANONYMOUS] = most

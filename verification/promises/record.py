@@ -112,6 +112,16 @@ class Publication:
     served: float
 
 
+@dataclass(frozen=True)
+class Skew:
+    """A site's clock was so many seconds ahead, at most between those two true times. That span is shorter than the skew."""
+
+    site: str
+    seconds: float
+    since: float
+    until: float
+
+
 @dataclass
 class Record:
     book: Book
@@ -129,6 +139,14 @@ class Record:
     last: dict[tuple[str, str], float] = field(default_factory=dict)
     deaths: set[str] = field(default_factory=set)  # of nodes that nobody killed
     out_of_memory: set[str] = field(default_factory=set)  # nodes whose output says so
+    skews: tuple[Skew, ...] = ()
+
+    def true_time(self, site: str, logged: str) -> float:
+        read = instant(logged)
+        for skew in self.skews:
+            if skew.site == site and skew.since <= read - skew.seconds <= skew.until:
+                return read - skew.seconds
+        return read
 
     def edition(self, site: str, version: str) -> int | None:
         return next((each.edition for each in self.publications if (each.site, each.version) == (site, version)), None)

@@ -32,7 +32,7 @@ def check(record: Record, findings: Findings) -> None:
                 masked.add(line["sha256"])
             # A masked product belongs to all the jobs that wait for it, and may outlive the one in its lines.
             if line["job"] is not None and line["step"] is not None and line["step"] < FIRST_STEP_OF_A_BUILD:
-                stamps.add(site, line)
+                stamps.add(site, line, record.true_time(site, line["time"]))
     for order in record.orders:
         if order.completed:
             stamps.check_result(order, sites_of(order.work, record.book), _stages_by_site(record, order))
@@ -163,7 +163,7 @@ class _Stamps:
         self._receivers = {}  # by attempt
         self._furthest = {}  # attempt and step, by job and site
 
-    def add(self, site: str, line: dict) -> None:
+    def add(self, site: str, line: dict, time: float) -> None:
         job, attempt, step = line["job"], line["attempt"], line["step"]
         if self._receivers.setdefault((job, attempt), line["to"]) != line["to"]:
             self._findings.violate("one-attempt", f"attempt {attempt} of job {job} went to two coordinators")
@@ -178,7 +178,7 @@ class _Stamps:
             self._findings.violate(claim, f"line {line['seq']} of {site} goes back from {furthest} to {attempt, step}")
         self._furthest[job, site] = max(furthest, (attempt, step))
         if line.get("what") != "busy":
-            self._tries[job, attempt][step][site].setdefault(line["try"], line["time"])
+            self._tries[job, attempt][step][site].setdefault(line["try"], time)
         if step > 0 and line["version"] is not None:
             self._versions[job, attempt, site].add(line["version"])
 
@@ -208,7 +208,7 @@ class _Stamps:
                 self._findings.violate("one-attempt", f"{order} went on before any try of step {step} was whole")
 
 
-def _ends_of_whole_tries(answers: dict[str, dict[int, str]]) -> list[str]:
+def _ends_of_whole_tries(answers: dict[str, dict[int, float]]) -> list[float]:
     """A line is written before its reply is sent, so no coordinator can have had a whole try earlier than this."""
     whole = set.intersection(*map(set, answers.values()))
     return [max(tries[number] for tries in answers.values()) for number in whole]
