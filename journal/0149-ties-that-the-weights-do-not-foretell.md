@@ -20,8 +20,8 @@ a shift that a site folds into the weights, has four scripts in `edges.py`. None
 - *Louder twins throughout.* A loop that stops early drifts no further under loud noise, and would be let through (`0050`).
 - *Look for a tie cheaply, and pay only if there is one.* **Chosen.**
 
-**Design.** `TieScouts` asks the script's own question twice more in the same round trip. Beneath each discontinuity the weights are
-moved by 2^-46 of themselves, up and down. So is any constant that the twin does not share, by 2^-44. If no cell moves, no row is that
+**Design.** `TieScouts` asks the script's own question twice more in the same round trip. Where an operand has a discontinuity, its weights are
+moved by 2^-46 of themselves, up and down. So is any constant that the twin does not share, by 2^-44. If no cell moves by 1e-10, no row is that
 close. If one does, the script starts again with twins that can tell an exact tie from a rounded one: leaning twins for sums, and loud
 ones for thresholds. Simple fractions still start the leaning twins at once (`Ties`).
 
@@ -36,6 +36,9 @@ sides (`Leaning`). Making it waver in every other round was tried first, and sti
 
 **Measured.** All of the above are refused. Whole numbers of 2^40, a rate picked by indicators, and `s < max(s)` are returned. Scouts
 cost no round trip, and the burst has none. Approvals of scripts with a product beneath a discontinuity must be drafted again.
+
+**Wrong guess.** That a sum should lean only at its discontinuity. The two pieces of a "stable sigmoid" then no longer met, and the gate
+refused scouts and twins as filters of a few rows. It leans throughout such an operand now.
 
 **Left.** A loop that keeps changing its weights is scouted for its first four changes only, or it would do twice the work. A tie that
 it meets later is seen only if a twin falls on the other side. So is a tie between cells at the centre, and a search that stops within

@@ -31,8 +31,8 @@ final class TieScouts {
     /** A loop that fits its weights, or carries a vector, would otherwise do twice the work to its end. */
     private static final int MOST_CHANGES = 4;
 
-    /** Well above what the nudge does to a smooth aggregate, and well below a tolerance. */
-    private static final double MOVED = 1e-11;
+    /** Well above what the nudge does to a smooth aggregate, and below a tolerance. */
+    private static final double MOVED = 1e-10;
 
     private final Ties ties = new Ties();
     private final boolean scoutsSums;
@@ -85,12 +85,8 @@ final class TieScouts {
     /** @throws Caution.Needed if a nudge has moved some row across */
     void report(RoundTrip trip, Combine combine) {
         for (Scout scout : out) {
-            Optional<Matrix> own = cellsOf(combine.of(trip.answersTo(scout.own)).reply());
-            Optional<Matrix> nudged =
-                    cellsOf(combine.of(trip.answersTo(scout.nudged)).reply());
-            if (own.isPresent()
-                    && (nudged.isEmpty()
-                            || differ(own.get().values(), nudged.get().values()))) {
+            Combined own = combine.of(trip.answersTo(scout.own));
+            if (hasMoved(own, combine.of(trip.answersTo(scout.nudged)))) {
                 throw scout.called.needed();
             }
         }
@@ -130,11 +126,21 @@ final class TieScouts {
         return steps.stream().filter(step -> kind.isInstance(step.op())).collect(Collectors.toCollection(HashSet::new));
     }
 
-    /** Cell by cell, since the script may pick a small one. */
-    private static boolean differ(double[] own, double[] nudged) {
-        return IntStream.range(0, own.length)
-                .anyMatch(cell -> Double.compare(own[cell], nudged[cell]) != 0
-                        && !(Math.abs(own[cell] - nudged[cell]) <= MOVED * Math.abs(own[cell])));
+    /** Cell by cell, since the script may pick a small one. A scout that is refused may have moved a few rows. */
+    private static boolean hasMoved(Combined own, Combined nudged) {
+        Optional<double[]> before = cellsOf(own.reply()).map(Matrix::values);
+        Optional<double[]> after = cellsOf(nudged.reply()).map(Matrix::values);
+        if (before.isEmpty() || after.isEmpty()) {
+            return before.isPresent();
+        }
+        double[] sizes = switch (own) {
+            case Combined.Summed summed -> summed.total().magnitudes();
+            case Combined.Tabled tabled -> tabled.total().magnitudes();
+            case Combined.Exact _ -> before.get();
+        };
+        return IntStream.range(0, sizes.length)
+                .anyMatch(cell -> Double.compare(before.get()[cell], after.get()[cell]) != 0
+                        && !(Math.abs(before.get()[cell] - after.get()[cell]) <= MOVED * Math.abs(sizes[cell])));
     }
 
     private static Optional<Matrix> cellsOf(Reply reply) {

@@ -15,9 +15,9 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.algebra.seam.Seams;
 
 /**
- * Rewrites aggregates so that each sum within a row is a little off wherever a tie could matter: at a discontinuity, and
- * in an extreme, which the script may compare it with. Elsewhere the sum stays as written, and so stays linear for the
- * rules that come after.
+ * Rewrites aggregates so that each sum within a row is a little off wherever a tie could matter: in an operand where it
+ * meets a discontinuity, and in an extreme, which the script may compare it with. Elsewhere the sum stays as written, and
+ * so stays linear for the rules that come after.
  */
 public final class LeanSums {
     /** Some hundred units in the last place: more than any order of adding is off, and far less than a tolerance. */
@@ -89,9 +89,11 @@ public final class LeanSums {
         // No tie matters at a seam, and the gate would not know it for one if only its comparison leaned.
         Set<RowExpr> seams = Seams.in(fragment.operands());
         RowMemo<Forms> own = seams.isEmpty() ? forms : formsWith(seams);
+        boolean extreme = movesExtremes && fragment instanceof Fragment.Extremes;
+        // Where pieces meet at a discontinuity, they must lean with it, or the gate would see a step between them.
         List<RowExpr> operands = fragment.operands().stream()
-                .map(own::of)
-                .map(movesExtremes && fragment instanceof Fragment.Extremes ? Forms::leaning : Forms::smooth)
+                .map(operand ->
+                        extreme || !forms.of(operand).smooth.equals(operand) ? forms.of(operand).leaning : operand)
                 .toList();
         return fragment.with(new Cohort(fragment.cohort().base(), filters), operands);
     }
