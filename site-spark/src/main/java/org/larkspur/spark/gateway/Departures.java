@@ -22,6 +22,10 @@ final class Departures implements AutoCloseable {
     private static final int MOST_UNDER_WAY = 30;
     private static final double GAP_GROWTH = 1.6;
 
+    // Both in first gaps.
+    private static final int LULL = 4;
+    private static final int LONGEST_GATHERING = 20;
+
     private final int mostRiders;
     private final long firstGapNanos;
     private final long mostBytes;
@@ -30,6 +34,7 @@ final class Departures implements AutoCloseable {
     private final Condition changed = lock.newCondition();
     private final Deque<Passenger<?>> waiting = new ArrayDeque<>();
     private long waitingSince;
+    private long lastArrival;
     private int underWay;
     private int ridersUnderWay;
     private long bytesUnderWay;
@@ -60,6 +65,7 @@ final class Departures implements AutoCloseable {
                 changed.signal();
             }
             waiting.add(passenger);
+            lastArrival = System.nanoTime();
         } finally {
             lock.unlock();
         }
@@ -79,8 +85,7 @@ final class Departures implements AutoCloseable {
         lock.lock();
         try {
             while (!closed) {
-                long gapLeft =
-                        waitingSince + (long) (firstGapNanos * Math.pow(GAP_GROWTH, underWay)) - System.nanoTime();
+                long gapLeft = due() - System.nanoTime();
                 if (waiting.isEmpty() || underWay >= MOST_UNDER_WAY || !fits(waiting.peek())) {
                     changed.await();
                 } else if (gapLeft > 0) {
@@ -94,6 +99,13 @@ final class Departures implements AutoCloseable {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** While the workers have work, nothing is lost by waiting for a lull, so that a convoy stays in one batch. */
+    private long due() {
+        long afterGap = waitingSince + (long) (firstGapNanos * Math.pow(GAP_GROWTH, underWay));
+        long afterLull = Math.min(lastArrival + LULL * firstGapNanos, waitingSince + LONGEST_GATHERING * firstGapNanos);
+        return underWay == 0 ? afterGap : Math.max(afterGap, afterLull);
     }
 
     private boolean fits(Passenger<?> passenger) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.larkspur.site.memory.CohortName;
+import org.larkspur.site.memory.Shard;
 
 /** The riders on one set of rows, and the block that they will see next. It is guarded by the scan's lock. */
 final class Circle {
@@ -51,7 +52,9 @@ final class Circle {
 
     void add(Ride ride, long now) {
         waiting.add(ride);
-        if (aboard.isEmpty() || !worthWaiting(blocks, blocksSinceBoarding, now - lastBoarding)) {
+        // Workers that lag are given fewer rows instead, and gain by every block that convoys share (journal/0167).
+        boolean atWorker = !rows.shard().equals(Shard.WHOLE);
+        if (aboard.isEmpty() || atWorker || !worthWaiting(blocks, blocksSinceBoarding, now - lastBoarding)) {
             board(now);
         }
     }
