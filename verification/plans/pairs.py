@@ -112,4 +112,5 @@ PAIRS = {
     ],
     # This loop is no descent, so its twins go to every site under any plan.
     Setting(5, 10): [_pair("power iteration, wide", _POWER, WIDE, 20, GRAM)],
+    Setting(5, 20): [_pair("power iteration, wide", _POWER, WIDE, 20, GRAM)],
 }
