@@ -35,3 +35,5 @@ chose `keep`. So no pair shows it choosing `recompute`.
 **Earlier runs.** At `2c5b181` a time limit stopped the run after 8 pairs, of which the worst was 1.04. Four others ran once at 210,000 rows,
 on cores that were heavily overloaded and before the last change to the prices. Their ratios of 1.35 to 1.61 say little, since one plan
 differed from itself by as much.
+
+**Corrected later.** These runs' cohorts were so alike that many sites' tables were not sent again, which flatters `centre` on the thin link. `0161` replaces them.
