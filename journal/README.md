@@ -28,14 +28,11 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0118](0118-a-residual-around-a-kept-gram.md) A residual around an X'X that stays at the sites
 - [0119](0119-scripts-in-other-styles.md) Scripts in other modellers' styles
 - [0120](0120-the-forced-plans-again.md) The chosen plan against the forced ones, again
-<<<<<<< Updated upstream
 - [0163](0163-cliffs-beside-the-stacked-scan.md) Cliffs beside the stacked scan
 - [0164](0164-scripts-written-blind.md) Scripts written blind
-=======
 - [0159](0159-planning-the-rest-anew.md) The rest of a script is planned anew when a size is known
 - [0160](0160-a-scout-for-a-dear-table.md) The smallest site scouts a table that is dear to send
 - [0161](0161-the-forced-plans-on-the-stand-in.md) The forced plans on the whole stand-in
->>>>>>> Stashed changes
 
 ## Accuracy
 
