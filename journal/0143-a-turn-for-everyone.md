@@ -35,11 +35,14 @@ its first in anyway. That can cost replays, but no answer.
 
 ## Measured
 
-[`docs/verification.md`](../docs/verification.md#a-crowded-site) has the runs.
+`crowd` now passes unchanged on eight cores: twice at 1.05 million rows, in 1,345 and 1,078 s, and once at 2.1 million, in 2,622 s
+([`docs/verification.md`](../docs/verification.md#a-crowded-site)). In the first run the largest lender sent each answer of a wide job once.
+The four changes were not timed apart.
 
 **Limits.**
 
 - Light and heavy riders share a lap. While wide products ran, a lap of the largest lender took about 27 s at 1.05 million rows, and so did
   an iteration of any job. That is a bounded wait, but a long one.
-- Each question that is turned away is a line in the boundary log: one in 4 s for each waiting job.
+- Each question that is turned away is a line in the boundary log: one in 4 s for each waiting job. At 2.1 million rows, where jobs waited long for
+  berths, that doubled the logs.
 - A table of moments that finds the link's backlog full, and a masked product that finds no memory, are asked for again without a place in line.
