@@ -12,6 +12,20 @@ all share the coefficient out as the script did. A solver's own rounding treats 
 changes in its own way, and only its mirror image alike (`Disturbance.system`, `CopiedColumnTest`). `eigen` and `svd` keep the old noise, since
 equal cells there decide the signs of vectors. The same 3,498 jobs then had no wrong result, and none of the 1,858 stable ones was refused.
 
+**After the repairs** of `0148` to `0151`, six more seeds passed the whole suite on the way (6361, 6371, 7360, 7370, 8360, 8370). Two more ran on the
+last change, `9a5d31d`, the second on a crowded larger machine. None of the eight was used to fix anything.
+
+| NumPy moves by | Seed 9360: jobs | returned | worst error | Seed 9500: jobs | returned | worst error |
+|---|---|---|---|---|---|---|
+| under 1e-12 | 313 | 313 | 9.8e-13 | 315 | 315 | 2.3e-12 |
+| 1e-12 to 1e-11 | 40 | 39 | 7.0e-12 | 38 | 38 | 6.6e-12 |
+| 1e-11 to 1e-10 | 20 | 16 | 3.1e-11 | 21 | 17 | 5.7e-11 |
+| 1e-10 to 1e-9 | 15 | 0 | | 19 | 1 | 8.9e-11 |
+| over 1e-9, or no finite answer | 195 | 0 | | 190 | 0 | |
+| the random scripts | 2,000 | 1,948 | 2.6e-13 | 2,000 | 1,945 | 1.3e-13 |
+
+All the others were refused by name. No stopping test fell by luck in any of these sweeps.
+
 **An upper tail.** A reader noticed that `pnorm(7, lower.tail=FALSE)` was one less the lower tail, and had four right digits. No twin saw
 it. Upper tails are now computed directly. An upper quantile still goes by the probability below, so a twin's is disturbed.
 
