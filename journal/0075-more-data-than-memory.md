@@ -19,7 +19,7 @@ One thread touched every page of a table of 10.8 GB, on such a machine:
 
 **What is left.** Direct reads cost the kernel a tenth as much, and a scan in a circle gets little from a cache that is
 smaller than its table: 830 GB were read, of 1,093 GB scanned. A large table should be read directly, into a buffer for
-each scan thread. That changes how long `Table.block` stays valid, and is not built.
+each scan thread. That changes how long `Table.block` stays valid, and was built later (`0168`).
 
 These were virtual machines with very fast disks. Paging may be cheaper on bare metal, and a slow disk may need
 read-ahead after all.

@@ -19,7 +19,7 @@ The extra work probably comes with the passes, of which such a burst made 79 aga
 jobs no longer travel as one convoy, and each pass reads and checks every block for fewer riders. It also includes the network's
 tunnels, which ran on the same cores.
 
-**Not built.** Shards could be sized by each worker's speed. Neighbours already hold each other's blocks, so a boundary could move
+**Not built then** (`0167` has since done it). Shards could be sized by each worker's speed. Neighbours already hold each other's blocks, so a boundary could move
 without a fetch. But kept vectors and cohorts are named by their shard, and each move would replay them. That would win back 3 s
 of the 9, which alone does not reach the target.
 

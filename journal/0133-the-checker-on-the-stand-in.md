@@ -38,3 +38,4 @@ answers to the burst were worked out beforehand, by the checker's own code, on o
    one. The check's bound was first widened, which a second reader found too weak (`0080`). The gateway now waits for its workers (`0112`).
 3. *Workers that were not all ready after 120 s.* A worker's warm-up pauses while it has riders, which is the likely cause. That is from
    reading. The same seed passed once the gateway waited. It waits only 60 s, so a machine that is busy enough may show it again.
+   `0169` reproduces it, and mends it.

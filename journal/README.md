@@ -107,6 +107,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0028](0028-a-store-that-can-be-lost.md) A site's store can be lost at any time
 - [0029](0029-importing-files.md) Importing files larger than memory
 - [0075](0075-more-data-than-memory.md) More data than memory
+- [0168](0168-past-the-page-cache.md) Past the page cache
 
 ## A site on Spark
 
@@ -115,6 +116,9 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0114](0114-a-preference-is-not-a-place.md) To Spark, a location is only a preference
 - [0115](0115-eight-workers-are-not-eight-times-one.md) Eight workers are not eight times one
 - [0116](0116-a-workers-health.md) What a worker tells its operator
+- [0167](0167-shards-that-end-together.md) Shards that end together
+- [0169](0169-a-warm-up-that-never-ends.md) A warm-up that never ends
+- [0170](0170-the-checker-on-separate-machines.md) The checker on separate machines
 
 ## Links
 

@@ -114,7 +114,7 @@ class Publication:
 
 @dataclass(frozen=True)
 class Skew:
-    """A site's clock was so many seconds ahead, at most between those two true times. That span is shorter than the skew."""
+    """A site's clock was so many seconds ahead between those two true times. The first that fits a reading counts."""
 
     site: str
     seconds: float
