@@ -19,3 +19,5 @@ which bounds its rate.
 
 **What it does not show.** That this is SystemDS's best. The whole command kept about half of the cores busy, so a larger
 burst may do better. Not run: 40 jobs, `resident` at 300 iterations, lineage reuse and a native BLAS.
+
+**Since then** `0173` searched its settings, and replaces these figures.

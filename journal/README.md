@@ -160,6 +160,8 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0049](0049-data-that-passes-the-gate.md) Synthetic loans that pass the gate at every size
 - [0126](0126-what-the-safeguards-cost.md) What the gate, the log and the twin cost
 - [0127](0127-systemds-on-the-stand-in.md) SystemDS on the stand-in
+- [0173](0173-systemds-at-its-best.md) SystemDS at its best setting
+- [0174](0174-two-more-mixes.md) The unshared and staggered mixes on the stand-in
 
 ## Tools, and the code itself
 

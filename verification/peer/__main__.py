@@ -20,6 +20,9 @@ from .burst import Burst, datasets_of, run_burst
 from .setting import Setting
 from .workers import Workers, shaper_command
 
+# The second was a close second on 8 cores, and can use more of a larger machine.
+CONTENDERS = [Setting(), Setting(blas="none", threads=0)]
+
 
 def parse_options() -> argparse.Namespace:
     parser = measurement_parser("peer", __doc__)
@@ -27,7 +30,7 @@ def parse_options() -> argparse.Namespace:
     add("--iterations", type=int, default=300)
     add("--jobs", type=int, default=20)
     add("--kinds", choices=KINDS, nargs="+", default=KINDS, help="leave the burst's other jobs out")
-    add("--settings", type=Setting.parse, nargs="+", default=[Setting()], metavar="NAME=VALUE,...", help="a burst each")
+    add("--settings", type=Setting.parse, nargs="+", default=CONTENDERS, metavar="NAME=VALUE,...", help="a burst each")
     add("--timeout", type=float, default=7200, metavar="SECONDS", help="for each burst")
     add("--dir", type=Path, metavar="RUN", help="work in this new folder, and keep the scripts and logs")
     return parser.parse_args()

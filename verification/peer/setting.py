@@ -20,7 +20,7 @@ class Setting:
     others_at_once: int = max(1, CORES // 16)
 
     # SystemDS's own options
-    threads: int = 2  # for each instruction at a worker; 0 is one for each processor
+    threads: int = 1  # for each instruction at a worker; 0 is one for each processor. OpenBLAS is slower with two.
     connections: int = 64  # requests that a worker serves at once
     blas: str = "openblas"  # or none
     lineage: str = "none"  # or reuse_full, reuse_hybrid
