@@ -12,7 +12,6 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.algebra.seam.Seams;
 
 /**
  * Rewrites aggregates so that each sum within a row is a little off wherever a tie could matter: in an operand where it
@@ -33,7 +32,7 @@ public final class LeanSums {
     private final Predicate<RowExpr> looksFitted;
     private final Set<RowExpr> constants;
     private final boolean movesExtremes;
-    private final RowMemo<Forms> forms = formsWith(Set.of());
+    private final RowMemo<Forms> forms = new RowMemo<>(this::formsOf);
 
     /**
      * @param smooth the value with only the sums beneath its discontinuities leaning
@@ -86,9 +85,6 @@ public final class LeanSums {
         List<RowExpr> filters = fragment.cohort().filters().stream()
                 .map(filter -> forms.of(filter).leaning)
                 .toList();
-        // No tie matters at a seam, and the gate would not know it for one if only its comparison leaned.
-        Set<RowExpr> seams = Seams.in(fragment.operands());
-        RowMemo<Forms> own = seams.isEmpty() ? forms : formsWith(seams);
         boolean extreme = movesExtremes && fragment instanceof Fragment.Extremes;
         // Where pieces meet at a discontinuity, they must lean with it, or the gate would see a step between them.
         List<RowExpr> operands = fragment.operands().stream()
@@ -109,21 +105,13 @@ public final class LeanSums {
                         .toList();
     }
 
-    private RowMemo<Forms> formsWith(Set<RowExpr> seams) {
-        return new RowMemo<>((node, inputs) -> {
-            boolean joins =
-                    seams.contains(node) || (node.op() instanceof RowOp.Choose && seams.contains(node.input(0)));
-            return formsOf(node, inputs, joins ? 0 : Ties.inputsThatJump(node));
-        });
-    }
-
-    /** @param deciding how many of the node's first inputs it is discontinuous in */
-    private Forms formsOf(RowExpr node, List<Forms> inputs, int deciding) {
+    private Forms formsOf(RowExpr node, List<Forms> inputs) {
         boolean ofWholes = inputs.stream().allMatch(Forms::whole);
         boolean whole = Slack.isWhole(node.op(), ofWholes);
         if (node.op() instanceof RowOp.Constant(Matrix row) && constants.contains(node)) {
             return new Forms(node, RowExpr.constant(nudged(row, -lean * NUDGE_OF_A_CONSTANT)), whole, false);
         }
+        int deciding = Ties.inputsThatJump(node);
         RowExpr smooth = over(node, inputs, deciding);
         if (deciding == inputs.size()) {
             return new Forms(smooth, smooth, whole, false);

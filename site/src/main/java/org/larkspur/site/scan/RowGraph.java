@@ -9,7 +9,6 @@ import java.util.Set;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.algebra.seam.Seams;
 
 /** The values that a program must compute, each once and inputs first, and what else is to be done with them. */
 final class RowGraph {

@@ -158,6 +158,49 @@ class SeamsTest {
         assertFilters(zip(nudged.zip(SUBTRACT, z), MULTIPLY, 1e9).zip(ADD, income));
     }
 
+    /** Each sums the incomes of all but three rows, once the centre has rescaled it. */
+    @Test
+    void aJumpCannotHideInSmallUnits() {
+        RowExpr three = zip(z, GREATER, -0.001);
+        RowExpr weight = three.choose(zip(z, MULTIPLY, 1e-40), zip(z, MULTIPLY, 1e-20));
+        assertFilters(weight);
+        assertFilters(weight.zip(DIVIDE, z).zip(MULTIPLY, income));
+    }
+
+    /** Less the known offset, this is the sum over all but the three rows above the threshold. */
+    @Test
+    void aJumpCannotHideOnALargeOffset() {
+        RowExpr score = zip(z, ADD, 1);
+        assertFilters(zip(score, GREATER, 1).choose(constant(1e8), zip(score, ADD, 1e8)));
+    }
+
+    @Test
+    void aPublishedNormalDistributionStillMeetsItsMirrorImage() {
+        RowExpr u = ONE.zip(DIVIDE, zip(zip(z.map(ABS), MULTIPLY, 0.2316419), ADD, 1));
+        RowExpr series = zip(u, MULTIPLY, 1.330274429);
+        for (double coefficient : new double[] {-1.821255978, 1.781477937, -0.356563782, 0.31938153}) {
+            series = zip(series, ADD, coefficient).zip(MULTIPLY, u);
+        }
+        RowExpr density = zip(zip(zip(z, POWER, 2), DIVIDE, -2).map(EXP), DIVIDE, Math.sqrt(2 * Math.PI));
+        RowExpr tail = density.zip(MULTIPLY, series);
+        RowExpr p = above.choose(ONE.zip(SUBTRACT, tail), tail);
+
+        assertPasses(p);
+        assertPasses(p.zip(MULTIPLY, ONE.zip(SUBTRACT, p)));
+    }
+
+    /** Both sums leave out the first row. A clamp gets past the rules however it is spelt; see docs/security.md. */
+    @Test
+    void aClipDropsARowThatWasMadeNaNAsMaxDropsOneThatWasMadeInfinite() {
+        RowExpr zeroInOneRow = zip(z, SUBTRACT, 0.025);
+        RowExpr undefined = income.zip(ADD, ZERO.zip(DIVIDE, zeroInOneRow));
+        RowExpr infinite = income.zip(ADD, zip(zeroInOneRow.map(ABS).map(LOG), MULTIPLY, 1e-300));
+
+        lender.assertAnswers(
+                new Fragment.Sums(EVERYONE, zip(undefined, GREATER, 1e-9).choose(undefined, constant(1e-9))));
+        lender.assertAnswers(new Fragment.Sums(EVERYONE, zip(infinite, MAX, 1e-9)));
+    }
+
     @Test
     void aMaskThatIsMadeWithoutAJumpIsStillJudgedByItsValues() {
         RowExpr ramp = zip(z, GREATER, 0.02).choose(zip(zip(z, MULTIPLY, 100), ADD, 1), constant(3));

@@ -1,4 +1,4 @@
-package org.larkspur.algebra.seam;
+package org.larkspur.site.scan;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,9 +26,12 @@ import org.larkspur.algebra.rows.RowOp;
  * <p>A value stays <em>open</em> while it jumps at a threshold, or is zero on one side of it. A value's comparisons are
  * seams only if nothing open is summed, kept, or used with any other value of the row.
  */
-public final class Seams {
+final class Seams {
     /** Published formulas for the normal distribution meet their mirror images only to eight or nine digits. */
     private static final double WIDEST_GAP = 0x1p-26;
+
+    /** Of how far the function moves nearby. Otherwise small units, or a large offset, would make any jump look narrow. */
+    private static final double WIDEST_SHARE_OF_RISE = 0x1p-20;
 
     private static final int STEPS_OF_SLOPE = 16;
     private static final int MOST_THRESHOLDS = 16;
@@ -81,7 +84,7 @@ public final class Seams {
     }
 
     /** The vectors inside an aggregate's operands that would pass for filters, but only join the pieces of a function. */
-    public static Set<RowExpr> in(List<RowExpr> operands) {
+    static Set<RowExpr> in(List<RowExpr> operands) {
         Uses uses = new Uses(new HashMap<>(), new HashSet<>(operands));
         Map<RowExpr, Set<RowExpr>> comparisons = new HashMap<>();
         for (RowExpr node : RowExpr.inputsFirst(operands)) {
@@ -192,7 +195,11 @@ public final class Seams {
     private boolean meets(double[][] at, Probe side, int i) {
         double value = at[Probe.AT.ordinal()][i];
         double gap = Math.abs(at[side.ordinal()][i] - value);
-        return Double.isFinite(gap) && gap <= WIDEST_GAP * Math.abs(value) + STEPS_OF_SLOPE * Math.ulp(points[i]);
+        return gap == 0
+                || (Double.isFinite(gap)
+                        && gap <= WIDEST_GAP * Math.abs(value) + STEPS_OF_SLOPE * Math.ulp(points[i])
+                        && Stream.of(Probe.FAR_BELOW, Probe.FAR_ABOVE)
+                                .anyMatch(far -> gap <= WIDEST_SHARE_OF_RISE * Math.abs(at[far.ordinal()][i] - value)));
     }
 
     private double valueOf(RowExpr node, Probe probe, int i) {

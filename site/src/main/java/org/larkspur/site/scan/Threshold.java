@@ -1,4 +1,4 @@
-package org.larkspur.algebra.seam;
+package org.larkspur.site.scan;
 
 import java.util.Optional;
 import java.util.Set;
