@@ -5,8 +5,8 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
-import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.gate.Rules;
 
 /**
@@ -16,13 +16,14 @@ import org.larkspur.site.gate.Rules;
 final class Cuts {
     private static final int MOST_TABLES = 4096;
 
-    private record Rows(DataVersion version, DatasetName dataset) {}
+    /** Not one dataset's, since a fragment may read the columns of any other with the same keys. */
+    private record Rows(DataVersion version, KeyDigest keys) {}
 
     private final Lru<Rows, NavigableSet<Long>> made = new Lru<>(MOST_TABLES);
 
     /** Whether both ends of the range are at other cuts or well clear of them. If so, they are cuts from now on. */
     synchronized boolean admit(DataVersion version, Holding holding, long first, long rows, Rules rules) {
-        Rows table = new Rows(version, holding.dataset());
+        Rows table = new Rows(version, holding.keys());
         NavigableSet<Long> cuts =
                 made.find(table).orElseGet(() -> made.keep(table, new TreeSet<>(List.of(0L, holding.rows()))));
         List<Long> ends = List.of(first, first + rows);

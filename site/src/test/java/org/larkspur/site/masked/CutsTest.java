@@ -37,6 +37,20 @@ class CutsTest {
         assertThat(cuts.admit(new DataVersion("v2"), BUREAU, 420, 580, RULES)).isTrue();
     }
 
+    /** A fragment over one dataset may read the columns of any other with the same keys. */
+    @Test
+    void aCutBindsEveryDatasetWithTheSameKeys() {
+        assertThat(admits(0, 400)).isTrue();
+
+        assertThat(cuts.admit(VERSION, flags(BUREAU.keys()), 420, 580, RULES)).isFalse();
+        assertThat(cuts.admit(VERSION, flags(new KeyDigest(1, 2)), 420, 580, RULES))
+                .isTrue();
+    }
+
+    private static Holding flags(KeyDigest keys) {
+        return new Holding(BUREAU.site(), new DatasetName("flags"), List.of("flag"), BUREAU.rows(), 0, keys);
+    }
+
     private boolean admits(long from, long to) {
         return cuts.admit(VERSION, BUREAU, from, to - from, RULES);
     }
