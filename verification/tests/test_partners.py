@@ -172,9 +172,13 @@ def test_a_clamp_that_is_level_on_all_but_one_of_a_lenders_cohort_gets_past_the_
 
 
 def test_two_sparse_columns_meet_if_they_share_enough_rows(joined):
-    outcome = joined.run(READ + 'write(t(X[, 7:8]) %*% read("flagged"), "s")', {})
+    script = READ + 'write(t(X[, 7:8]) %*% read("flagged"), "s")'
+    price = explain(joined, script).body["estimate"]
+    outcome = joined.run(script, {})
     expect.matches(outcome, s=X[:, 6:].T @ TABLES["flagged"])
-    assert {line["what"] for line in masked_lines(joined, outcome.job["id"])} == {"indicators", "bits", "block"}
+    lines = masked_lines(joined, outcome.job["id"])
+    assert {line["what"] for line in lines} == {"indicators", "bits", "block"}
+    assert 0 < sum(line["bytes"] for line in lines) - price["masked_bytes"] <= price["most_count_bytes"]
 
 
 @pytest.mark.parametrize(

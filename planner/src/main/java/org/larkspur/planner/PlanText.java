@@ -25,6 +25,11 @@ final class PlanText {
                     "%nIt first builds masked products: %s between the sites, and %.2f s on the busiest link.%n",
                     new ByteSize(plan.estimate().maskedBytes()),
                     plan.estimate().maskedSeconds()));
+            text.append(String.format(
+                    Locale.ROOT,
+                    "If flags, filters or sparse columns need a secret count, that adds at most %s and %.2f s.%n",
+                    new ByteSize(plan.estimate().mostCountBytes()),
+                    plan.estimate().mostCountSeconds()));
         }
         for (Explanation.Choice choice : plan.choices()) {
             text.append("%nchoice '%s', line %d: %s%n".formatted(choice.name(), choice.line(), choice.subject()));

@@ -92,6 +92,7 @@ public final class CostModel {
         private final Set<TableKey> atSites = new HashSet<>();
         private final List<Load> round = new ArrayList<>();
         private final MaskedTraffic masked = new MaskedTraffic();
+        private final MaskedTraffic counts = new MaskedTraffic();
         private long roundTrips;
         private long bytesFromSites;
         private long bytesToSites;
@@ -155,6 +156,7 @@ public final class CostModel {
             MaskedProduct product = MaskedProduct.of(table.fragment(), groups).orElseThrow();
             if (!shared.computeIfAbsent(table, _ -> conditions.holds(product))) {
                 masked.add(product);
+                counts.addCountOf(product);
             }
             round.add(Load.ofTable(table, product.callers()).confirmed());
         }
@@ -199,7 +201,9 @@ public final class CostModel {
                     scans ? mostRows * columnsKept * Double.BYTES : 0,
                     seconds + formalities * latency + wireTime,
                     masked.bytes(),
-                    wireTime);
+                    wireTime,
+                    counts.bytes(),
+                    counts.seconds(conditions::rates));
         }
     }
 }

@@ -6,6 +6,8 @@ package org.larkspur.planner.cost;
  * @param passes and {@code memoryBytes} are those of the busiest site
  * @param maskedBytes between the sites, for the masked products that are not built yet
  * @param maskedSeconds their wire time, which is part of {@code seconds}
+ * @param mostCountBytes an upper bound on what those products' secret counts add to {@code maskedBytes}
+ * @param mostCountSeconds its wire time, which is no part of {@code seconds}
  */
 public record Estimate(
         long roundTrips,
@@ -15,4 +17,6 @@ public record Estimate(
         long memoryBytes,
         double seconds,
         long maskedBytes,
-        double maskedSeconds) {}
+        double maskedSeconds,
+        long mostCountBytes,
+        double mostCountSeconds) {}

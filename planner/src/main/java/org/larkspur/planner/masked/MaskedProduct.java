@@ -27,7 +27,7 @@ import org.larkspur.planner.rewrite.SiteGroups;
 public record MaskedProduct(
         FederationMap callers, SiteId host, Fragment.Moments callerSide, Fragment.Moments hostSide, Reading reading) {
     /** The sites would refuse more. */
-    private static final int MOST_COLUMNS = 2048;
+    static final int MOST_COLUMNS = 2048;
 
     private static final int MOST_CELLS = 1 << 18;
 

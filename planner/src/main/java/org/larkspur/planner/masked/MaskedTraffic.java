@@ -3,6 +3,7 @@ package org.larkspur.planner.masked;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.id.SiteId;
@@ -16,16 +17,16 @@ public final class MaskedTraffic {
     private final Map<SiteId, Long> received = new HashMap<>();
 
     public void add(MaskedProduct product) {
-        for (Holding caller : product.callers().holdings()) {
-            carry(
-                    caller.site(),
-                    product.host(),
-                    caller.rows() * product.callerSide().resultRows());
-            carry(
-                    product.host(),
-                    caller.site(),
-                    caller.rows() * product.hostSide().resultRows());
-        }
+        exchange(
+                product,
+                rows -> rows * product.callerSide().resultRows() * CELL_BYTES,
+                rows -> rows * product.hostSide().resultRows() * CELL_BYTES);
+    }
+
+    /** Adds the most that its secret count can take. */
+    public void addCountOf(MaskedProduct product) {
+        CountBound bound = CountBound.of(product);
+        exchange(product, bound::callerBytes, bound::hostBytes);
     }
 
     public long bytes() {
@@ -42,8 +43,16 @@ public final class MaskedTraffic {
         return seconds;
     }
 
-    private void carry(SiteId from, SiteId to, long cells) {
-        sent.merge(from, cells * CELL_BYTES, Long::sum);
-        received.merge(to, cells * CELL_BYTES, Long::sum);
+    /** Each side's bytes go by the caller's rows. */
+    private void exchange(MaskedProduct product, LongUnaryOperator callers, LongUnaryOperator hosts) {
+        for (Holding caller : product.callers().holdings()) {
+            carry(caller.site(), product.host(), callers.applyAsLong(caller.rows()));
+            carry(product.host(), caller.site(), hosts.applyAsLong(caller.rows()));
+        }
+    }
+
+    private void carry(SiteId from, SiteId to, long bytes) {
+        sent.merge(from, bytes, Long::sum);
+        received.merge(to, bytes, Long::sum);
     }
 }
