@@ -164,9 +164,14 @@ final class SimulatedSite {
                 socket.listen(new Link.Listener() {
                     @Override
                     public void received(ByteString message) {
+                        Wire.ToSite parsed = Messages.parse(Wire.ToSite.getDefaultInstance(), message);
+                        // Each step here ends before the next comes, so a scan would wait for a convoy in vain.
+                        if (parsed.hasConvoy()) {
+                            return;
+                        }
                         listener.received(message);
                         if (lane == Lane.MAIN) {
-                            finish(Messages.parse(Wire.ToSite.getDefaultInstance(), message));
+                            finish(parsed);
                         }
                     }
 
@@ -199,6 +204,7 @@ final class SimulatedSite {
             case STEP ->
                 awaitReply(message.getStep().getTerm(), message.getStep().getStamp());
             case CLOSE -> highestTerm = Math.max(highestTerm, message.getClose().getTerm());
+            case CONVOY -> throw new IllegalStateException("it is never delivered");
             case BEAT, KIND_NOT_SET -> {
                 highestTerm = Math.max(highestTerm, message.getBeat().getTerm());
                 flushLog();

@@ -71,6 +71,11 @@ final class Convoy<R> {
         halfBack = NEVER;
     }
 
+    /** How many left last time. */
+    int size() {
+        return size;
+    }
+
     /** @param stay the part of a rider's last round trip that it did not spend on the WAN */
     void noteStay(long stay) {
         usualStay += (stay - usualStay) / (MEMORY * size);

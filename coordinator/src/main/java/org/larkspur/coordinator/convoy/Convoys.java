@@ -76,7 +76,8 @@ public final class Convoys {
                             .mapToDouble(site -> consortium.rates(site).roundTripSeconds())
                             .max()
                             .orElseThrow());
-            seat = shuttles.computeIfAbsent(sites, _ -> new Shuttle(timetable)).join(cohort.lineage());
+            seat = shuttles.computeIfAbsent(sites, to -> new Shuttle(timetable, steps -> consortium.herald(to, steps)))
+                    .join(cohort.lineage());
         }
 
         private void getOff() {

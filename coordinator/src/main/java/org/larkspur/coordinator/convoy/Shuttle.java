@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntConsumer;
 import org.larkspur.algebra.Lineage;
 
 /** The two convoys of one group of sites. One is scanned while the other is on the WAN. */
@@ -16,6 +17,7 @@ final class Shuttle {
     private final ReentrantLock lock = new ReentrantLock();
     private final List<Lane> lanes = List.of(new Lane(), new Lane());
     private final Timetable timetable;
+    private final IntConsumer herald;
     private final long origin;
 
     private final class Lane {
@@ -28,7 +30,9 @@ final class Shuttle {
         }
     }
 
-    Shuttle(Timetable timetable) {
+    /** @param herald is told how many are leaving, before any of them does */
+    Shuttle(Timetable timetable, IntConsumer herald) {
+        this.herald = herald;
         this.timetable = timetable;
         this.origin = timetable.nanos();
     }
@@ -84,6 +88,9 @@ final class Shuttle {
                     long now = now();
                     if (now >= Math.min(due, arrived + trip)) {
                         lane.convoy.depart(now);
+                        if (lane.convoy.size() > 1) {
+                            herald.accept(lane.convoy.size());
+                        }
                         lane.changed.signalAll();
                     } else {
                         timetable.await(lock, lane.changed, Math.min(due, arrived + trip) - now);

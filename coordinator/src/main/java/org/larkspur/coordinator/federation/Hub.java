@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.federation;
 
+import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -176,6 +177,15 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
             trips.close();
             throw e;
         }
+    }
+
+    @Override
+    public void herald(Set<SiteId> sites, int steps) {
+        ByteString notice = Wire.ToSite.newBuilder()
+                .setConvoy(Wire.Convoy.newBuilder().setSteps(steps))
+                .build()
+                .toByteString();
+        sites.forEach(site -> member(site).send(_ -> notice));
     }
 
     @Override

@@ -95,6 +95,11 @@ public final class Evaluator implements AutoCloseable {
         });
     }
 
+    /** A hint that so many steps are about to come, and had better share a lap. */
+    public void expect(int steps) {
+        laps.expect(steps);
+    }
+
     /** Sends each fragment on its way. The plain aggregates of one cohort go together. */
     private CompletableFuture<Void> start(
             Request request, List<Fragment> fragments, List<Inspection> inspections, Verdict[] verdicts) {

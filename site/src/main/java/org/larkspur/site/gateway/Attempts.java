@@ -89,6 +89,10 @@ final class Attempts {
         return !leases.isEmpty();
     }
 
+    void expect(int steps) {
+        evaluator.expect(steps);
+    }
+
     long fence() {
         return fence.term();
     }

@@ -11,6 +11,9 @@ public interface Scan extends AutoCloseable {
      */
     CompletableFuture<Lap> ride(Request request, Cohort cohort, Rider rider);
 
+    /** A hint that so many riders are about to come. It may hold others back for a moment, and changes no answer. */
+    default void expect(int riders) {}
+
     /** Whether a rider may be divided among processes, whose lanes then cannot agree on anything during a lap. */
     default boolean divides() {
         return false;

@@ -29,6 +29,7 @@ public final class SharedScan implements Scan {
     private final Boarding boarding;
     private final Map<CohortName, Circle> circles = new HashMap<>();
     private final Deque<Circle> turns = new ArrayDeque<>();
+    private final Muster muster = new Muster();
     private final ScanMeter meter = new ScanMeter();
     private final CohortCache cohorts;
     private final List<Thread> threads;
@@ -67,6 +68,19 @@ public final class SharedScan implements Scan {
                 membership.release();
             }
             return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public void expect(int riders) {
+        lock.lock();
+        try {
+            // Otherwise notices in a row could keep a rider from ever boarding.
+            admit(System.nanoTime());
+            muster.expect(riders, System.nanoTime());
+            changed.signal();
+        } finally {
+            lock.unlock();
         }
     }
 
@@ -110,6 +124,7 @@ public final class SharedScan implements Scan {
                 throw new CancellationException();
             }
             boarding.enqueue(ride);
+            muster.arrive();
             changed.signal();
         } finally {
             lock.unlock();
@@ -137,7 +152,7 @@ public final class SharedScan implements Scan {
         lock.lock();
         try {
             while (true) {
-                boarding.admit(this::board);
+                long mustering = admit(System.nanoTime());
                 for (Circle circle : turns) {
                     if (circle.hasFreeSeats()) {
                         return nextLeg(circle, thread);
@@ -148,10 +163,29 @@ public final class SharedScan implements Scan {
                     return null;
                 }
                 sweeper.rest();
-                changed.awaitUninterruptibly();
+                await(mustering);
             }
         } finally {
             lock.unlock();
+        }
+    }
+
+    /** Returns how much longer those who wait must wait for their convoy, or zero. */
+    private long admit(long now) {
+        long mustering = muster.nanosLeft(now);
+        if (mustering == 0) {
+            boarding.admit(this::board);
+        }
+        return mustering;
+    }
+
+    /** For a change, and for at most so many nanoseconds unless they are zero. */
+    @SuppressWarnings("WaitNotInLoop") // The caller has the loop.
+    private void await(long nanos) {
+        try {
+            changed.awaitNanos(nanos == 0 ? Long.MAX_VALUE : nanos);
+        } catch (InterruptedException ignored) {
+            // Only closing the scan ends its threads.
         }
     }
 

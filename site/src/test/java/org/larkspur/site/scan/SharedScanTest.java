@@ -116,6 +116,14 @@ class SharedScanTest {
     }
 
     @Test
+    void aRiderWhoseConvoyNeverComesStillSeesEachRowOnce() {
+        Counter alone = new Counter();
+        scan.expect(Integer.MAX_VALUE);
+        ride(alone).join();
+        assertThat(alone.counts()).containsOnly(1);
+    }
+
+    @Test
     void aRiderBoardsMidwayAndSeesEachRowOnce() {
         Brake first = new Brake();
         Counter second = new Counter();
