@@ -1,11 +1,11 @@
 package org.larkspur.site.scan;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
@@ -29,6 +29,7 @@ public final class SharedScan implements Scan {
     private final Boarding boarding;
     private final Map<CohortName, Circle> circles = new HashMap<>();
     private final Deque<Circle> turns = new ArrayDeque<>();
+    private final Deque<Ride> ended = new ArrayDeque<>();
     private final Muster muster = new Muster();
     private final ScanMeter meter = new ScanMeter();
     private final CohortCache cohorts;
@@ -133,34 +134,38 @@ public final class SharedScan implements Scan {
 
     private void work(int thread) {
         try (Sweeper sweeper = new Sweeper(meter)) {
-            while (sweepNext(sweeper, thread)) {}
+            while (doNext(sweeper, thread)) {}
         }
     }
 
     /** A method of its own, so that a thread that waits does not hold its last riders, whose memory is given back. */
-    private boolean sweepNext(Sweeper sweeper, int thread) {
-        Leg leg = take(sweeper, thread);
-        if (leg != null) {
-            sweeper.sweep(leg.block(), leg.seats());
-            giveBack(leg).forEach(Ride::finish);
-        }
-        return leg != null;
+    private boolean doNext(Sweeper sweeper, int thread) {
+        Optional<Runnable> chore = take(sweeper, thread);
+        chore.ifPresent(Runnable::run);
+        return chore.isPresent();
     }
 
-    /** Waits for a block to work on. Null once the scan is closed and empty. */
-    private Leg take(Sweeper sweeper, int thread) {
+    /**
+     * Waits for a ride to finish or a block to sweep. A convoy's rides all end on one block, and it cannot leave until each
+     * has been through the gate, so every thread helps with that first. Empty once the scan is closed and has no riders.
+     */
+    private Optional<Runnable> take(Sweeper sweeper, int thread) {
         lock.lock();
         try {
             while (true) {
                 long mustering = admit(System.nanoTime());
+                if (!ended.isEmpty()) {
+                    return Optional.of(ended.remove()::finish);
+                }
                 for (Circle circle : turns) {
                     if (circle.hasFreeSeats()) {
-                        return nextLeg(circle, thread);
+                        Leg leg = nextLeg(circle, thread);
+                        return Optional.of(() -> sweep(sweeper, leg));
                     }
                 }
                 if (closed && boarding.riders() == 0) {
                     changed.signalAll();
-                    return null;
+                    return Optional.empty();
                 }
                 sweeper.rest();
                 await(mustering);
@@ -214,21 +219,20 @@ public final class SharedScan implements Scan {
         return leg;
     }
 
-    /** Returns the rides whose lap is over. */
-    private List<Ride> giveBack(Leg leg) {
-        List<Ride> over = new ArrayList<>();
+    private void sweep(Sweeper sweeper, Leg leg) {
+        sweeper.sweep(leg.block(), leg.seats());
         lock.lock();
         try {
             for (Ride.Seat seat : leg.seats()) {
                 if (seat.ride().rise(seat)) {
                     boarding.leave(seat.ride());
-                    over.add(seat.ride());
+                    ended.add(seat.ride());
+                    changed.signal();
                 }
             }
         } finally {
             lock.unlock();
         }
-        return over;
     }
 
     @Override
