@@ -22,7 +22,8 @@ public final class MoveWeights {
     /** The sites stack nothing narrower. */
     static final int FEWEST_COLUMNS = 8;
 
-    private final RowMemo<Form> forms = new RowMemo<>(MoveWeights::formOf);
+    private final Poles poles = new Poles();
+    private final RowMemo<Form> forms = new RowMemo<>(this::formOf);
 
     /** @param expr the node with the products beneath it rewritten, which is {@code matrix * weight} */
     private record Form(RowExpr expr, RowExpr matrix, Optional<RowExpr> weight) {
@@ -62,13 +63,15 @@ public final class MoveWeights {
         return from.weight.isPresent() && 2 * to.expr.cols() <= from.expr.cols();
     }
 
-    private static Form formOf(RowExpr node, List<Form> inputs) {
+    private Form formOf(RowExpr node, List<Form> inputs) {
         List<RowExpr> rewritten = inputs.stream().map(Form::expr).toList();
         RowExpr expr = rewritten.equals(node.inputs()) ? node : node.with(rewritten);
         if (node.op() instanceof RowOp.Product(Matrix factor)) {
             Form input = inputs.getFirst();
+            // Under an infinite weight, terms of both signs add up to NaN. Their sum times the weight is infinite.
             return Form.plain(
-                    input.weight.isPresent() && 2 * factor.cols() <= factor.rows()
+                    2 * factor.cols() <= factor.rows()
+                                    && input.weight.filter(by -> !poles.in(by)).isPresent()
                             ? input.weigh(input.matrix.times(factor))
                             : expr);
         }
