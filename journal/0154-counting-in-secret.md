@@ -51,4 +51,4 @@ products send no more than before. `docs/partners.md` has their times.
 - This is stricter than the local gate, which lets two cohorts differ by one row.
 - A column of more than 16 values that is nearly constant on the other's cohort, as under a clamp, is not caught. Nor are two
   products whose filters differ by a few rows. That is differencing, as `0004` concedes.
-- `explain` cannot know of a count, so its price leaves the indicators out.
+- `explain` cannot know of a count, so its price leaves the indicators out. (It now gives a bound beside it: `0182`.)

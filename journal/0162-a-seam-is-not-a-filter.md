@@ -26,7 +26,8 @@ some filter has turned out narrow, so other jobs pay nothing. These stay filters
 The joined function is judged like any other vector, by rules 3 to 5 and by its values where it multiplies.
 
 The accuracy check's twins nudge a score where it is compared, and not elsewhere. That made two values of one, and the gate
-refused the twin. No tie matters at a seam, so `LeanSums` now leaves seams alone, and `Seams` lives in `algebra`.
+refused the twin. No tie matters at a seam, so `LeanSums` left seams alone.
+(Since `9a5d31d` it leans a sum throughout an operand instead, and only sites use `Seams`. `0182` narrows what counts as meeting.)
 
 **What it opens.** Clip the richest row by `ifelse`, and subtract from the plain sum. `min` did that already. It is kept in
 `beyond/`. `SeamsTest` has the attacks that must fail.

@@ -28,6 +28,7 @@ operands as written (`Caution.KEEP_OPERANDS`). Asking again for that aggregate a
 at the smallest sites might not meet the refusal. Only aggregates that change with the model are reshaped.
 
 **One difference in value.** If a weight is infinite, `(X * c) %*% w` is usually NaN, and `(X %*% w) * c` infinite.
+(That gave a wrong answer. Since `0182` a weight with a pole in its recipe stays inside that product.)
 
 **Left**, measured before the last two changes.
 

@@ -91,6 +91,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0104](0104-fuzzing-with-coverage.md) Fuzzing with coverage
 - [0162](0162-a-seam-is-not-a-filter.md) A seam is not a filter, and a label may have signs
 - [0155](0155-a-tiny-lenders-count.md) A tiny lender's row count
+- [0182](0182-seams-and-the-secret-count-reviewed.md) Seams, moved weights and the secret count, reviewed
 
 ## Partners' columns
 
@@ -149,6 +150,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0133](0133-the-checker-on-the-stand-in.md) The checker on the stand-in
 - [0145](0145-two-checks-read-again.md) Two checks, read again
 - [0134](0134-two-new-releases.md) Two new things that a site releases
+- [0183](0183-changed-fault-tests-read-again.md) Changed fault tests, read by someone else
 
 ## The benchmark and the local cluster
 

@@ -1,0 +1,16 @@
+# Changed fault tests, read by someone else
+
+**Problem.** A fault test may be replaced only by one as strict, and not on its author's word. These were compared with
+`191dab0` by reading. None was run for this entry.
+
+| Change | Verdict |
+|---|---|
+| `long-chain` (`e066941`) | stricter. A checkpoint's step is allowed in 90 iterations, not 45, and only at the site that lost it. A busy reply is no longer an answer. A step may not begin before the last was whole |
+| `late-replies` (`13d4dad`, `70d27b1`) | stricter. Its three rounds are as they were, and a fourth is added. Gauges go unread only when a cut is lifted from a paused site, which cannot answer |
+| Clock skew (`defc728`) | as strict. Times feed only the new check of order, and are unchanged in a trial without skews |
+| `aShiftDoesNotMakeSparseColumnsDense` | stricter: three shifts for one, and ten shared rows for three, which rule 4 no longer catches. It forbids masked values and no longer every masked line, since the count's indicators must travel |
+| `test_partners.py` | one refusal became an answer, rightly: its columns share hundreds of rows, and the answer is checked. One attack that worked became five refusals |
+| `TableCopyTest`, now `BlockFileTest` | the old assertion holds only after a first fault. Before one, three new tests require that the reader fails. Rot that comes and goes by itself within one block's scan would now be missed |
+
+**One weakness.** A skewed reading is known only by its value. In a trial that lasts longer than the skew, a true reading could be
+taken for a skewed one. The skews used were two hours, so keep them longer than the trial.
