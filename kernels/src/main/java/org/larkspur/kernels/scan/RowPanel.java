@@ -73,38 +73,8 @@ public final class RowPanel implements AutoCloseable {
         long rowBytes = (long) cols * Double.BYTES;
         long offset = (long) firstCol * Double.BYTES;
         long bytes = (long) (endCol - firstCol) * Double.BYTES;
-        int quarter = bytes % CACHE_LINE == 0 ? count / 4 : 0;
-        for (int i = 0; i < quarter; i++) {
-            copyFour(
-                    source,
-                    chosen[i],
-                    chosen[i + quarter],
-                    chosen[i + 2 * quarter],
-                    chosen[i + 3 * quarter],
-                    offset,
-                    bytes);
-        }
-        for (int i = 4 * quarter; i < count; i++) {
+        for (int i = 0; i < count; i++) {
             MemorySegment.copy(source, chosen[i] * rowBytes + offset, cells, offsetOf(chosen[i]) + offset, bytes);
-        }
-    }
-
-    /** Four rows that lie far apart, so that the processor fetches four streams ahead. */
-    private void copyFour(MemorySegment source, int a, int b, int c, int d, long offset, long bytes) {
-        long rowBytes = (long) cols * Double.BYTES;
-        long a0 = a * rowBytes,
-                b0 = b * rowBytes,
-                c0 = c * rowBytes,
-                d0 = d * rowBytes,
-                a1 = offsetOf(a),
-                b1 = offsetOf(b),
-                c1 = offsetOf(c),
-                d1 = offsetOf(d);
-        for (long at = offset; at < offset + bytes; at += Lanes.LANES * 8L) {
-            Lanes.load(source, a0 + at, 0).intoMemorySegment(cells, a1 + at, ByteOrder.LITTLE_ENDIAN);
-            Lanes.load(source, b0 + at, 0).intoMemorySegment(cells, b1 + at, ByteOrder.LITTLE_ENDIAN);
-            Lanes.load(source, c0 + at, 0).intoMemorySegment(cells, c1 + at, ByteOrder.LITTLE_ENDIAN);
-            Lanes.load(source, d0 + at, 0).intoMemorySegment(cells, d1 + at, ByteOrder.LITTLE_ENDIAN);
         }
     }
 

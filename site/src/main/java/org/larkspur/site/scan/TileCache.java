@@ -119,10 +119,6 @@ final class TileCache implements AutoCloseable {
             slot.layout = PanelLayout.of(table);
             slot.panel.reshape(table.cols());
         }
-        if (endCol - firstCol > table.cols() * 0.7) {
-            firstCol = 0;
-            endCol = table.cols();
-        }
         if (firstCol < slot.firstCol || endCol > slot.endCol) {
             slot.firstCol = Math.min(slot.firstCol, firstCol - firstCol % COLUMN_STEP);
             slot.endCol =
