@@ -37,7 +37,7 @@ step's reads (`Verifier`).
 
 **A wrong guess.** A burst was expected to need a handful of checks. Its tables are finished one after another, and a
 profile found 50 checks in the first 10 s. A loop that builds a table in each iteration also paid for one each time. Now
-only a job's first three such steps ask, and none once it is bound to verify at its end.
+only a job's first three such steps ask. Such a check also covers the job's earlier answers (`0137`).
 
 **Shown by** `RotTest`, and by the scenario `site-rot`, which flips cells under two running lenders. The break `rot`
 lets the attempts carry on.

@@ -65,6 +65,9 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0076](0076-a-shared-pass-is-not-a-short-one.md) A shared pass is not a short one
 - [0081](0081-what-a-tile-costs.md) What a tile costs besides its arithmetic
 - [0082](0082-idle-cores.md) Why a fifth of the cores were idle
+- [0135](0135-convoys-that-ended-together.md) Convoys that ended together
+- [0136](0136-a-convoy-boards-at-once.md) A convoy boards at once
+- [0137](0137-what-is-left-in-the-scan.md) What is left in the scan
 
 ## X'X and a cold start
 
