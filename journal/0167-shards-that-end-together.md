@@ -45,7 +45,7 @@ half the jobs on four workers. Each figure is the mean of four windows, which va
 | **That lull, and newcomers board at once** | 0.77 | 1.76 |
 | The last, with no distance between the convoys | 0.81 | 1.69 |
 
-On eight workers the same choice had given only 0.78 against 0.79, which is within the noise.
+On eight workers the same choice had given only 0.78 against 0.79, which is within the noise. The long burst then took 256 s against 262.
 
 ## Wrong guesses
 
