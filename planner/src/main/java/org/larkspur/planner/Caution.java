@@ -2,7 +2,7 @@ package org.larkspur.planner;
 
 /** A shortcut that a run does without. A run that finds its shortcut unsafe is void, and the script starts again. */
 public enum Caution {
-    /** Masks stay weights, and no row is skipped for them. */
+    /** Masks stay weights, no row is skipped for them, and no weight is moved. */
     KEEP_MASKS,
     /** Wide operands are built as the script wrote them, though the sites then cannot stack them. */
     KEEP_OPERANDS,

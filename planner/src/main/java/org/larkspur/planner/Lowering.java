@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -122,7 +123,7 @@ final class Lowering {
 
     /** The script's values as they occur in the scans, so that sites can keep them. */
     Collection<RowExpr> asScanned(Collection<RowExpr> values) {
-        return cautions.contains(Caution.KEEP_OPERANDS)
+        return keepsOperands()
                 ? values
                 : values.stream()
                         .map(moveWeights::apply)
@@ -134,17 +135,26 @@ final class Lowering {
     private Fragment asScanned(Fragment piece) {
         boolean repeats =
                 piece.operands().stream().anyMatch(operand -> traits.of(operand).fitted());
-        return repeats && !cautions.contains(Caution.KEEP_OPERANDS)
-                ? scaleEachPart.apply(moveWeights.apply(piece))
-                : piece;
+        return repeats && !keepsOperands() ? scaleEachPart.apply(moveWeights.apply(piece)) : piece;
     }
 
-    /** What must hold for the rows that its masks leave out to be skipped. */
+    /** A premise that fails says only that some stored value is not finite, which may as well be a weight. */
+    private boolean keepsOperands() {
+        return cautions.contains(Caution.KEEP_OPERANDS) || cautions.contains(Caution.KEEP_MASKS);
+    }
+
+    /** What must hold for the rows that its masks leave out to be skipped, and for its weights to be moved. */
     Set<Bound> premises(Lowered lowered) {
         Fragment written = lowered.demand.fragment();
-        return written.cohort().filters().isEmpty()
-                ? skippedRows.premises(written, lowered.fragment.cohort().filters())
-                : Set.of();
+        Set<Bound> bounds = new LinkedHashSet<>();
+        if (written.cohort().filters().isEmpty()) {
+            bounds.addAll(
+                    skippedRows.premises(written, lowered.fragment.cohort().filters()));
+        }
+        if (lowered.isReshaped()) {
+            lowered.pieces.forEach(piece -> bounds.addAll(moveWeights.premises(piece.fragment())));
+        }
+        return bounds;
     }
 
     /** The count of the rows that bear a premise out, unless no one site could take it. */

@@ -15,12 +15,13 @@ class InfiniteWeightsTest {
     private final MemoryConsortium consortium = new MemoryConsortium()
             .atLenders("X", table(10, (_, _) -> random.nextGaussian()))
             .atLenders("P", table(10, (_, _) -> 1 + random.nextDouble()))
+            .atLenders("stored", table(1, (row, _) -> row % 4 == 0 ? Double.POSITIVE_INFINITY : 0.5))
             .atLenders("months", table(1, (row, _) -> row % 4));
     private final Scripts scripts = new Scripts(
             consortium, "X = read('X'); P = read('P'); months = read('months'); c = 1 / months; w = seq(1, 10) / 70\n");
 
     @ParameterizedTest
-    @ValueSource(strings = {"c", "log(months)", "months ^ -2"})
+    @ValueSource(strings = {"c", "log(months)", "months ^ -2", "read('stored')", "1 + read('stored')"})
     void termsOfBothSignsGiveNoScore(String weight) {
         String script = "B = sum(tanh((X * (" + weight + ")) %*% w))";
 

@@ -1,11 +1,15 @@
 package org.larkspur.planner.rewrite;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -24,6 +28,7 @@ public final class MoveWeights {
 
     private final Poles poles = new Poles();
     private final RowMemo<Form> forms = new RowMemo<>(this::formOf);
+    private final RowMemo<Set<RowExpr>> stored = new RowMemo<>(this::storedIn);
 
     /** @param expr the node with the products beneath it rewritten, which is {@code matrix * weight} */
     private record Form(RowExpr expr, RowExpr matrix, Optional<RowExpr> weight) {
@@ -59,6 +64,14 @@ public final class MoveWeights {
         };
     }
 
+    /** The datasets' columns behind the weights that leave the fragment's scores. They must hold no infinity. */
+    public Set<Bound> premises(Fragment fragment) {
+        return fragment.operands().stream()
+                .flatMap(operand -> stored.of(operand).stream())
+                .map(columns -> new Bound(columns, SkippedRows.SANE))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
     private static boolean isWorthMoving(Form from, Form to) {
         return from.weight.isPresent() && 2 * to.expr.cols() <= from.expr.cols();
     }
@@ -68,12 +81,7 @@ public final class MoveWeights {
         RowExpr expr = rewritten.equals(node.inputs()) ? node : node.with(rewritten);
         if (node.op() instanceof RowOp.Product(Matrix factor)) {
             Form input = inputs.getFirst();
-            // Under an infinite weight, terms of both signs add up to NaN. Their sum times the weight is infinite.
-            return Form.plain(
-                    2 * factor.cols() <= factor.rows()
-                                    && input.weight.filter(by -> !poles.in(by)).isPresent()
-                            ? input.weigh(input.matrix.times(factor))
-                            : expr);
+            return Form.plain(leavesScore(input, factor) ? input.weigh(input.matrix.times(factor)) : expr);
         }
         if (node.cols() < FEWEST_COLUMNS) {
             return Form.plain(expr);
@@ -86,6 +94,28 @@ public final class MoveWeights {
             case RowOp.Binary(BinaryOp function) when function == BinaryOp.MULTIPLY -> multiplied(expr, inputs);
             default -> Form.plain(expr);
         };
+    }
+
+    /** Under an infinite weight, terms of both signs add up to NaN. Their sum times the weight is infinite. */
+    private boolean leavesScore(Form input, Matrix factor) {
+        return 2 * factor.cols() <= factor.rows()
+                && input.weight.filter(by -> !poles.in(by)).isPresent();
+    }
+
+    private Set<RowExpr> storedIn(RowExpr node, List<Set<RowExpr>> inputs) {
+        Set<RowExpr> all = new LinkedHashSet<>();
+        inputs.forEach(all::addAll);
+        if (node.op() instanceof RowOp.Product(Matrix factor) && leavesScore(forms.of(node.input(0)), factor)) {
+            RowExpr.inputsFirst(List.of(forms.of(node.input(0)).weight.orElseThrow()), part -> {
+                boolean read = part.op() instanceof RowOp.Source
+                        || (part.op() instanceof RowOp.Select && part.input(0).op() instanceof RowOp.Source);
+                if (read) {
+                    all.add(part);
+                }
+                return read || part.op() instanceof RowOp.Product;
+            });
+        }
+        return all;
     }
 
     private static Form multiplied(RowExpr expr, List<Form> inputs) {
