@@ -19,9 +19,9 @@ were a fifth busy. With even shards the slowest machine was 98% busy and the fas
 `Balance` looks only at how long each shard's laps took, so it also relieves the neighbour of a dead worker. An attempt that keeps
 values stays with its cut, and no third cut is made while one does: each cut in use takes passes of its own.
 
-## Checked in place
+## Checked in place, and taken back
 
-A block is now scanned in place and checked afterwards, while it is in the cache. `0133` had two objections. Kept values are safe, since
+A block was for a while (`0c73231`) scanned in place and checked afterwards, while it is in the cache. `0133` had two objections. Kept values are safe, since
 a failed lap's drafts are dropped. And nobody mends a block unseen: the first fault ends the file's trust before anything is written, and
 fails every lap that reads in place. Those laps are taken again on copies.
 
@@ -31,6 +31,10 @@ fails every lap that reads in place. Those laps are taken again on copies.
 | Both changes | 48.4 | 29.2, 27.8 | 979 |
 
 So the copy cost about a sixth of the workers' time. The two changes were not timed apart. The check itself is 9% of a worker's profile.
+
+**Taken back.** It needed a fault test to be replaced, and a second reader found the new one weaker: rot that came and went within one
+block's scan would have been missed (`0183`). The copy and the old assertion are restored. The figures for workers that follow, and those in
+`docs/workers.md`, were taken without the copy, so expect up to a fifth more time.
 
 ## Fewer passes
 

@@ -43,7 +43,8 @@ The fix costs the stacked scan only where a weight that divides, or takes a loga
   passed. Both are kept in `SeamsTest`.
 - `Seams` reads no row. A script that scales its subject so that the probes fall far outside the data can still pass a jump of
   2^-26 of the value. That is a comparison added to a column, which `0018` concedes.
-- An infinity that is stored in a weight's own column, or comes of an overflow in a product, is still moved.
+- An infinity that comes of an overflow in a weight is still moved. One that is stored in its column no longer is: the sites confirm that
+  there is none (`InfiniteWeightsTest`), or the script starts again as written.
 - A count's refusal is a bit, and a forger can add known rows to an overlap until it passes. The size of an order tells how many
   values some columns take. Both come from reading, and are the refusals of `docs/security.md` in another form.
 - Cuts are still forgotten in a restart.

@@ -10,7 +10,7 @@
 | Clock skew (`defc728`) | as strict. Times feed only the new check of order, and are unchanged in a trial without skews |
 | `aShiftDoesNotMakeSparseColumnsDense` | stricter: three shifts for one, and ten shared rows for three, which rule 4 no longer catches. It forbids masked values and no longer every masked line, since the count's indicators must travel |
 | `test_partners.py` | one refusal became an answer, rightly: its columns share hundreds of rows, and the answer is checked. One attack that worked became five refusals |
-| `TableCopyTest`, now `BlockFileTest` | the old assertion holds only after a first fault. Before one, three new tests require that the reader fails. Rot that comes and goes by itself within one block's scan would now be missed |
+| `TableCopyTest`, now `BlockFileTest` | the old assertion holds only after a first fault. Before one, three new tests require that the reader fails. Rot that comes and goes by itself within one block's scan would now be missed. **So the old design and assertion were restored** (`0167`) |
 
 **One weakness.** A skewed reading is known only by its value. In a trial that lasts longer than the skew, a true reading could be
 taken for a skewed one. The skews used were two hours, so keep them longer than the trial.

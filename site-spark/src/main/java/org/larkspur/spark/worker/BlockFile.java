@@ -40,9 +40,7 @@ import org.slf4j.LoggerFactory;
  * are there, and nothing is synced. A block is checked whenever it is read, so a hole, a torn write and rot are all the
  * same miss, and are fetched again.
  *
- * <p>While the file is trusted, a block is scanned in place and checked afterwards. That proves what was scanned only if
- * nobody mended it in between. So the first fault ends the trust for good, before anything is mended, and fails every lap
- * that is reading in place. From then on each reader checks a copy of its own.
+ * <p>Each reader checks a copy of its own. A check after a scan in place is cheaper, but does not see the bytes that the scan saw.
  */
 final class BlockFile implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BlockFile.class);
@@ -59,7 +57,6 @@ final class BlockFile implements AutoCloseable {
     private final DirectReader disk;
     private final BitSet stocked = new BitSet();
     private volatile Residence residence = Residence.ALL;
-    private volatile boolean trusted = true;
 
     BlockFile(TableCard card, Path file, Desk gateway) throws IOException {
         this.card = card;
@@ -75,33 +72,14 @@ final class BlockFile implements AutoCloseable {
         disk = new DirectReader(file, cells, rowBytes());
     }
 
-    /** Either a checked copy in that buffer, or the block in place, which the reader must then {@link #confirm}. */
+    /** A checked copy, in that buffer. */
     MemorySegment read(int block, BlockBuffer buffer) {
-        boolean resident = residence.includes(block);
-        if (resident && trusted) {
-            return inPlace(block);
-        }
-        MemorySegment copy = resident ? buffer.copyOf(inPlace(block)) : disk.read(block, buffer);
+        MemorySegment copy = residence.includes(block) ? buffer.copyOf(inPlace(block)) : disk.read(block, buffer);
         if (matches(copy.asByteBuffer(), block)) {
             return copy;
         }
         LOG.warn("Block {} of {} is damaged, and is fetched again", block, dataset());
-        trusted = false;
         return buffer.copyOf(MemorySegment.ofArray(fetch(block)));
-    }
-
-    /** @throws UncheckedIOException unless the block was sound all the while that it was read in place */
-    void confirm(int block) {
-        if (!sound(block)) {
-            trusted = false;
-        }
-        if (!trusted) {
-            throw new UncheckedIOException(new IOException("the copy of " + dataset() + " is damaged"));
-        }
-    }
-
-    boolean trusted() {
-        return trusted;
     }
 
     /** Leaves the page cache as much of a shard as it can keep. */
@@ -192,7 +170,7 @@ final class BlockFile implements AutoCloseable {
         return (int) crc.getValue() == card.checksums()[block];
     }
 
-    MemorySegment inPlace(int block) {
+    private MemorySegment inPlace(int block) {
         return cells.asSlice(
                 offsetOf(block), Math.min(Table.BLOCK_ROWS * rowBytes(), cells.byteSize() - offsetOf(block)));
     }
@@ -213,10 +191,8 @@ final class BlockFile implements AutoCloseable {
         return card.holding().dataset();
     }
 
-    /** A lap that still reads it goes on with copies, since a successor may mend the same file. */
     @Override
     public void close() {
-        trusted = false;
         disk.close();
     }
 }

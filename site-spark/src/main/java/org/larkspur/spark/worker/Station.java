@@ -132,20 +132,9 @@ public final class Station implements AutoCloseable {
         if (batch.lanes() != Panel.LANES) {
             throw new IOException("this worker's vectors are narrower than the gateway's");
         }
-        while (true) {
-            Map<DataVersion, List<TableCopy>> tables = stockFor(batch, shard, abandoned);
-            List<BlockFile> trusted = tables.values().stream()
-                    .flatMap(List::stream)
-                    .map(TableCopy::file)
-                    .filter(BlockFile::trusted)
-                    .toList();
-            CompletableFuture<List<Outcome>> laps = ride(batch, shard, tables, abandoned);
-            // Whatever came of laps during which rot was found, they are taken again. A file loses its trust only once.
-            if (trusted.stream().allMatch(BlockFile::trusted)) {
-                warming = false;
-                return reportOn(shard, laps);
-            }
-        }
+        CompletableFuture<List<Outcome>> laps = ride(batch, shard, stockFor(batch, shard, abandoned), abandoned);
+        warming = false;
+        return reportOn(shard, laps);
     }
 
     private Map<DataVersion, List<TableCopy>> stockFor(Ticket.Batch batch, int index, BooleanSupplier abandoned)

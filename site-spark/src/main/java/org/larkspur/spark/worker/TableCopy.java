@@ -1,5 +1,6 @@
 package org.larkspur.spark.worker;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.site.store.BlockBuffer;
@@ -9,6 +10,8 @@ import org.larkspur.spark.wire.TableCard;
 
 /** A worker's blocks under a dataset's name. Two datasets with the same content share the file. */
 record TableCopy(TableCard card, BlockFile file) implements Table {
+    private static final int CACHE_LINE = 64;
+
     @Override
     public Holding holding() {
         return card.holding();
@@ -21,16 +24,14 @@ record TableCopy(TableCard card, BlockFile file) implements Table {
 
     @Override
     public MemorySegment block(int index) {
-        return file.inPlace(index);
+        try (BlockBuffer buffer = new BlockBuffer()) {
+            MemorySegment checked = read(index, buffer);
+            return Arena.ofAuto().allocate(checked.byteSize(), CACHE_LINE).copyFrom(checked);
+        }
     }
 
     @Override
     public MemorySegment read(int index, BlockBuffer buffer) {
         return file.read(index, buffer);
-    }
-
-    @Override
-    public void doneWith(int block) {
-        file.confirm(block);
     }
 }

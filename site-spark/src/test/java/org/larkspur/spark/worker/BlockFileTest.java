@@ -1,10 +1,8 @@
 package org.larkspur.spark.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
@@ -54,49 +52,13 @@ class BlockFileTest {
     }
 
     @Test
-    void aSoundBlockIsScannedInPlace() {
-        assertThat(buffer.holds(file.read(0, buffer))).isFalse();
-        file.confirm(0);
-    }
-
-    @Test
-    void aBlockThatRotsInPlaceFailsItsReader() throws IOException {
-        file.read(0, buffer);
-        rot();
-        assertThatThrownBy(() -> file.confirm(0)).isInstanceOf(UncheckedIOException.class);
-    }
-
-    @Test
-    void soDoesOneThatAnotherReaderHasMendedSince() throws IOException {
-        file.read(0, buffer);
-        rot();
-        readAfterAFailure();
-        assertThat(Files.readAllBytes(path)).isEqualTo(cells);
-        assertThatThrownBy(() -> file.confirm(0)).isInstanceOf(UncheckedIOException.class);
-    }
-
-    @Test
-    void andOneWhoseFileHasBeenGivenUp() {
-        file.read(0, buffer);
-        file.close();
-        assertThatThrownBy(() -> file.confirm(0)).isInstanceOf(UncheckedIOException.class);
-    }
-
-    @Test
-    void afterOneFaultABlockThatIsBeingScannedDoesNotRotWithTheDisk() throws IOException {
-        rot();
-        readAfterAFailure();
-
+    void aBlockThatIsBeingScannedDoesNotRotWithTheDisk() throws IOException {
         MemorySegment scanned = file.read(0, buffer);
         rot();
 
         assertThat(scanned.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
         assertThat(file.read(0, buffer).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
-    }
-
-    private void readAfterAFailure() {
-        assertThatThrownBy(() -> file.confirm(0)).isInstanceOf(UncheckedIOException.class);
-        assertThat(file.read(0, buffer).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
+        assertThat(Files.readAllBytes(path)).as("the mended file").isEqualTo(cells);
     }
 
     private void rot() throws IOException {
