@@ -125,6 +125,30 @@ class RotTest {
     }
 
     @Test
+    void aSiteThatHasForgottenAnAttemptStillChecksItsEarlierAnswers() throws Exception {
+        world.ask(world.open("builder", LOANS), MOMENTS);
+        Federation reader = world.open("reader", LOANS);
+        rot(world.lender1);
+        assertThat(world.ask(reader, firstColumnOf(LOANS)).getFirst()).isNotEqualTo(SUM);
+        world.setPaused(Simulation.FIRST, true);
+        world.advance(200);
+        world.setPaused(Simulation.FIRST, false);
+        world.advance(10);
+        assertThat(world.lender1.store.intact()).isTrue();
+
+        Future<?> asking = world.begin(() -> {
+            Questions.ask(reader, MOMENTS);
+            reader.verify();
+            return null;
+        });
+        world.until(() -> asking.isDone() || !world.lender1.store.intact());
+
+        assertThat(asking).isNotDone();
+        rebuildOnceFound(world.lender1);
+        assertThatThrownBy(() -> world.finish(asking)).isInstanceOf(Spoiled.class);
+    }
+
+    @Test
     void aLoopOverTablesIsVerifiedAtItsEnd() throws Exception {
         Federation job = world.open("job", LOANS);
         for (int trip = 0; trip < 3; trip++) {

@@ -31,7 +31,7 @@ final class Lease {
     private volatile boolean unverified;
     private volatile boolean ended;
 
-    /** @param subject names the script and its arguments, unless the attempt was opened before a restart */
+    /** @param subject names the script and its arguments, unless the site has restarted or let the lease lapse since */
     Lease(AnalystId analyst, Optional<Lineage> subject, Pin pin, Quota memory) {
         this.subject = subject;
         this.analyst = analyst;
@@ -55,9 +55,12 @@ final class Lease {
         return renewedAt;
     }
 
-    /** Whether it has been given answers that did not wait for their blocks to be checked. */
+    /**
+     * Whether it has been given answers that did not wait for their blocks to be checked. One that came back after the site
+     * had forgotten it may have been.
+     */
     boolean hasUnverifiedAnswers() {
-        return unverified;
+        return unverified || subject.isEmpty();
     }
 
     void noteUnverifiedAnswers() {
