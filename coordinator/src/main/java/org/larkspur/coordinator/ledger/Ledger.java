@@ -157,7 +157,7 @@ public final class Ledger implements Closeable {
                 }
             } catch (InterruptedException _) {
                 return;
-            } catch (IOException | ExecutionException | RuntimeException e) {
+            } catch (IOException | ExecutionException | RuntimeException | OutOfMemoryError e) {
                 if (!closed && !e.toString().equals(trouble)) {
                     LOG.warn("the ledger is not ready: {}", e.toString());
                 }

@@ -191,7 +191,7 @@ public final class Station implements AutoCloseable {
             try {
                 chore.run();
                 failing = false;
-            } catch (IOException | RuntimeException e) {
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
                 if (!failing) {
                     LOG.warn(
                             "The {} has failed, and will be tried again",

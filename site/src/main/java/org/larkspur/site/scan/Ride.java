@@ -131,7 +131,7 @@ final class Ride {
                 finishLanes();
                 lap = membership.conclude(!cutShort);
             }
-        } catch (RuntimeException | OutOfMemoryError e) {
+        } catch (RuntimeException | Error e) {
             fail(e);
         }
         Arrays.fill(seats, null);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
@@ -226,6 +227,27 @@ class SharedScanTest {
         assertThatThrownBy(failed::join).hasCauseInstanceOf(Declined.class);
         lap.join();
         assertThat(honest.counts()).containsOnly(1);
+    }
+
+    @Test
+    void anErrorAtTheEndOfALapFailsTheRideAndSparesTheThread() {
+        Counter faulty = new Counter() {
+            @Override
+            public Lane newLane() {
+                return new Visitor() {
+                    @Override
+                    public void visit(Tile tile) {}
+
+                    @Override
+                    public void finish() {
+                        throw new InternalError("a fault in a mapped file, reported late");
+                    }
+                };
+            }
+        };
+
+        assertThatThrownBy(() -> ride(faulty).get(20, TimeUnit.SECONDS)).hasCauseInstanceOf(InternalError.class);
+        assertThat(ride(new Counter()).join().rows()).isEqualTo(ROWS);
     }
 
     @Test
