@@ -76,9 +76,10 @@ public final class SharedScan implements Scan {
     public void expect(int riders) {
         lock.lock();
         try {
+            long now = System.nanoTime();
             // Otherwise notices in a row could keep a rider from ever boarding.
-            admit(System.nanoTime());
-            muster.expect(riders, System.nanoTime());
+            admit(now);
+            muster.expect(riders, now);
             changed.signal();
         } finally {
             lock.unlock();
