@@ -53,43 +53,60 @@ public final class EveryPlan implements Repertoire {
 
     @Override
     public boolean rehearse(Catalog catalog, Scenario scenario, Audience audience) {
-        SiteGroups groups = new SiteGroups(catalog);
-        Lowering rewriting = new Lowering(groups, Set.of());
-        Lowering naive = new Lowering(groups, Set.of(Caution.KEEP_MASKS));
-        FuseProducts fusing = new FuseProducts();
-        List<LeanSums> leanings = List.of(
-                LeanSums.by(0),
-                LeanSums.by(1),
-                LeanSums.by(-1),
-                LeanSums.whateverTheWeights(1),
-                LeanSums.whateverTheWeights(-1));
-        List<LeanSums> nudges = List.of(LeanSums.nudging(1, true, Set.of()), LeanSums.nudging(-1, true, Set.of()));
+        Tour tour = new Tour(new SiteGroups(catalog), audience);
         Map<Integer, Integer> turns = new HashMap<>();
         Rehearsal rehearsal = script.rehearse(args, catalog, Speculation.ON, scenario);
         try {
             while (rehearsal.advance() instanceof Progress.Waiting(List<Demand> demands)) {
                 for (Demand demand : demands) {
-                    int turn = turns.merge(demand.line(), 1, Integer::sum);
+                    tour.take(demand, turns.merge(demand.line(), 1, Integer::sum));
                     Fragment asked = demand.fragment();
-                    for (Fragment variant : leanings.stream()
-                            .map(leaning -> leaning.apply(asked))
-                            .distinct()
-                            .toList()) {
-                        List<Fragment> fragments = routes(rewriting, rewriting.lower(demand, variant), fusing);
-                        passes(naive.lower(demand, variant)).forEach(fragments::add);
-                        for (Fragment fragment : fragments) {
-                            audience.sees(fragment, turn);
-                            if (variant == asked) {
-                                checksOf(fragment, nudges).forEach(check -> audience.sees(check, turn));
-                            }
-                        }
-                    }
                     demand.supply(Matrix.filled(asked.resultRows(), asked.resultCols(), 0));
                 }
             }
             return !rehearsal.endedEarly();
         } catch (LarkspurException impossibleScenario) {
             return false;
+        }
+    }
+
+    /** The rewrites of one rehearsal, which remember what they have seen of it. */
+    private final class Tour {
+        private final Audience audience;
+        private final Lowering rewriting;
+        private final Lowering naive;
+        private final FuseProducts fusing = new FuseProducts();
+        private final List<LeanSums> leanings = List.of(
+                LeanSums.by(0),
+                LeanSums.by(1),
+                LeanSums.by(-1),
+                LeanSums.whateverTheWeights(1),
+                LeanSums.whateverTheWeights(-1));
+        private final List<LeanSums> nudges =
+                List.of(LeanSums.nudging(1, true, Set.of()), LeanSums.nudging(-1, true, Set.of()));
+
+        Tour(SiteGroups groups, Audience audience) {
+            this.audience = audience;
+            this.rewriting = new Lowering(groups, Set.of());
+            this.naive = new Lowering(groups, Set.of(Caution.KEEP_MASKS));
+        }
+
+        void take(Demand demand, int turn) {
+            Fragment asked = demand.fragment();
+            List<Fragment> variants = leanings.stream()
+                    .map(leaning -> leaning.apply(asked))
+                    .distinct()
+                    .toList();
+            for (Fragment variant : variants) {
+                List<Fragment> fragments = routes(rewriting, rewriting.lower(demand, variant), fusing);
+                passes(naive.lower(demand, variant)).forEach(fragments::add);
+                for (Fragment fragment : fragments) {
+                    audience.sees(fragment, turn);
+                    if (variant == asked) {
+                        checksOf(fragment, nudges).forEach(check -> audience.sees(check, turn));
+                    }
+                }
+            }
         }
     }
 

@@ -162,9 +162,13 @@ final class Attempts {
                         .orElse(null));
         Optional<Refusal> objection =
                 lease == null ? Optional.of(Refusal.VERSION_GONE) : objectionTo(lease, purpose, request, terms);
-        if (objection.isPresent()) {
-            return new Refused<>(objection.get());
-        }
+        return objection.isPresent() ? new Refused<>(objection.get()) : serve(lease, purpose, request, terms);
+    }
+
+    /** From the lease's last verdicts if the step is asked again, and otherwise once there is room for it. */
+    private Outcome<CompletableFuture<List<Verdict>>> serve(
+            Lease lease, Purpose purpose, DecodedWork request, SitePolicy terms) {
+        AttemptId attempt = purpose.stamp().attempt();
         lease.noteRead(request.datasets().stream()
                 .filter(lease.snapshot().tables()::containsKey)
                 .toList());
