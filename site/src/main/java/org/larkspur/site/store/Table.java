@@ -37,8 +37,4 @@ public interface Table {
     default int blocks() {
         return Math.toIntExact(Math.ceilDiv(rows(), BLOCK_ROWS));
     }
-
-    default int rowsIn(int block) {
-        return (int) Math.min(BLOCK_ROWS, rows() - (long) block * BLOCK_ROWS);
-    }
 }

@@ -88,7 +88,8 @@ public final class MemoryTable implements Table {
     @Override
     public MemorySegment block(int index) {
         long rowBytes = (long) cols() * Double.BYTES;
-        return cells.asSlice(rowBytes * BLOCK_ROWS * index, rowBytes * rowsIn(index));
+        return cells.asSlice(
+                rowBytes * BLOCK_ROWS * index, rowBytes * Math.min(BLOCK_ROWS, rows() - (long) index * BLOCK_ROWS));
     }
 
     @Override

@@ -111,7 +111,7 @@ class TableTest {
             Table table = new MappedTable(new SiteId("s"), LOANS, file);
             int last = table.blocks() - 1;
             assertThat(table.rows()).isEqualTo(rows);
-            assertThat(table.block(last).getAtIndex(ValueLayout.JAVA_DOUBLE, table.rowsIn(last) - 1))
+            assertThat(table.block(last).getAtIndex(ValueLayout.JAVA_DOUBLE, (table.rows() - 1) % Table.BLOCK_ROWS))
                     .isEqualTo(42);
         }
     }
