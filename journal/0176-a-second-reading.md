@@ -44,3 +44,31 @@ smooth. The list is now an exhaustive switch beside the operators. The defaults 
 ## Wrong guess
 
 That the search for repeated lines would lead the way. It found the riders and nothing else of use. The caches shared no six lines.
+
+## A third reading
+
+It began with what was newest: the shared scan's threads and `Muster`, the convoys, and the check that vouches for earlier answers
+(`81cf1b6`). It went on to admission, direct reads, the workers' copies and balance, the ledger's table, probation, mending and
+replication, the gate's rules, certificates and suppression, the parser, the element-wise kernels, `Descent`, the scouts, and the
+rules that move weights. It left out the language's machine, the Gram and product kernels, the row compiler, `site.moments`, the gate's
+audits of tables, most of the planner's rules, and Spark's driver. Nothing was timed.
+
+Each fault had a test that failed first. No run is known to have met any.
+
+| Fault | Now |
+|---|---|
+| A job read rot, and its coordinator then stood still for over three minutes. The site let the lease lapse, and with it the note that it had given unverified answers. A table that it knew to be sound then vouched for them, and the job ended unchecked | An attempt that comes back without a lease counts as having had unverified answers |
+| One `OutOfMemoryError` ended the thread that takes up tenures. Raft's leader stayed the leader, and served nobody | It takes up another |
+| The same ended a worker's pulse or its restocking | Both carry on |
+| Any other `Error` at the end of a lap ended a scan thread, and the ride never completed. A fault in a mapped file may be reported that late | The ride fails, as it does during a lap |
+
+A restart and a retried step let no rot through. A start checks every table, and a retry waits for a check of its own. The limit in
+`0144` stands. No lost wake-up was found in the scan or the convoys.
+
+CRC-32C was written out five times, and is now `Checksum`.
+
+Seen and left:
+
+- `for (i in seq(1, by = 2, to = 9))` takes the operands by position, whatever their names.
+- The loops in `Departures` and `PeerPort`, and a scan thread between two blocks, still end at an `OutOfMemoryError`.
+- `Replica.witnessOf` serves only a test.
