@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.larkspur.algebra.Checksum;
 
 /**
  * A coordinator's {@link Position}, and the last term in which it led, kept off the disk that holds its log. The file
@@ -29,7 +30,7 @@ final class Mark implements Closeable {
         if (file.length() == BYTES + Integer.BYTES) {
             byte[] content = new byte[BYTES];
             file.readFully(content);
-            if (file.readInt() == Packs.checksum(content)) {
+            if (file.readInt() == Checksum.of(content)) {
                 ByteBuffer in = ByteBuffer.wrap(content);
                 position = Position.read(in);
                 ledTerm = in.getLong();
@@ -82,7 +83,7 @@ final class Mark implements Closeable {
         file.seek(0);
         file.write(ByteBuffer.allocate(BYTES + Integer.BYTES)
                 .put(content)
-                .putInt(Packs.checksum(content))
+                .putInt(Checksum.of(content))
                 .array());
         file.setLength(BYTES + Integer.BYTES);
         file.getFD().sync();

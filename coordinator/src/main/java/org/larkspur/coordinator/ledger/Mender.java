@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.id.JobId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,7 +88,7 @@ final class Mender {
         for (PeerLine peer : peers) {
             try {
                 byte[] copy = peer.call(PeerCall.PIECE, Entry.JSON.writeValueAsBytes(piece));
-                if (copy.length == extent.length() && Packs.checksum(copy) == extent.checksum()) {
+                if (copy.length == extent.length() && Checksum.of(copy) == extent.checksum()) {
                     return Optional.of(copy);
                 }
             } catch (IOException e) {

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.UUID;
-import java.util.zip.CRC32C;
+import org.larkspur.algebra.Checksum;
 
 /**
  * The documents of all jobs, appended to a few large files. A snapshot seals the open pack and then simply names the
@@ -29,7 +29,7 @@ final class Packs implements Closeable {
             openName = PREFIX + UUID.randomUUID();
             open = new RandomAccessFile(path(openName).toFile(), "rw");
         }
-        Extent extent = new Extent(openName, open.getFilePointer(), bytes.length, checksum(bytes));
+        Extent extent = new Extent(openName, open.getFilePointer(), bytes.length, Checksum.of(bytes));
         open.write(bytes);
         return extent;
     }
@@ -41,7 +41,7 @@ final class Packs implements Closeable {
             pack.seek(extent.offset());
             pack.readFully(bytes);
         }
-        if (checksum(bytes) != extent.checksum()) {
+        if (Checksum.of(bytes) != extent.checksum()) {
             throw new IOException(path(extent.pack()) + " is damaged at byte " + extent.offset());
         }
         return bytes;
@@ -74,11 +74,5 @@ final class Packs implements Closeable {
             open.close();
             open = null;
         }
-    }
-
-    static int checksum(byte[] bytes) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes);
-        return (int) crc.getValue();
     }
 }

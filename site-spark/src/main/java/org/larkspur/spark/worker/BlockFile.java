@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
+import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.BlockBuffer;
@@ -147,7 +147,7 @@ final class BlockFile implements AutoCloseable {
     }
 
     private void write(int block, ByteBuffer bytes) throws IOException {
-        if (bytes.remaining() != inPlace(block).byteSize() || !matches(bytes.duplicate(), block)) {
+        if (bytes.remaining() != inPlace(block).byteSize() || !matches(bytes, block)) {
             throw new IOException("the gateway's block " + block + " of " + dataset() + " is damaged");
         }
         try (FileChannel channel = FileChannel.open(file, WRITE)) {
@@ -165,9 +165,7 @@ final class BlockFile implements AutoCloseable {
     }
 
     private boolean matches(ByteBuffer bytes, int block) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes);
-        return (int) crc.getValue() == card.checksums()[block];
+        return Checksum.of(bytes) == card.checksums()[block];
     }
 
     private MemorySegment inPlace(int block) {

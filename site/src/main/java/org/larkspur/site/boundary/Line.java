@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
+import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
@@ -92,9 +93,8 @@ record Line(byte[] bytes, String prev, LogHead head) {
     }
 
     private static byte[] closing(byte[] body, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(body, 0, length);
-        return (",\"crc\":\"" + HexFormat.of().toHexDigits((int) crc.getValue()) + "\"}").getBytes(ISO_8859_1);
+        int crc = Checksum.of(ByteBuffer.wrap(body, 0, length));
+        return (",\"crc\":\"" + HexFormat.of().toHexDigits(crc) + "\"}").getBytes(ISO_8859_1);
     }
 
     private static void text(StringBuilder json, String name, String value) {

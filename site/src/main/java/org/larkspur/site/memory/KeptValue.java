@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
+import org.larkspur.algebra.Checksum;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +59,7 @@ public final class KeptValue {
     private void spill(int block, double[] cells, int length, long at) {
         ByteBuffer bytes = buffer(length);
         bytes.asDoubleBuffer().put(cells, 0, length);
-        checksums[block] = checksumOf(bytes);
+        checksums[block] = Checksum.of(bytes.array());
         try {
             if (file == null) {
                 file = memory.newSpillFile();
@@ -94,7 +94,7 @@ public final class KeptValue {
             LOG.warn("A spilled page could not be read, and will be recomputed", e);
             return false;
         }
-        if (checksumOf(bytes) != checksums[block]) {
+        if (Checksum.of(bytes.array()) != checksums[block]) {
             LOG.warn("A spilled page has changed on the disk, and will be recomputed");
             return false;
         }
@@ -120,12 +120,6 @@ public final class KeptValue {
             LOG.warn("A spill file could not be closed", e);
         }
         memory.freed(memoryBytes, spilledBytes);
-    }
-
-    private static int checksumOf(ByteBuffer page) {
-        CRC32C crc = new CRC32C();
-        crc.update(page.array());
-        return (int) crc.getValue();
     }
 
     private static ByteBuffer buffer(int cells) {

@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
+import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.catalog.KeyDigest;
 
 /**
@@ -31,12 +31,6 @@ record Footer(
         int[] checksums) {
     private static final int FORMAT = 1;
     private static final int TRAILER_BYTES = 2 * Integer.BYTES;
-
-    static int checksum(ByteBuffer bytes) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes.duplicate());
-        return (int) crc.getValue();
-    }
 
     ByteBuffer encode() throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -64,7 +58,7 @@ record Footer(
         }
         byte[] body = bytes.toByteArray();
         out.writeInt(body.length);
-        out.writeInt(checksum(ByteBuffer.wrap(body)));
+        out.writeInt(Checksum.of(body));
         return ByteBuffer.wrap(bytes.toByteArray());
     }
 
@@ -80,7 +74,7 @@ record Footer(
             return Optional.empty();
         }
         MemorySegment body = file.asSlice(end - length, length);
-        if (checksum(body.asByteBuffer()) != trailer.getInt()
+        if (Checksum.of(body.asByteBuffer()) != trailer.getInt()
                 || body.asByteBuffer().getInt() != FORMAT) {
             return Optional.empty();
         }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.Checksum;
 import org.larkspur.site.disk.Edition;
 
 /** A table's file, mapped whole: its cells from the first byte on, and then its {@link Footer}. */
@@ -107,7 +108,7 @@ final class TableFile implements AutoCloseable {
     }
 
     private void check(MemorySegment cells, int index) {
-        if (Footer.checksum(cells.asByteBuffer()) != footer.checksums()[index]) {
+        if (Checksum.of(cells.asByteBuffer()) != footer.checksums()[index]) {
             rotten = true;
         }
     }

@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.KeyDigest;
@@ -116,7 +117,7 @@ final class TableWriter implements RowSource.Sink {
         }
         keyTally.add(keys, filled);
         block.clear().limit(filled * width * Double.BYTES).asDoubleBuffer().put(cells, 0, filled * width);
-        checksums.add(Footer.checksum(block));
+        checksums.add(Checksum.of(block));
         content.update(prints.array());
         content.update(block.duplicate());
         writeFully(table, block);
