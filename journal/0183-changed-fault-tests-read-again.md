@@ -13,7 +13,7 @@
 | `TableCopyTest`, now `BlockFileTest` | the old assertion holds only after a first fault. Before one, three new tests require that the reader fails. Rot that comes and goes by itself within one block's scan would now be missed. **So the old design and assertion were restored** (`0167`) |
 | The busy site in `StampsTest` (`ce63c86`) | stricter. The site is really full, where its reply was forged. The same sums are required, and now also the reason for the wait, and one answer from each site, all of the first try. A second test is new |
 | `RecoveryTest` (`69a59b0`) | as strict. It deletes the one new mark, which fails if the mark is missing, and then requires the same files as before |
-| `WorkMemoryTest` (`69a59b0`) | **a little weaker in one line.** Beside full caches the largest step had to fit and leave the spare. Now it may use the spare, as the first in line does when no other large step runs. The promise that it can go ahead is still tested. The random mix takes in the new quota |
+| `WorkMemoryTest` (`69a59b0`) | **a little weaker in one line.** Beside full caches the largest step had to fit and leave the spare. Now it may use the spare, as the first in line does when no other large step runs. The promise that it can go ahead is still tested. The random mix takes in the new quota. *A third reading:* the old quota for steps had no spare to leave, so the demand is the same |
 | The claim `one-attempt` (`e066941`) | stricter. A step still needs a try that all its sites answered, and a busy reply no longer counts. Lone steps are allowed site by site |
 
 **One weakness.** A skewed reading is known only by its value. In a trial that lasts longer than the skew, a true reading could be

@@ -1,6 +1,7 @@
 package org.larkspur.language.syntax;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -166,9 +167,25 @@ final class StatementParser {
         if (first instanceof Expr.Application call
                 && call.function().equals("seq")
                 && (call.operands().size() == 2 || call.operands().size() == 3)) {
-            return call.operands().stream().map(Expr.Operand::value).toList();
+            return inOrder(call.operands());
         }
         throw tokens.expected("a range such as 1:n or seq(1, n, 2)");
+    }
+
+    /** Named operands take their own places, and the others fill the rest. */
+    private List<Expr> inOrder(List<Expr.Operand> operands) {
+        Iterator<Expr.Operand> unnamed =
+                operands.stream().filter(operand -> operand.name().isEmpty()).iterator();
+        List<Expr> ordered = new ArrayList<>();
+        for (String name : List.of("from", "to", "incr").subList(0, operands.size())) {
+            ordered.add(operands.stream()
+                    .filter(operand -> operand.name().equals(name))
+                    .findFirst()
+                    .or(() -> unnamed.hasNext() ? Optional.of(unnamed.next()) : Optional.empty())
+                    .orElseThrow(() -> tokens.expected("a seq whose operands are from, to and incr"))
+                    .value());
+        }
+        return ordered;
     }
 
     private Statement assignment() {
