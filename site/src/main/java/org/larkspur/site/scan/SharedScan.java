@@ -59,6 +59,7 @@ public final class SharedScan implements Scan {
                     .filter(lap -> lap.rows() == 0 || lap.refusal().isPresent())
                     .isPresent();
             if (pointless || ride.blocks() == 0) {
+                excuse();
                 ride.finish();
             } else {
                 enqueue(ride);
@@ -117,6 +118,17 @@ public final class SharedScan implements Scan {
     /** A reader that takes no part in the laps, though what it reads is counted with them. */
     public RowCursor cursor(Request request, DatasetName base, List<RowExpr> roots, long firstRow, long rows) {
         return new RowCursor(request, base, roots, firstRow, rows, meter);
+    }
+
+    /** A job whose cohort has no rows here would otherwise keep its convoy waiting in every iteration. */
+    private void excuse() {
+        lock.lock();
+        try {
+            muster.arrive();
+            changed.signal();
+        } finally {
+            lock.unlock();
+        }
     }
 
     private void enqueue(Ride ride) {
