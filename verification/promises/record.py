@@ -140,6 +140,9 @@ class Record:
     deaths: set[str] = field(default_factory=set)  # of nodes that nobody killed
     out_of_memory: set[str] = field(default_factory=set)  # nodes whose output says so
     skews: tuple[Skew, ...] = ()
+    apis: dict[str, str] = field(default_factory=dict)  # each coordinator's host and port
+    log_copies: dict[str, Path] = field(default_factory=dict)
+    open_ports: dict[str, set[int]] = field(default_factory=lambda: defaultdict(set))  # but for a site's metrics
 
     def true_time(self, site: str, logged: str) -> float:
         read = instant(logged)

@@ -8,12 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from ..harness.cluster import Cluster, eventually, running_cluster
 from ..harness.command import CommandFailed, larkspur
 from .analysts import Analysts
 from .book import Book
-from .checks import boundary, ledger, memory, outages, results
+from .checks import boundary, explanations, ledger, memory, outages, perimeter, results
 from .checks.findings import Findings
 from .record import Record
 from .saboteur import Saboteur
@@ -47,13 +48,14 @@ class Trial:
         options |= {"allow_masked_joins": True} if scenario.masked_joins else {}
         with running_cluster(self.folder / "cluster", self.book.sources(0), **options) as cluster:
             record.logs = {site: Path(cluster.nodes[site]["boundary_log"]) for site in cluster.sites}
+            record.log_copies = {site: _copy_of_log(cluster, site) for site in cluster.sites}
             anchors = self._play(scenario.play, cluster, record, findings)
             outputs = {name: Path(node["output"]).read_bytes() for name, node in cluster.nodes.items()}
             record.out_of_memory = {name for name, output in outputs.items() if b"OutOfMemoryError" in output}
         record.save(self.folder / "record.jsonl")
         self._audit(record, anchors)
         findings.figures.append(_faults_in_words(record, time.monotonic() - started))
-        for promise in (ledger, results, outages, boundary, memory):
+        for promise in (ledger, explanations, results, outages, boundary, perimeter, memory):
             promise.check(record, findings)
         if not findings.violations:
             for bulk in ("cluster", "backups"):
@@ -63,7 +65,10 @@ class Trial:
     def _play(self, play, cluster: Cluster, record: Record, findings: Findings) -> dict:
         """Returns the coordinators' last anchors."""
         with Watch(cluster, record) as watch:
+            hosts = (urlsplit(address).netloc for address in cluster.description["api"])
+            record.apis = dict(zip(watch.coordinators, hosts))
             watch.read_gauges()
+            watch.inspect_sites()
             analysts = Analysts(cluster, record, self.seed)
             saboteur = Saboteur(cluster, record, analysts, watch)
             draws = self.seed, self.random_faults, self.fault_seed
@@ -80,6 +85,7 @@ class Trial:
                 broken = "recovers" in findings.violations
                 analysts.finish(SECONDS_AFTER_A_BREAKDOWN if broken else self.book.size.patience)
                 await_idle(watch, cluster)
+                watch.inspect_sites()
                 return watch.anchors(SECONDS_AFTER_A_BREAKDOWN)
             except TimeoutError as reason:
                 findings.violate("recovers", str(reason))
@@ -107,6 +113,11 @@ def await_idle(watch: Watch, cluster: Cluster) -> None:
 def _idle(watch: Watch, cluster: Cluster) -> bool:
     readings = map(watch.gauges, cluster.sites)
     return all([gauges.get(name) for name in (INTERMEDIATES, SPILLED, VERSIONS)] == [0, 0, 1] for gauges in readings)
+
+
+def _copy_of_log(cluster: Cluster, site: str) -> Path:
+    settings = Path(cluster.nodes[site]["dir"]).parent / "config.json"
+    return Path(json.loads(settings.read_text())["boundary_log_copy"])
 
 
 def _faults_in_words(record: Record, seconds: float) -> str:

@@ -1,6 +1,8 @@
 """Reads the nodes while a trial runs: health, gauges, memory as the kernel counts it, and anchors."""
 
 import json
+import math
+import os
 import re
 import threading
 import time
@@ -9,6 +11,7 @@ import urllib.request
 from contextlib import suppress
 from http.client import HTTPException
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from ..harness.api import Api
 from ..harness.cluster import Cluster
@@ -23,8 +26,10 @@ WORKERS = "larkspur_site_workers"
 LAPS = "larkspur_site_workers_laps_total"
 MISSED_LAPS = "larkspur_site_workers_laps_missed_total"
 ANONYMOUS = "RssAnon"
+CAP = "heap and direct memory that the JVM may take"
 
 REPLY_SECONDS = 3
+LISTENING = "0A"  # the kernel's code for that state of a socket
 
 
 class Watch:
@@ -61,6 +66,15 @@ class Watch:
         for site in self._cluster.sites:
             for name, value in self.gauges(site).items():
                 self._note(site, name, value)
+
+    def inspect_sites(self) -> None:
+        """What each site's JVM may take, and where it listens."""
+        for site in self._cluster.sites:
+            node = self._cluster.nodes[site]
+            with suppress(OSError):
+                if flags := Path(f"/proc/{node['pid']}/cmdline").read_text():
+                    self._note(site, CAP, memory_cap(flags.split("\0")))
+                self._record.open_ports[site] |= listening_ports(node["pid"]) - {urlsplit(node["metrics"]).port}
 
     def anchors(self, patience: float) -> dict:
         description = self._cluster.description
@@ -108,3 +122,27 @@ def process_status(pid: int) -> str:
         return Path(f"/proc/{pid}/status").read_text()
     except OSError:
         return ""
+
+
+def memory_cap(command: list[str]) -> float:
+    """In bytes. Of a flag that is given twice the last counts, and without both there is no cap to speak of."""
+
+    def size(flag: str) -> float:
+        given = [found for word in command if (found := re.fullmatch(rf"{flag}(\d+)([kmg]?)", word, re.IGNORECASE))]
+        return int(given[-1][1]) * 1024 ** " kmg".index(given[-1][2].lower() or " ") if given else math.inf
+
+    return size("-Xmx") + size("-XX:MaxDirectMemorySize=")
+
+
+def listening_ports(pid: int) -> set[int]:
+    held = set()
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(OSError):
+            held.add(os.readlink(descriptor))
+    tables = [table for name in ("tcp", "tcp6") if (table := Path(f"/proc/{pid}/net/{name}")).exists()]
+    sockets = [line.split() for table in tables for line in table.read_text().splitlines()[1:]]
+    return {
+        int(address.rsplit(":", 1)[1], 16)
+        for _, address, _, state, _, _, _, _, _, inode, *_ in sockets
+        if state == LISTENING and f"socket:[{inode}]" in held
+    }

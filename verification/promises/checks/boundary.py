@@ -21,11 +21,13 @@ BYTES_OF_ENVELOPE = 4096
 
 def check(record: Record, findings: Findings) -> None:
     orders = {order.job_id: order for order in record.orders}
-    stamps, counts, masked = _Stamps(findings), Counter(), set()
+    stamps, counts, masked, refused = _Stamps(findings), Counter(), set(), set()
     for site in record.logs:
         for line in _whole_log(record, site, findings):
             counts[line["kind"]] += 1
             _check_release(record, site, line, orders.get(line["job"]), findings)
+            if line["kind"] == "control" and line["what"].isupper():
+                refused.add(line["job"])
             if line["kind"] == "masked":
                 if line["sha256"] in masked:
                     findings.violate("masked", f"line {line['seq']} of {site} sent the same masked bytes again")
@@ -38,6 +40,8 @@ def check(record: Record, findings: Findings) -> None:
             stamps.check_result(order, sites_of(order.work, record.book), _stages_by_site(record, order))
             _check_rows_behind_result(record, order, findings)
             _check_that_it_carried_on(record, order, stamps.last_step(order), findings)
+        elif order.code == "TOO_FEW_ROWS" and order.job_id not in refused:
+            findings.violate("whole-log", f"no site has logged its refusal of {order}")
     for site, complaint in record.failed_audits.items():
         findings.violate("whole-log", f"the audit of {site} says: {complaint}")
     findings.figures.append(
@@ -80,6 +84,8 @@ def _check_release(record: Record, site: str, line: dict, order: Order | None, f
             findings.violate("masked", f"{where} sent masked rows to {line['to']} for {order}")
     elif line["kind"] != "aggregate":
         findings.violate("fifty-rows", f"{where} is of the kind {line['kind']}, which no site has allowed")
+    elif record.apis and line["to"] not in record.apis:
+        findings.violate("fifty-rows", f"{where} sent an aggregate to {line['to']}, which is no coordinator")
     elif (
         order is None
         or line["analyst"] != f"analyst-{order.analyst:03d}"

@@ -15,6 +15,7 @@ def check(record: Record, findings: Findings) -> None:
         _check_acceptance(record, order, findings)
         _check_permanence(order, findings)
         _check_end(record, order, findings)
+    _check_the_cut_off(record, findings)
     ends = Counter(order.code or order.result.get("state", "never ended") for order in record.orders)
     exchanges = sum(len(order.exchanges) for order in record.orders)
     findings.figures.append(
@@ -33,6 +34,22 @@ def _check_acceptance(record: Record, order: Order, findings: Findings) -> None:
         if exchange.status not in LAWFUL_STATUSES:
             claim = "durable" if exchange.status in (404, 409) else "explained-failure"
             findings.violate(claim, f"{exchange.method} {exchange.path} gave {exchange.status} {exchange.reply}")
+
+
+def _check_the_cut_off(record: Record, findings: Findings) -> None:
+    """A coordinator that can reach no other cannot make a new job durable, whatever it believes itself to be."""
+    asked = 0
+    for fault in record.faults:
+        if fault.kind == "cut" and fault.node in record.apis:
+            for order in record.orders:
+                for exchange in order.exchanges:
+                    alone = fault.struck < order.placed and exchange.received < fault.lifted
+                    if alone and (exchange.method, exchange.coordinator) == ("POST", record.apis[fault.node]):
+                        asked += 1
+                        if exchange.status == 202:
+                            findings.violate("deposed", f"{fault.node} accepted {order} while it was cut off")
+    if asked:
+        findings.figures.append(f"{asked} submissions of new jobs went to a coordinator that was cut off")
 
 
 def _check_permanence(order: Order, findings: Findings) -> None:

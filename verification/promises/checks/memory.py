@@ -1,11 +1,13 @@
 """No node outgrows its memory or dies, and nothing is left when the jobs are gone."""
 
 from ..record import Record
-from ..watch import ANONYMOUS, INTERMEDIATES, LAPS, MISSED_LAPS, PEAK, SPILLED, VERSIONS, WORK
+from ..watch import ANONYMOUS, CAP, INTERMEDIATES, LAPS, MISSED_LAPS, PEAK, SPILLED, VERSIONS, WORK
 from .findings import Findings
 
 MIB = 2**20
 ALLOWANCE = 1024 * MIB
+SPILLED_BUDGETS = 128
+LEAST_ROOM_TO_SPILL = 1024 * MIB
 GATEWAYS_EXTRA = 384 * MIB
 GATEWAYS_EXTRA_A_WORKER = 128 * MIB
 
@@ -13,7 +15,7 @@ GATEWAYS_EXTRA_A_WORKER = 128 * MIB
 def check(record: Record, findings: Findings) -> None:
     sites = record.book.size.sites
     for site in sites:
-        for gauge, limit in ((PEAK, record.budget), (ANONYMOUS, record.budget + _allowance(record, site))):
+        for gauge, limit in _limits(record, site).items():
             if (highest := record.highest[site, gauge]) > limit:
                 findings.violate("within-budget", f"{gauge} of {site} reached {highest / MIB:.1f} MiB")
         for gauge, idle in ((INTERMEDIATES, 0), (SPILLED, 0), (VERSIONS, 1)):
@@ -36,9 +38,13 @@ def check(record: Record, findings: Findings) -> None:
     )
 
 
-def _allowance(record: Record, site: str) -> int:
-    has_workers = record.workers and site == record.book.size.lenders[0]
-    return ALLOWANCE + (GATEWAYS_EXTRA + GATEWAYS_EXTRA_A_WORKER * record.workers if has_workers else 0)
+def _limits(record: Record, site: str) -> dict[str, int]:
+    """A gateway's figure for spill includes its workers'. The JVM's flags can be read only on the site's own machine."""
+    workers = record.workers if site == record.book.size.lenders[0] else 0
+    process = record.budget + ALLOWANCE + (GATEWAYS_EXTRA + GATEWAYS_EXTRA_A_WORKER * workers if workers else 0)
+    spill = (1 + workers) * max(SPILLED_BUDGETS * record.budget, LEAST_ROOM_TO_SPILL)
+    limits = {PEAK: record.budget, ANONYMOUS: process, SPILLED: spill}
+    return limits | ({CAP: process} if (site, CAP) in record.highest else {})
 
 
 def _check_that_workers_scanned(record: Record, findings: Findings) -> None:
