@@ -16,6 +16,7 @@ from .work import Chain, Joined, Reweighted, Weighted, Wide
 MIB = 2**20
 PAUSE_SECONDS = 30
 OUTAGE_SECONDS = 150
+NEAR_MISS_SECONDS = 110
 LEADER_CHANGE_SECONDS = 60
 MINORITY_SECONDS = 20
 ROT_SECONDS = 10
@@ -142,6 +143,17 @@ def coordinator_restored(stage: Stage) -> None:
     _hold(stage, saboteur.strike("kill", saboteur.leader()), 0, "corrupt")
 
 
+def blackout(stage: Stage) -> None:
+    """The only coordinator is killed, and then paused for 30 s. Then every node is killed at once."""
+    saboteur, (coordinator,) = stage.saboteur, stage.watch.coordinators
+    stage.await_round_trips(stage.burst(), 10)
+    saboteur.publish(stage.book.publishers[0])
+    for kind, seconds in (("kill", 0), ("pause", PAUSE_SECONDS)):
+        _hold(stage, saboteur.strike(kind, coordinator), seconds)
+        stage.await_round_trips(stage.carriers(2, 60), 10)
+    _lift_all(stage, [(saboteur.strike("kill", node), "kept") for node in (coordinator, *stage.book.size.sites)])
+
+
 def long_chain(stage: Stage) -> None:
     """The largest lender is killed under a value whose recipe is past several checkpoints."""
     chain = stage.analysts.place(Chain(220))
@@ -195,6 +207,23 @@ def lender_outage(stage: Stage) -> None:
     _outage(stage, stage.book.publishers[1])
 
 
+def near_miss(stage: Stage) -> None:
+    """A lender is cut off for 110 s, and publishes meanwhile. That may cost its vectors, but no job."""
+    site = stage.book.publishers[0]
+    stage.await_round_trips(stage.burst(), 10)
+    fault = stage.saboteur.strike("cut", site)
+    stage.saboteur.publish(site)
+    _hold(stage, fault, NEAR_MISS_SECONDS)
+
+
+def absences(stage: Stage) -> None:
+    """A partner is dead for 150 s, and then a lender is paused for as long. The only coordinator stays up."""
+    for kind, site in (("kill", stage.book.publishers[-1]), ("pause", stage.book.publishers[1])):
+        _load_before_an_outage(stage, site)
+        _hold(stage, stage.saboteur.strike(kind, site), OUTAGE_SECONDS)
+        stage.await_fresh_results()
+
+
 def memory(stage: Stage) -> None:
     """Each job of a burst carries a vector, far beyond the budget. Some are cancelled, and the leader is killed."""
     carriers, random = stage.carriers(_carriers_beyond_budget(stage.book), 60), Random(stage.seed)
@@ -242,11 +271,15 @@ def random_faults(stage: Stage) -> None:
         stage.await_fresh_results()
 
 
-def _outage(stage: Stage, site: str) -> None:
+def _load_before_an_outage(stage: Stage, site: str) -> None:
     stage.await_round_trips(stage.burst(), 10)
     stage.saboteur.publish(site)
     # Something must be under way at the site itself, so that it has vectors to give up.
     stage.await_round_trips([stage.analysts.place(stage.carrier_at(site))], 5)
+
+
+def _outage(stage: Stage, site: str) -> None:
+    _load_before_an_outage(stage, site)
     fault = stage.saboteur.strike("cut", site)
     _sleep_until(fault.struck + LEADER_CHANGE_SECONDS)
     stage.saboteur.lift(stage.saboteur.strike("kill", stage.saboteur.leader()))
@@ -328,11 +361,14 @@ class Scenario:
 SCENARIOS = {
     "random": Scenario(random_faults),
     "outages": Scenario(outages),
+    "absences": Scenario(absences, coordinators=1),
     "coordinator-disks": Scenario(coordinator_disks),
     "workers-lost": Scenario(workers_lost, coordinators=1, workers=3),
     "leader-lost": Scenario(leader_lost),
     "joins": Scenario(joins, masked_joins=True),
     "coordinator-restored": Scenario(coordinator_restored),
+    "near-miss": Scenario(near_miss, coordinators=1),
+    "blackout": Scenario(blackout, coordinators=1),
     "site-disks": Scenario(site_disks, coordinators=1),
     "site-rot": Scenario(site_rot, coordinators=1),
     "rot-then-death": Scenario(rot_then_death, coordinators=1),
