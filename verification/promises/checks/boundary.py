@@ -84,8 +84,8 @@ def _check_release(record: Record, site: str, line: dict, order: Order | None, f
             findings.violate("masked", f"{where} sent masked rows to {line['to']} for {order}")
     elif line["kind"] != "aggregate":
         findings.violate("fifty-rows", f"{where} is of the kind {line['kind']}, which no site has allowed")
-    elif record.apis and line["to"] not in record.apis:
-        findings.violate("fifty-rows", f"{where} sent an aggregate to {line['to']}, which is no coordinator")
+    elif line["to"] in record.logs and not _is_outline(record, line, order):
+        findings.violate("masked", f"{where} sent an aggregate to another site, {line['to']}")
     elif (
         order is None
         or line["analyst"] != f"analyst-{order.analyst:03d}"
@@ -104,6 +104,12 @@ def _check_release(record: Record, site: str, line: dict, order: Order | None, f
             findings.violate("fifty-rows", f"{where} claims {claimed} rows for {order}, and the files have {rows}")
         if line["bytes"] > BYTES_OF_ENVELOPE + BYTES_A_CELL_AT_MOST * line["cells"]:
             findings.violate("fifty-rows", f"{where} has {line['bytes']} bytes for {line['cells']} cells")
+
+
+def _is_outline(record: Record, line: dict, order: Order | None) -> bool:
+    """The one aggregate that a site may show another, if both have opted in and a joined job needs them."""
+    joined = record.masked_joins and order is not None and isinstance(order.work, Joined)
+    return joined and line["what"] == "outline" and line["to"] in sites_of(order.work, record.book)
 
 
 def _counts_every_row(record: Record, site: str, edition: int, line: dict, order: Order) -> bool:
