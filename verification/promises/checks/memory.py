@@ -41,10 +41,12 @@ def check(record: Record, findings: Findings) -> None:
 def _limits(record: Record, site: str) -> dict[str, int]:
     """A gateway's figure for spill includes its workers'. The JVM's flags can be read only on the site's own machine."""
     workers = record.workers if site == record.book.size.lenders[0] else 0
-    process = record.budget + ALLOWANCE + (GATEWAYS_EXTRA + GATEWAYS_EXTRA_A_WORKER * workers if workers else 0)
+    extra = GATEWAYS_EXTRA + GATEWAYS_EXTRA_A_WORKER * workers if workers else 0
+    process = record.budget + ALLOWANCE + extra
     spill = (1 + workers) * max(SPILLED_BUDGETS * record.budget, LEAST_ROOM_TO_SPILL)
     limits = {PEAK: record.budget, ANONYMOUS: process, SPILLED: spill}
-    return limits | ({CAP: process} if (site, CAP) in record.highest else {})
+    # A gateway may take its extra on the heap, and again as direct memory.
+    return limits | ({CAP: process + extra} if (site, CAP) in record.highest else {})
 
 
 def _check_that_workers_scanned(record: Record, findings: Findings) -> None:
