@@ -24,6 +24,8 @@ Waiting for a silence needs no message, but adds its 15 ms to every round trip, 
 come, or for 60 ms (`Muster`). The notice is a hint: it has no reply, may be lost, and changes no answer. In the trace afterwards every
 block had exactly its convoy's 40 riders. On a quiet machine the iteration then took 304 to 342 ms, where the day had begun with 351 to 403.
 
+**On the whole burst,** together with `0135`, in turn on an EPYC: a p99 of 177.0, 177.6 and 177.1 s against 210.3, 196.2 and 208.2.
+
 **What it costs.** A job outside the convoys may wait for one to assemble, usually for 10 to 25 ms. A site on workers ignores the notice,
 since it forms batches of its own.
 

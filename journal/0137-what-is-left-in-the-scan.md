@@ -32,4 +32,5 @@ about 3% of the burst on AVX-512, by that count, for 200 more lines of unrolled 
 
 A cached CG job missed its ten round trips in the worst case, with 10.4. It opened, asked for X'y, asked for X'X, and then had its
 blocks verified (`0106`). A check that goes with X'X now covers the answers before it too. The site then cannot skip that check for a
-table that it has verified before, and `RotTest` holds it to that. Plain CG takes three round trips in place of four.
+table that it has verified before, and `RotTest` holds it to that. Plain CG takes three round trips in place of four. The median fell from 7.6 round trips' time to 6.9, but
+the worst only to 10.2, so that target is still missed. In a trace the slowest was the first job with a carried residual, which builds one more table.

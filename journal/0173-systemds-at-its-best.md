@@ -29,7 +29,10 @@ memory and a longer burst could give it at most, not a measurement.
 
 **Not shown.** 20 jobs is the largest burst that was finished, not the largest that it can finish. A burst of 40 at E's setting was stopped for lack of
 time after 9 minutes, with 28 jobs done. The three best settings ran on different machines, so their order is uncertain.
-`python3 -m verification.peer` runs the first two. It has not run on the whole stand-in, which needs more than 32 GB.
+`python3 -m verification.peer` runs the first two. The whole stand-in needs more than 32 GB.
+
+**Later, on the whole stand-in,** with 32 cores of a Xeon and 125 GB, and `--settings blas=none,threads=0`: 20 jobs, all right, in 587 s. That is
+123 an hour with its cores 33% busy, against Larkspur's 7,710 on that machine: 63 times, or about 21 were its cores full. One run.
 
 ## The search
 
