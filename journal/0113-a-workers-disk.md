@@ -5,7 +5,7 @@
 **Decision.** The gateway keeps the master copy. A worker has a sparse file for each table, named by the table's SHA-256, with
 each block at its own place. It fetches by that digest and the block's number, and checks a block against the table's CRC32C
 every time that it reads it. Nothing records what is there and nothing is synced: a hole, a torn write and rot are the same miss.
-The scan reads a checked copy, since the file itself could rot after its check (`0133`). That copy was dear, and is now made only after a first fault (`0167`).
+The scan reads a checked copy, since the file itself could rot after its check (`0133`). That copy is dear. Doing without it was tried, and taken back (`0167`).
 
 A SHA-256 for each block would let versions share blocks. It would take a further pass at import, and one inserted row moves
 every later block anyway. A shared file system would be one more thing for a bank to run.

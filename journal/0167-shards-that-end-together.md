@@ -33,8 +33,8 @@ fails every lap that reads in place. Those laps are taken again on copies.
 So the copy cost about a sixth of the workers' time. The two changes were not timed apart. The check itself is 9% of a worker's profile.
 
 **Taken back.** It needed a fault test to be replaced, and a second reader found the new one weaker: rot that came and went within one
-block's scan would have been missed (`0183`). The copy and the old assertion are restored. The figures for workers that follow, and those in
-`docs/workers.md`, were taken without the copy, so expect up to a fifth more time.
+block's scan would have been missed (`0183`). The copy and the old assertion are restored. The figures that follow were taken without
+the copy. `0171` measures again with it.
 
 ## Fewer passes
 

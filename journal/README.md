@@ -123,6 +123,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0167](0167-shards-that-end-together.md) Shards that end together
 - [0169](0169-a-warm-up-that-never-ends.md) A warm-up that never ends
 - [0170](0170-the-checker-on-separate-machines.md) The checker on separate machines
+- [0171](0171-workers-timed-with-the-copy.md) Workers, timed with the copy
 
 ## Links
 
