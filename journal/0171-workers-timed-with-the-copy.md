@@ -49,7 +49,7 @@ Efficiency is the product of two ratios to one worker. The mean is that of the m
 | With X'X built, both runs | 763 / 1,082 = 0.71 | 0.88 | 62% | 74; 36 |
 | 300 iterations, against machine I | 6,904 / 10,666 = 0.65 | 0.89 | 57% | 529; 329 |
 
-So the target would be missed even if no core ever idled. Neither the gateway nor the coordinator was more than a quarter busy over a burst.
+So the target would be missed even if no core ever idled. Neither the gateway nor the coordinator was 30% busy over any burst.
 
 The extra work grows with the passes. With X'X built it was 78, 143 and 319 CPU seconds on 2, 4 and 8 workers, for 5, 20 and 38 more passes.
 But passes cannot be all of it. An extra pass would then cost 8 CPU seconds in the short burst, and 19 in the long one. Each worker also sets up
