@@ -167,6 +167,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0048](0048-the-mixes-and-the-yardstick.md) The frozen mixes, and how the yardstick is kept honest
 - [0049](0049-data-that-passes-the-gate.md) Synthetic loans that pass the gate at every size
 - [0126](0126-what-the-safeguards-cost.md) What the gate, the log and the twin cost
+- [0184](0184-the-gate-and-the-log-on-the-stand-in.md) The gate and the log, on the stand-in
 - [0127](0127-systemds-on-the-stand-in.md) SystemDS on the stand-in
 - [0173](0173-systemds-at-its-best.md) SystemDS at its best setting
 - [0174](0174-two-more-mixes.md) The unshared and staggered mixes on the stand-in
