@@ -60,5 +60,5 @@ Larkspur returned a result that is 1.4e-9 from NumPy's. The rounded `X + 1e10` i
 exactly, in integers. Against that, **Larkspur is 2.9e-12 off and NumPy 1.4e-9**. NumPy's means of 7,200 such values are up to
 4.9e-5 off, and its own answer moves by 2.3e-9 when the rows are shuffled.
 
-So the reference is at fault. It has not been changed, and the test still fails on this seed. Taking the offset off again before
-`np.cov` is exact, and should mend it.
+So the reference is at fault. Taking the offset off again before `np.cov` is exact, and leaves the tolerance as it was. A second reader
+agreed and made that change, and the edge tests then passed on this seed and on seed 1.

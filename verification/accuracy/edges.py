@@ -169,7 +169,10 @@ OFFSETS = {
     **{f"B = var(x + 1e{e})": lambda c, e=e: np.var(c.x + 10.0**e, ddof=1) for e in (6, 9, 10, 11)},
     **{f"B = sum(x + 1e{e} - 1e{e})": lambda c, e=e: (c.x + 10.0**e - 10.0**e).sum() for e in (6, 12, 17)},
     **{
-        f"X = X + 1e{e}; X = X - colMeans(X); B = t(X) %*% X": lambda c, e=e: np.cov((c.X + 10.0**e).T) * (c.n - 1)
+        # Taking the offset off again is exact, while NumPy's plain mean of the shifted cells is not.
+        f"X = X + 1e{e}; X = X - colMeans(X); B = t(X) %*% X": lambda c, e=e: (
+            np.cov((c.X + 10.0**e - 10.0**e).T) * (c.n - 1)
+        )
         for e in (6, 9, 10)
     },
     "X = X + 1e12 - 1e12; B = t(X) %*% X": lambda c: (c.X + 1e12 - 1e12).T @ (c.X + 1e12 - 1e12),
