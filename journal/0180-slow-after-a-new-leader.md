@@ -29,3 +29,5 @@ the later commit is 12 s later. But before the leader's death the two were level
 | Run it at size `stand-in` on 32 cores, which the issue means | not run |
 
 At size `full` the scenario passed on this commit, and so did `absences`, in which the leader stays up.
+
+**On 32 cores.** `outages --size stand-in` then ran once on the same commit, and passed (`docs/verification.md`). The failure on eight cores stands.
