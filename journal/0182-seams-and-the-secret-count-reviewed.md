@@ -43,8 +43,9 @@ The fix costs the stacked scan only where a weight that divides, or takes a loga
   passed. Both are kept in `SeamsTest`.
 - `Seams` reads no row. A script that scales its subject so that the probes fall far outside the data can still pass a jump of
   2^-26 of the value. That is a comparison added to a column, which `0018` concedes.
-- An infinity that comes of an overflow in a weight is still moved. One that is stored in its column no longer is: the sites confirm that
-  there is none (`InfiniteWeightsTest`), or the script starts again as written.
+- *Since closed.* A weight could also be infinite as stored, or by overflow. Checking only its stored columns was a wrong guess: `months ^ 700`
+  still gave a number where a pooled run gives NaN. The sites now confirm that the moved weight itself is finite (`InfiniteWeightsTest`), or the
+  script starts again as written. One that changes with the model is asked about in each iteration, which was not timed.
 - A count's refusal is a bit, and a forger can add known rows to an overlap until it passes. The size of an order tells how many
   values some columns take. Both come from reading, and are the refusals of `docs/security.md` in another form.
 - Cuts are still forgotten in a restart.

@@ -21,7 +21,16 @@ class InfiniteWeightsTest {
             consortium, "X = read('X'); P = read('P'); months = read('months'); c = 1 / months; w = seq(1, 10) / 70\n");
 
     @ParameterizedTest
-    @ValueSource(strings = {"c", "log(months)", "months ^ -2", "read('stored')", "1 + read('stored')"})
+    @ValueSource(
+            strings = {
+                "c",
+                "log(months)",
+                "months ^ -2",
+                "months ^ 700",
+                "(P %*% seq(1, 10)) ^ 400",
+                "read('stored')",
+                "1 + read('stored')"
+            })
     void termsOfBothSignsGiveNoScore(String weight) {
         String script = "B = sum(tanh((X * (" + weight + ")) %*% w))";
 

@@ -28,7 +28,7 @@ public final class MoveWeights {
 
     private final Poles poles = new Poles();
     private final RowMemo<Form> forms = new RowMemo<>(this::formOf);
-    private final RowMemo<Set<RowExpr>> stored = new RowMemo<>(this::storedIn);
+    private final RowMemo<Set<RowExpr>> moved = new RowMemo<>(this::movedIn);
 
     /** @param expr the node with the products beneath it rewritten, which is {@code matrix * weight} */
     private record Form(RowExpr expr, RowExpr matrix, Optional<RowExpr> weight) {
@@ -64,11 +64,11 @@ public final class MoveWeights {
         };
     }
 
-    /** The datasets' columns behind the weights that leave the fragment's scores. They must hold no infinity. */
+    /** The weights that leave the fragment's scores must be finite. One that changes with the model is asked about each time. */
     public Set<Bound> premises(Fragment fragment) {
         return fragment.operands().stream()
-                .flatMap(operand -> stored.of(operand).stream())
-                .map(columns -> new Bound(columns, SkippedRows.SANE))
+                .flatMap(operand -> moved.of(operand).stream())
+                .map(weight -> new Bound(weight, SkippedRows.SANE))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
@@ -102,18 +102,11 @@ public final class MoveWeights {
                 && input.weight.filter(by -> !poles.in(by)).isPresent();
     }
 
-    private Set<RowExpr> storedIn(RowExpr node, List<Set<RowExpr>> inputs) {
+    private Set<RowExpr> movedIn(RowExpr node, List<Set<RowExpr>> inputs) {
         Set<RowExpr> all = new LinkedHashSet<>();
         inputs.forEach(all::addAll);
         if (node.op() instanceof RowOp.Product(Matrix factor) && leavesScore(forms.of(node.input(0)), factor)) {
-            RowExpr.inputsFirst(List.of(forms.of(node.input(0)).weight.orElseThrow()), part -> {
-                boolean read = part.op() instanceof RowOp.Source
-                        || (part.op() instanceof RowOp.Select && part.input(0).op() instanceof RowOp.Source);
-                if (read) {
-                    all.add(part);
-                }
-                return read || part.op() instanceof RowOp.Product;
-            });
+            all.add(forms.of(node.input(0)).weight.orElseThrow());
         }
         return all;
     }
