@@ -242,7 +242,7 @@ class Weighted:
 
 @dataclass(frozen=True)
 class Reweighted:
-    """X'WX under a new weight in each iteration. It joins no convoy and keeps nothing, so no step waits or repeats."""
+    """X'WX under a new weight in each iteration. It joins no batch and keeps nothing, so no step waits or repeats."""
 
     iterations: int
     rate: float

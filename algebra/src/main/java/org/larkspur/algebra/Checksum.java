@@ -3,7 +3,7 @@ package org.larkspur.algebra;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/** The one check against rot and torn writes: CRC-32C. Against forgery there is {@link Sha256}. */
+/** The one check against corruption and torn writes: CRC-32C. Against forgery there is {@link Sha256}. */
 public final class Checksum {
     private Checksum() {}
 

@@ -21,11 +21,11 @@ import org.larkspur.coordinator.federation.Hub;
 import org.larkspur.coordinator.federation.SiteHealth;
 import org.larkspur.coordinator.jobs.JobLimits;
 import org.larkspur.coordinator.jobs.Jobs;
+import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Leadership;
 import org.larkspur.coordinator.ledger.Ledger;
-import org.larkspur.coordinator.ledger.Standing;
-import org.larkspur.coordinator.ledger.Tenure;
-import org.larkspur.coordinator.warmup.WarmUp;
+import org.larkspur.coordinator.ledger.ReplicaStatus;
+import org.larkspur.coordinator.warmup.CoordinatorWarmUp;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
@@ -66,7 +66,7 @@ public final class CoordinatorNode implements AutoCloseable {
         }
         for (CoordinatorNode next = new CoordinatorNode(config); ; next = startOnceAble(config)) {
             try (CoordinatorNode node = next) {
-                while (node.ledger.standing().role() != Standing.Role.STOPPED) {
+                while (node.ledger.standing().role() != ReplicaStatus.Role.STOPPED) {
                     Thread.sleep(DISK_WATCH_PERIOD);
                 }
                 LOG.error("the ledger could not write to its disk; the coordinator will start again once it can");
@@ -119,12 +119,13 @@ public final class CoordinatorNode implements AutoCloseable {
                 config.wanBytesPerSecond()));
         own(LinkServer.listen(new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub));
         Jobs jobs = own(new Jobs(ledger, new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
-        // The tenure ends before any part goes, so that no job is failed for what stopping does to it.
+        // The leader term ends before any part goes, so that no job is failed for what stopping does to it.
         ledger.start(new Succession(register, hub, jobs));
         parts.push(ledger);
         own(new ApiServer(config.api(credentials), ledger, jobs, new Sites(hub::catalog, hub::health), meters));
         measure(meters, ledger, jobs, hub);
-        own(new WarmUp(config.api(credentials), () -> !ledger.unfinished().isEmpty()));
+        own(new CoordinatorWarmUp(
+                config.api(credentials), () -> !ledger.unfinished().isEmpty()));
         LOG.info(
                 "{} serves analysts on port {} and sites on port {}",
                 config.name(),
@@ -136,7 +137,7 @@ public final class CoordinatorNode implements AutoCloseable {
         new JvmMemoryMetrics().bindTo(meters);
         Map<String, Supplier<Number>> gauges = Map.of(
                 "leads",
-                () -> ledger.standing().role() == Standing.Role.LEADER ? 1 : 0,
+                () -> ledger.standing().role() == ReplicaStatus.Role.LEADER ? 1 : 0,
                 "jobs.running",
                 jobs::running,
                 "jobs.queued",
@@ -155,10 +156,10 @@ public final class CoordinatorNode implements AutoCloseable {
     /** Jobs run only while the hub leads, so they start after it and stop before it. */
     private record Succession(LedgerRegister register, Hub hub, Jobs jobs) implements Leadership {
         @Override
-        public void lead(Tenure tenure) {
-            register.writeUnder(tenure);
-            hub.lead(tenure.term());
-            jobs.lead(tenure);
+        public void lead(LeaderTerm leaderTerm) {
+            register.writeUnder(leaderTerm);
+            hub.lead(leaderTerm.term());
+            jobs.lead(leaderTerm);
         }
 
         @Override

@@ -7,8 +7,8 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.coordinator.ledger.Command;
+import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Ledger;
-import org.larkspur.coordinator.ledger.Tenure;
 
 /** Keeps in the ledger what one leader learns of the sites, for the next. */
 final class LedgerRegister implements SiteRegister, AutoCloseable {
@@ -18,14 +18,14 @@ final class LedgerRegister implements SiteRegister, AutoCloseable {
     private final ExecutorService writer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("site-register").daemon().factory());
 
-    private volatile Tenure tenure;
+    private volatile LeaderTerm leaderTerm;
 
     LedgerRegister(Ledger ledger) {
         this.ledger = ledger;
     }
 
-    void writeUnder(Tenure current) {
-        tenure = current;
+    void writeUnder(LeaderTerm current) {
+        leaderTerm = current;
     }
 
     @Override
@@ -35,7 +35,7 @@ final class LedgerRegister implements SiteRegister, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> put(String key, byte[] value) {
-        Tenure current = tenure;
+        LeaderTerm current = leaderTerm;
         return CompletableFuture.supplyAsync(() -> current.submit(new Command.Put(key, value)), writer)
                 .thenCompose(Function.identity());
     }

@@ -41,12 +41,12 @@ import org.larkspur.coordinator.federation.Anchor;
 import org.larkspur.coordinator.federation.SiteHealth;
 import org.larkspur.coordinator.jobs.JobLimits;
 import org.larkspur.coordinator.jobs.Jobs;
+import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Leadership;
 import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.LedgerConfig;
+import org.larkspur.coordinator.ledger.ReplicaStatus;
 import org.larkspur.coordinator.ledger.Retention;
-import org.larkspur.coordinator.ledger.Standing;
-import org.larkspur.coordinator.ledger.Tenure;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
 
@@ -72,7 +72,7 @@ public final class Coordinators implements AutoCloseable {
 
     public final ScriptedEngine engine = new ScriptedEngine();
     public final List<Node> nodes = new ArrayList<>();
-    /** Of every tenure, in the order that they began. */
+    /** Of every leader term, in the order that they began. */
     public final List<Long> terms = new CopyOnWriteArrayList<>();
 
     private final Path folder;
@@ -223,7 +223,7 @@ public final class Coordinators implements AutoCloseable {
             });
         }
 
-        public void awaitRole(Standing.Role role) {
+        public void awaitRole(ReplicaStatus.Role role) {
             await().atMost(PATIENCE).until(() -> ledger.standing().role() == role);
         }
 
@@ -241,13 +241,13 @@ public final class Coordinators implements AutoCloseable {
 
         public boolean leads() {
             Ledger running = ledger;
-            return running != null && running.standing().role() == Standing.Role.LEADER;
+            return running != null && running.standing().role() == ReplicaStatus.Role.LEADER;
         }
 
         @Override
-        public void lead(Tenure tenure) {
-            terms.add(tenure.term());
-            jobs.lead(tenure);
+        public void lead(LeaderTerm leaderTerm) {
+            terms.add(leaderTerm.term());
+            jobs.lead(leaderTerm);
         }
 
         @Override

@@ -22,8 +22,8 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
+import org.larkspur.coordinator.federation.CorruptionDetected;
 import org.larkspur.coordinator.federation.Federation;
-import org.larkspur.coordinator.federation.Spoiled;
 import org.larkspur.coordinator.jobs.JobRequest;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.cost.Estimate;
@@ -79,7 +79,7 @@ public final class ScriptedEngine implements Engine {
             case "hold" -> hold(attempt);
             case "spoil" -> {
                 if (attempt.number() <= argument(submission, "times")) {
-                    throw new Spoiled(new SiteId("lender-01"));
+                    throw new CorruptionDetected(new SiteId("lender-01"));
                 }
             }
             default -> {}

@@ -27,7 +27,7 @@ import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.planner.rewrite.KeepCarried;
-import org.larkspur.planner.rewrite.Residence;
+import org.larkspur.planner.rewrite.MaterializationPolicy;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /** Rehearses a script, and notes what each aggregate would cost in each way that it could be answered. */
@@ -37,17 +37,17 @@ final class DryRun {
 
     private final Rehearsal rehearsal;
     private final Lowering lowering;
-    private final Map<Residence, Trial> trials = new EnumMap<>(Residence.class);
+    private final Map<MaterializationPolicy, Trial> trials = new EnumMap<>(MaterializationPolicy.class);
     private final Map<CallSite, Lowering.Lowered> specimens = new LinkedHashMap<>();
     private final Map<CallSite, Integer> sightings = new HashMap<>();
     private final List<Lowering.Lowered> wantingOptIn = new ArrayList<>();
 
     DryRun(Rehearsal rehearsal, SiteGroups groups, Forcing forcing) {
         this.rehearsal = rehearsal;
-        this.lowering = new Lowering(groups, forcing.cautions());
-        for (Residence residence : forcing.naive()
-                ? List.of(Residence.KEEP_ALL, Residence.RECOMPUTE)
-                : List.of(Residence.FUSE, Residence.KEEP, Residence.RECOMPUTE)) {
+        this.lowering = new Lowering(groups, forcing.deoptimizations());
+        for (MaterializationPolicy residence : forcing.naive()
+                ? List.of(MaterializationPolicy.KEEP_ALL, MaterializationPolicy.RECOMPUTE)
+                : List.of(MaterializationPolicy.FUSE, MaterializationPolicy.KEEP, MaterializationPolicy.RECOMPUTE)) {
             trials.put(residence, new Trial(residence));
         }
     }
@@ -68,7 +68,7 @@ final class DryRun {
         if (!wantingOptIn.isEmpty()) {
             throw lowering.crossSiteRows(wantingOptIn);
         }
-        Map<Residence, Integer> columnsKept = new EnumMap<>(Residence.class);
+        Map<MaterializationPolicy, Integer> columnsKept = new EnumMap<>(MaterializationPolicy.class);
         trials.forEach((residence, trial) -> columnsKept.put(residence, trial.mostColumns));
         return new Forecast(rounds, columnsKept, rehearsal.endedEarly() ? rehearsal.linesSizedByData() : guessedSizes);
     }
@@ -78,7 +78,7 @@ final class DryRun {
         return specimens.values();
     }
 
-    boolean keepsValueOf(int line, Residence residence) {
+    boolean keepsValueOf(int line, MaterializationPolicy residence) {
         return trials.get(residence).linesKept.contains(line);
     }
 
@@ -98,7 +98,7 @@ final class DryRun {
         }
         List<Fragment> fragments =
                 legal.stream().flatMap(lowered -> lowered.scans().stream()).toList();
-        Map<Residence, Iterator<Load>> loads = new EnumMap<>(Residence.class);
+        Map<MaterializationPolicy, Iterator<Load>> loads = new EnumMap<>(MaterializationPolicy.class);
         trials.forEach((residence, trial) ->
                 loads.put(residence, trial.loadsOf(fragments).iterator()));
         List<Ask> round = legal.stream().map(lowered -> ask(lowered, loads)).toList();
@@ -115,11 +115,11 @@ final class DryRun {
         wantingOptIn.add(illegal);
     }
 
-    private Ask ask(Lowering.Lowered lowered, Map<Residence, Iterator<Load>> loads) {
+    private Ask ask(Lowering.Lowered lowered, Map<MaterializationPolicy, Iterator<Load>> loads) {
         if (sightings.merge(lowered.origin(), 1, Integer::sum) <= 2) {
             specimens.put(lowered.origin(), lowered);
         }
-        Map<Residence, List<Load>> scans = new EnumMap<>(Residence.class);
+        Map<MaterializationPolicy, List<Load>> scans = new EnumMap<>(MaterializationPolicy.class);
         loads.forEach((residence, next) -> scans.put(
                 residence, lowered.pieces().stream().map(_ -> next.next()).toList()));
         List<Coverage> needs = lowered.bilinear().map(Bilinear::needs).orElse(List.of());
@@ -134,8 +134,8 @@ final class DryRun {
         private final Set<Integer> linesKept = new HashSet<>();
         private int mostColumns;
 
-        Trial(Residence residence) {
-            fusing = residence == Residence.FUSE ? new FuseProducts()::apply : UnaryOperator.identity();
+        Trial(MaterializationPolicy residence) {
+            fusing = residence == MaterializationPolicy.FUSE ? new FuseProducts()::apply : UnaryOperator.identity();
             keeping = new KeepCarried(residence);
         }
 

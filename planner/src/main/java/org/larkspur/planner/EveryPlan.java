@@ -19,7 +19,7 @@ import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.machine.Script;
-import org.larkspur.planner.approval.Repertoire;
+import org.larkspur.planner.approval.ScenarioFragments;
 import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.GramDecision;
 import org.larkspur.planner.cost.GramFamily;
@@ -27,14 +27,14 @@ import org.larkspur.planner.cost.GramPlace;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.Gradient;
+import org.larkspur.planner.rewrite.BiasRowSums;
 import org.larkspur.planner.rewrite.FuseProducts;
-import org.larkspur.planner.rewrite.LeanSums;
 import org.larkspur.planner.rewrite.SeparateSites;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.planner.rewrite.SkippedRows;
 
 /** Takes each aggregate of a rehearsal down every route that a {@link PlannedRun} might choose for it. */
-public final class EveryPlan implements Repertoire {
+public final class EveryPlan implements ScenarioFragments {
     private static final GramDecision REPLANNED = GramDecision.at(GramPlace.CENTRE);
 
     private final Script script;
@@ -76,19 +76,19 @@ public final class EveryPlan implements Repertoire {
         private final Lowering rewriting;
         private final Lowering naive;
         private final FuseProducts fusing = new FuseProducts();
-        private final List<LeanSums> leanings = List.of(
-                LeanSums.by(0),
-                LeanSums.by(1),
-                LeanSums.by(-1),
-                LeanSums.whateverTheWeights(1),
-                LeanSums.whateverTheWeights(-1));
-        private final List<LeanSums> nudges =
-                List.of(LeanSums.nudging(1, true, Set.of()), LeanSums.nudging(-1, true, Set.of()));
+        private final List<BiasRowSums> leanings = List.of(
+                BiasRowSums.by(0),
+                BiasRowSums.by(1),
+                BiasRowSums.by(-1),
+                BiasRowSums.whateverTheWeights(1),
+                BiasRowSums.whateverTheWeights(-1));
+        private final List<BiasRowSums> nudges =
+                List.of(BiasRowSums.nudging(1, true, Set.of()), BiasRowSums.nudging(-1, true, Set.of()));
 
         Tour(SiteGroups groups, Audience audience) {
             this.audience = audience;
             this.rewriting = new Lowering(groups, Set.of());
-            this.naive = new Lowering(groups, Set.of(Caution.KEEP_MASKS));
+            this.naive = new Lowering(groups, Set.of(Deoptimization.KEEP_MASKS));
         }
 
         void take(Demand demand, int turn) {
@@ -117,7 +117,7 @@ public final class EveryPlan implements Repertoire {
     }
 
     /** What the accuracy check may ask beside one of the script's own questions. */
-    private static List<Fragment> checksOf(Fragment fragment, List<LeanSums> nudges) {
+    private static List<Fragment> checksOf(Fragment fragment, List<BiasRowSums> nudges) {
         List<Fragment> checks = new ArrayList<>();
         nudges.forEach(nudge -> checks.add(nudge.apply(fragment)));
         Gradient.of(fragment)

@@ -10,10 +10,14 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Speculation;
 import org.larkspur.planner.cost.GramPlace;
-import org.larkspur.planner.rewrite.Residence;
+import org.larkspur.planner.rewrite.MaterializationPolicy;
 
 /** The alternatives that the planner has been told to take, whatever they cost. */
-public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolean naive, Set<Caution> cautions) {
+public record Forcing(
+        Optional<GramPlace> gram,
+        Optional<MaterializationPolicy> rows,
+        boolean naive,
+        Set<Deoptimization> deoptimizations) {
     public static final Forcing NONE = new Forcing(Optional.empty(), Optional.empty(), false, Set.of());
 
     static final String GRAM = "gram";
@@ -22,13 +26,13 @@ public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolea
     /** Pushes each aggregate down as it was written, in a round trip of its own, and keeps every named vector. */
     private static final Forcing NAIVE = new Forcing(
             Optional.of(GramPlace.SCAN),
-            Optional.of(Residence.KEEP_ALL),
+            Optional.of(MaterializationPolicy.KEEP_ALL),
             true,
-            Set.of(Caution.KEEP_MASKS, Caution.KEEP_OPERANDS));
+            Set.of(Deoptimization.KEEP_MASKS, Deoptimization.KEEP_OPERANDS));
 
     public static Forcing parse(Map<String, String> alternatives) {
         Optional<GramPlace> gram = Optional.empty();
-        Optional<Residence> rows = Optional.empty();
+        Optional<MaterializationPolicy> rows = Optional.empty();
         boolean naive = false;
         boolean fullTwin = false;
         for (Map.Entry<String, String> forced : alternatives.entrySet()) {
@@ -36,9 +40,9 @@ public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolea
                 case "gram=scan" -> gram = Optional.of(GramPlace.SCAN);
                 case "gram=sites" -> gram = Optional.of(GramPlace.SITES);
                 case "gram=centre" -> gram = Optional.of(GramPlace.CENTRE);
-                case "rows=recompute" -> rows = Optional.of(Residence.RECOMPUTE);
-                case "rows=fuse" -> rows = Optional.of(Residence.FUSE);
-                case "rows=keep" -> rows = Optional.of(Residence.KEEP);
+                case "rows=recompute" -> rows = Optional.of(MaterializationPolicy.RECOMPUTE);
+                case "rows=fuse" -> rows = Optional.of(MaterializationPolicy.FUSE);
+                case "rows=keep" -> rows = Optional.of(MaterializationPolicy.KEEP);
                 case "planner=naive" -> naive = true;
                 case "twin=full" -> fullTwin = true;
                 default ->
@@ -49,22 +53,23 @@ public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolea
             }
         }
         Forcing forcing = naive ? NAIVE : new Forcing(gram, rows, false, Set.of());
-        return fullTwin ? forcing.with(Caution.FULL_TWIN) : forcing;
+        return fullTwin ? forcing.with(Deoptimization.FULL_TWIN) : forcing;
     }
 
-    public Forcing with(Caution caution) {
-        Set<Caution> all = EnumSet.of(caution);
-        all.addAll(cautions);
+    public Forcing with(Deoptimization deoptimization) {
+        Set<Deoptimization> all = EnumSet.of(deoptimization);
+        all.addAll(deoptimizations);
         return new Forcing(gram, rows, naive, all);
     }
 
     /** Keeps to the script's own order of operations. */
     public Forcing asWritten() {
-        return new Forcing(Optional.of(GramPlace.SCAN), Optional.of(Residence.KEEP), false, cautions);
+        return new Forcing(
+                Optional.of(GramPlace.SCAN), Optional.of(MaterializationPolicy.KEEP), false, deoptimizations);
     }
 
-    Forcing with(Residence residence) {
-        return new Forcing(gram, Optional.of(residence), naive, cautions);
+    Forcing with(MaterializationPolicy residence) {
+        return new Forcing(gram, Optional.of(residence), naive, deoptimizations);
     }
 
     public boolean leavesThePlanOpen() {
@@ -82,10 +87,11 @@ public record Forcing(Optional<GramPlace> gram, Optional<Residence> rows, boolea
                         place == GramPlace.SITES
                                 ? "gram=sites cannot apply: no repeated aggregate is a product with one dataset's X'X."
                                 : "gram=centre cannot apply: no repeated aggregate follows from an X'X."));
-        rows.filter(residence -> !naive && residence != Residence.RECOMPUTE && !isOffered(residence, choices))
+        rows.filter(residence ->
+                        !naive && residence != MaterializationPolicy.RECOMPUTE && !isOffered(residence, choices))
                 .ifPresent(
                         residence -> unmet.add(
-                                residence == Residence.FUSE
+                                residence == MaterializationPolicy.FUSE
                                         ? "rows=fuse cannot apply: no row-length value is a sum of products with the same columns."
                                         : "rows=keep cannot apply: no row-length value is carried from one round trip to another."));
         return unmet;

@@ -40,7 +40,7 @@ import org.larkspur.planner.rewrite.SkippedRows;
 /** Takes one run's demands through the rules, and so finds the legal ways to answer each. */
 final class Lowering {
     private final SiteGroups groups;
-    private final Set<Caution> cautions;
+    private final Set<Deoptimization> deoptimizations;
     private final RowMemo<RowTraits> traits = RowTraits.memo();
     private final PushFilter pushFilter = new PushFilter(traits);
     private final MoveWeights moveWeights = new MoveWeights();
@@ -49,9 +49,9 @@ final class Lowering {
     private final HoistGram hoistGram;
     private final SeparateSites separateSites;
 
-    Lowering(SiteGroups groups, Set<Caution> cautions) {
+    Lowering(SiteGroups groups, Set<Deoptimization> deoptimizations) {
         this.groups = groups;
-        this.cautions = cautions;
+        this.deoptimizations = deoptimizations;
         this.skippedRows = new SkippedRows(traits, groups);
         this.hoistGram = new HoistGram(traits, groups);
         this.separateSites = new SeparateSites(groups);
@@ -105,7 +105,7 @@ final class Lowering {
 
     /** @param written the demand's fragment, or a twin's variant of it */
     Lowered lower(Demand demand, Fragment written) {
-        Fragment fragment = cautions.contains(Caution.KEEP_MASKS) ? written : pushFilter.apply(written);
+        Fragment fragment = deoptimizations.contains(Deoptimization.KEEP_MASKS) ? written : pushFilter.apply(written);
         PlanCheck.sameShape("pushing filters", written, fragment);
         List<SeparateSites.Piece> pieces = separateSites.apply(fragment).orElse(List.of());
         Fragment split = pieces.isEmpty() ? SplitFactors.apply(fragment, groups) : fragment;
@@ -140,7 +140,8 @@ final class Lowering {
 
     /** A premise that fails says only that some stored value is not finite, which may as well be a weight. */
     private boolean keepsOperands() {
-        return cautions.contains(Caution.KEEP_OPERANDS) || cautions.contains(Caution.KEEP_MASKS);
+        return deoptimizations.contains(Deoptimization.KEEP_OPERANDS)
+                || deoptimizations.contains(Deoptimization.KEEP_MASKS);
     }
 
     /** What must hold for the rows that its masks leave out to be skipped, and for its weights to be moved. */

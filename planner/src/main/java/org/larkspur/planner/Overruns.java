@@ -17,7 +17,7 @@ import org.larkspur.planner.linear.TableKey;
 /**
  * Departs from a plan when the run outgrows its rehearsal, as a loop may that ends on convergence or lies in a branch
  * that was not foreseen. Once the passes over one table's rows have cost as much as the table would, it builds the table.
- * That is never worse than twice the best choice in hindsight.
+ * That is never worse than twice the best choice in statistics.
  */
 final class Overruns {
     private static final GramDecision BUILD = GramDecision.at(GramPlace.CENTRE);
@@ -26,17 +26,17 @@ final class Overruns {
     private final Lowering lowering;
     private final CostModel costs;
     private final ScanLoads scans;
-    private final Windfalls windfalls;
+    private final SharedTableWatch sharedTables;
     private final Map<CallSite, Long> runs = new HashMap<>();
     private final Map<TableKey, Double> secondsSpent = new HashMap<>();
     private Plan plan;
 
-    Overruns(Plan plan, Lowering lowering, CostModel costs, Windfalls windfalls) {
+    Overruns(Plan plan, Lowering lowering, CostModel costs, SharedTableWatch sharedTables) {
         this.plan = plan;
         this.lowering = lowering;
         this.costs = costs;
         this.scans = lowering.newScanLoads();
-        this.windfalls = windfalls;
+        this.sharedTables = sharedTables;
     }
 
     /** A revised plan counts only what is still to come. */
@@ -56,7 +56,8 @@ final class Overruns {
             return planned;
         }
         // A lone sum has no decision, and stays as it was written whatever is shared.
-        if (plan.decisions().containsKey(origin) && windfalls.at(origin, () -> tablesFor(origin, planned, bilinear))) {
+        if (plan.decisions().containsKey(origin)
+                && sharedTables.at(origin, () -> tablesFor(origin, planned, bilinear))) {
             return planned.movedTo(GramPlace.CENTRE);
         }
         return foreseen ? planned : onceTheTableWouldHavePaid(lowered, bilinear, planned);

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.larkspur.planner.cost.CallSite;
 import org.larkspur.planner.cost.Estimate;
 import org.larkspur.planner.cost.GramDecision;
-import org.larkspur.planner.rewrite.Residence;
+import org.larkspur.planner.rewrite.MaterializationPolicy;
 
 /**
  * The planner's decisions for one script, its arguments and one catalog.
@@ -16,7 +16,7 @@ public record Plan(
         Forcing forcing,
         Map<CallSite, GramDecision> decisions,
         Map<CallSite, Long> times,
-        Residence residence,
+        MaterializationPolicy residence,
         Estimate estimate,
         List<Explanation.Choice> choices,
         List<Integer> guessedSizes) {

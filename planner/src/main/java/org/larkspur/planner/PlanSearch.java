@@ -18,7 +18,7 @@ import org.larkspur.planner.cost.Forecast;
 import org.larkspur.planner.cost.GramDecision;
 import org.larkspur.planner.cost.GramFamily;
 import org.larkspur.planner.cost.GramPlace;
-import org.larkspur.planner.rewrite.Residence;
+import org.larkspur.planner.rewrite.MaterializationPolicy;
 
 /**
  * Finds the cheapest plan for a forecast. The choices interact, since a round trip is saved only when nothing in its
@@ -35,13 +35,13 @@ final class PlanSearch {
     private final CostModel costs;
     private final Forcing forcing;
     private final Map<CallSite, GramDecision> decisions = new HashMap<>();
-    private Residence residence;
+    private MaterializationPolicy residence;
 
     PlanSearch(Forecast forecast, CostModel costs, Forcing forcing) {
         this.forecast = forecast;
         this.costs = costs;
         this.forcing = forcing;
-        this.residence = forcing.rows().orElse(Residence.FUSE);
+        this.residence = forcing.rows().orElse(MaterializationPolicy.FUSE);
     }
 
     Plan cheapest() {
@@ -81,17 +81,20 @@ final class PlanSearch {
     }
 
     private Optional<Explanation.Choice> chooseResidence() {
-        OptionalInt fusable = forecast.firstDifference(Residence.FUSE, Residence.KEEP);
-        OptionalInt keepable = forecast.firstDifference(Residence.KEEP, Residence.RECOMPUTE);
-        Map<Residence, Estimate> prices = new EnumMap<>(Residence.class);
-        for (Residence option : List.of(Residence.FUSE, Residence.KEEP, Residence.RECOMPUTE)) {
+        OptionalInt fusable = forecast.firstDifference(MaterializationPolicy.FUSE, MaterializationPolicy.KEEP);
+        OptionalInt keepable = forecast.firstDifference(MaterializationPolicy.KEEP, MaterializationPolicy.RECOMPUTE);
+        Map<MaterializationPolicy, Estimate> prices = new EnumMap<>(MaterializationPolicy.class);
+        for (MaterializationPolicy option :
+                List.of(MaterializationPolicy.FUSE, MaterializationPolicy.KEEP, MaterializationPolicy.RECOMPUTE)) {
             residence = option;
-            if (option == Residence.FUSE ? fusable.isPresent() : fusable.isPresent() || keepable.isPresent()) {
+            if (option == MaterializationPolicy.FUSE
+                    ? fusable.isPresent()
+                    : fusable.isPresent() || keepable.isPresent()) {
                 prices.put(option, estimate());
             }
         }
         // Where the rehearsal saw nothing to choose, a longer run may yet carry a vector.
-        residence = forcing.rows().orElseGet(() -> prices.isEmpty() ? Residence.KEEP : cheapestOf(prices));
+        residence = forcing.rows().orElseGet(() -> prices.isEmpty() ? MaterializationPolicy.KEEP : cheapestOf(prices));
         return IntStream.concat(fusable.stream(), keepable.stream())
                 .boxed()
                 .findFirst()

@@ -27,7 +27,7 @@ import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.planner.rewrite.KeepGramAtSites;
-import org.larkspur.planner.rewrite.Residence;
+import org.larkspur.planner.rewrite.MaterializationPolicy;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /** One execution of a script under a plan, seen from outside as a series of round trips. */
@@ -39,11 +39,11 @@ public final class PlannedRun {
     private final Execution execution;
     private final Rounding rounding;
     private final Lowering lowering;
-    private final Leaning leaning;
-    private final Premises premises;
+    private final RoundingBias leaning;
+    private final RuntimeGuards premises;
     private final Overruns overruns;
-    private final Scouts scouts;
-    private final TableShelf shelf = new TableShelf();
+    private final SuppressionProbe scouts;
+    private final TableCache shelf = new TableCache();
     private final FuseProducts fusing = new FuseProducts();
     private final Deque<Route> open = new ArrayDeque<>();
     private final List<Route> asking = new ArrayList<>();
@@ -60,17 +60,17 @@ public final class PlannedRun {
             Rounding rounding,
             SiteGroups groups,
             Conditions conditions,
-            Windfalls windfalls) {
+            SharedTableWatch sharedTables) {
         this.revisions = revisions;
         this.plan = revisions.first();
         this.execution = execution;
         this.rounding = rounding;
-        this.lowering = new Lowering(groups, plan.forcing().cautions());
-        this.leaning = new Leaning(rounding.lean());
-        this.premises = new Premises(lowering);
+        this.lowering = new Lowering(groups, plan.forcing().deoptimizations());
+        this.leaning = new RoundingBias(rounding.lean());
+        this.premises = new RuntimeGuards(lowering);
         CostModel costs = new CostModel(groups, conditions);
-        this.overruns = new Overruns(plan, lowering, costs, windfalls);
-        this.scouts = new Scouts(lowering, costs);
+        this.overruns = new Overruns(plan, lowering, costs, sharedTables);
+        this.scouts = new SuppressionProbe(lowering, costs);
     }
 
     /**
@@ -99,7 +99,7 @@ public final class PlannedRun {
     /** The last questions, without those that only confirm a premise and come after the others. */
     public List<Question> aggregates() {
         return asking.stream()
-                .filter(route -> !(route instanceof Premises.Confirmation))
+                .filter(route -> !(route instanceof RuntimeGuards.Confirmation))
                 .flatMap(route -> route.questions().stream())
                 .toList();
     }
@@ -124,7 +124,7 @@ public final class PlannedRun {
     }
 
     /** It may change when the plan is revised. */
-    public Residence residence() {
+    public MaterializationPolicy residence() {
         return plan.residence();
     }
 
@@ -208,7 +208,7 @@ public final class PlannedRun {
             GramDecision decision,
             Function<Route.Central, Optional<Route>> otherwise) {
         reordered = true;
-        TableShelf.Order order = shelf.order(needs, need -> lowering.tableFor(decision, need));
+        TableCache.Order order = shelf.order(needs, need -> lowering.tableFor(decision, need));
         List<Question> questions = order.missing().stream()
                 .map(table -> lowering.question(table, lowered.origin()))
                 .toList();
@@ -252,7 +252,7 @@ public final class PlannedRun {
     }
 
     private Fragment fused(Fragment fragment) {
-        Fragment fused = plan.residence() == Residence.FUSE ? fusing.apply(fragment) : fragment;
+        Fragment fused = plan.residence() == MaterializationPolicy.FUSE ? fusing.apply(fragment) : fragment;
         PlanCheck.sameShape("fusing products", fragment, fused);
         reordered |= fused != fragment;
         return fused;

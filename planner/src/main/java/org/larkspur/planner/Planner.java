@@ -27,7 +27,7 @@ public final class Planner {
     private final Map<String, Object> args;
     private final Catalog catalog;
     private final Conditions conditions;
-    private final Windfalls windfalls;
+    private final SharedTableWatch sharedTables;
     private final Map<Forcing, Forecast> foreseen = new HashMap<>();
     private final Map<Plan, Revisions> revisions = new IdentityHashMap<>();
 
@@ -36,7 +36,7 @@ public final class Planner {
         this.args = args;
         this.catalog = catalog;
         this.conditions = conditions;
-        this.windfalls = new Windfalls(conditions);
+        this.sharedTables = new SharedTableWatch(conditions);
     }
 
     /** @throws LarkspurException for whatever can be refused before a row is read */
@@ -79,7 +79,7 @@ public final class Planner {
         Execution execution =
                 script.start(args, catalog, rounding, plan.forcing().speculation());
         Revisions plans = revisions.computeIfAbsent(plan, first -> new Revisions(first, this::planRest));
-        return new PlannedRun(plans, execution, rounding, new SiteGroups(catalog), conditions, windfalls);
+        return new PlannedRun(plans, execution, rounding, new SiteGroups(catalog), conditions, sharedTables);
     }
 
     /** Empty if the rehearsal shows nothing of what is to come. If it fails, the run will too, and say why. */

@@ -13,7 +13,13 @@ import org.larkspur.planner.rewrite.SeparateSites;
 
 /** A way to answer one demand. It asks its questions in one round trip, and may then hand over to another way. */
 sealed interface Route
-        permits Route.Scan, Route.KeptGram, Route.Central, SplitAtSites, Patched, Scouts.Errand, Premises.Confirmation {
+        permits Route.Scan,
+                Route.KeptGram,
+                Route.Central,
+                SplitAtSites,
+                Patched,
+                SuppressionProbe.Errand,
+                RuntimeGuards.Confirmation {
     /** Empty if the centre can answer by itself. */
     List<Question> questions();
 
@@ -29,7 +35,7 @@ sealed interface Route
         @Override
         public Optional<Route> settle(List<Reply> replies) {
             if (reshaped && replies.stream().anyMatch(Reply.Refused.class::isInstance)) {
-                throw Caution.KEEP_OPERANDS.needed();
+                throw Deoptimization.KEEP_OPERANDS.needed();
             }
             if (!refuses(demand, replies)) {
                 supply(demand, pieces.getFirst().isWhole() ? cellsOf(replies.getFirst()) : assemble(replies));
@@ -72,7 +78,7 @@ sealed interface Route
     record Central(
             Demand demand,
             Bilinear bilinear,
-            TableShelf.Order order,
+            TableCache.Order order,
             List<Question> questions,
             Rounding rounding,
             Function<Central, Optional<Route>> otherwise)

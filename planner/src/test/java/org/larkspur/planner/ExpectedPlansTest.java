@@ -29,7 +29,7 @@ import org.larkspur.planner.cost.Conditions;
 
 /**
  * Each script in {@code src/test/plans} is planned for the stand-in, and compared with the {@code .plan} file beside it.
- * A first line such as {@code # setting: rtt-ms=1 mbit=10 riders=80 gram=scan} changes the conditions or forces an
+ * A first line such as {@code # setting: rtt-ms=1 mbit=10 consumers=80 gram=scan} changes the conditions or forces an
  * alternative. Run with {@code -Dplans.update} to write the files anew.
  */
 class ExpectedPlansTest {
@@ -70,7 +70,7 @@ class ExpectedPlansTest {
                 assumed.scanBytesPerSecond(),
                 assumed.flopsPerSecond(),
                 assumed.memoryBytes(),
-                (int) take(settings, "riders", 0));
+                (int) take(settings, "consumers", 0));
         Conditions conditions = new Steady(rates, take(settings, "shared", 0) > 0);
         Catalog catalog = standIn(take(settings, "opt-in", 0) > 0);
         try {

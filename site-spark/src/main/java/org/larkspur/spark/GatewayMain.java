@@ -5,11 +5,11 @@ import java.nio.file.Path;
 import java.util.List;
 import org.larkspur.site.SiteMain;
 import org.larkspur.site.WorkersConfig;
-import org.larkspur.spark.cluster.Driver;
+import org.larkspur.spark.cluster.SparkDriver;
 import org.larkspur.spark.cluster.SparkSettings;
 import org.larkspur.spark.gateway.DividedScan;
 
-/** Runs a site whose laps are taken by its workers. */
+/** Runs a site whose passes are taken by its workers. */
 public final class GatewayMain {
     private GatewayMain() {}
 
@@ -22,6 +22,6 @@ public final class GatewayMain {
         SiteMain.serve(
                 Path.of(arguments[0]),
                 (store, own) -> new DividedScan(
-                        store, own, names, desk -> new Driver(settings.driver(), desk), System::nanoTime));
+                        store, own, names, desk -> new SparkDriver(settings.driver(), desk), System::nanoTime));
     }
 }

@@ -16,8 +16,8 @@ import org.apache.spark.rpc.RpcTimeout;
 import org.apache.spark.util.SparkUncaughtExceptionHandler;
 import org.larkspur.site.OperatorPages;
 import org.larkspur.site.WorkersConfig;
+import org.larkspur.spark.cluster.ProcessHealth;
 import org.larkspur.spark.cluster.SparkSettings;
-import org.larkspur.spark.cluster.Vitals;
 import org.slf4j.LoggerFactory;
 import scala.concurrent.duration.Duration;
 import scala.reflect.ClassTag;
@@ -45,9 +45,9 @@ public final class MasterMain {
         }
     }
 
-    private Vitals vitals() {
-        Vitals vitals =
-                new Vitals("master", () -> state().isPresent() ? Optional.empty() : Optional.of("not answering"));
+    private ProcessHealth vitals() {
+        ProcessHealth vitals = new ProcessHealth(
+                "master", () -> state().isPresent() ? Optional.empty() : Optional.of("not answering"));
         vitals.gauge(
                 "workers",
                 "Workers that are registered and alive",

@@ -11,8 +11,8 @@ import org.apache.spark.rpc.RpcEnv;
 import org.apache.spark.util.SparkUncaughtExceptionHandler;
 import org.larkspur.site.OperatorPages;
 import org.larkspur.site.WorkersConfig;
+import org.larkspur.spark.cluster.ProcessHealth;
 import org.larkspur.spark.cluster.SparkSettings;
-import org.larkspur.spark.cluster.Vitals;
 import scala.Option;
 
 /** Runs Spark's standalone worker, which starts the process that scans, and starts it again when it ends. */
@@ -53,8 +53,8 @@ public final class WorkerMain {
         return worker;
     }
 
-    private static Vitals vitals(Worker worker, WorkersConfig config, WorkersConfig.Worker own) {
-        Vitals vitals = new Vitals("worker", () -> trouble(worker));
+    private static ProcessHealth vitals(Worker worker, WorkersConfig config, WorkersConfig.Worker own) {
+        ProcessHealth vitals = new ProcessHealth("worker", () -> trouble(worker));
         vitals.gauge("registered", "1 while it is connected to the master", () -> isRegistered(worker) ? 1 : 0);
         vitals.gauge(
                 "executors", "Processes that scan", () -> worker.executors().size());

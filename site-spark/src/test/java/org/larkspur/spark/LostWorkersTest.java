@@ -30,7 +30,7 @@ import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.scan.Workforce;
+import org.larkspur.site.scan.WorkerGauges;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Table;
@@ -68,7 +68,7 @@ class LostWorkersTest {
         yard.agreed(SUMS);
         yard.pass(Duration.ofSeconds(5));
         yard.agreed(SUMS);
-        assertThat(workforce()).isEqualTo(new Workforce(2, 2, 0, HELD_BYTES));
+        assertThat(workforce()).isEqualTo(new WorkerGauges(2, 2, 0, HELD_BYTES));
     }
 
     @Test
@@ -77,11 +77,11 @@ class LostWorkersTest {
         yard.kill(1);
         yard.pass(Duration.ofSeconds(5));
         yard.agreed(SUMS);
-        assertThat(workforce()).isEqualTo(new Workforce(1, 1, 0, HELD_BYTES + 2 * BLOCK_BYTES));
+        assertThat(workforce()).isEqualTo(new WorkerGauges(1, 1, 0, HELD_BYTES + 2 * BLOCK_BYTES));
         yard.kill(2);
         yard.agreed(SUMS);
         yard.agreed(new Fragment.Moments(ALL, Loans.ordinary(), Loans.ordinary(), RowExpr.ONE));
-        assertThat(workforce().lapsAtWorkers()).isEqualTo(1);
+        assertThat(workforce().passesAtWorkers()).isEqualTo(1);
     }
 
     @Test
@@ -101,7 +101,7 @@ class LostWorkersTest {
             yard.pass(Duration.ofSeconds(1));
         }
         Yard.assertSame(answer.join(), yard.start(yard.embedded, "job", SUMS).join());
-        assertThat(workforce().lapsInGateway()).isZero();
+        assertThat(workforce().passesInGateway()).isZero();
     }
 
     @Test
@@ -153,7 +153,7 @@ class LostWorkersTest {
         assertThat(recall(SCORE)).isEqualTo(new Answer.Forgotten());
         Yard.assertSame(keep(SCORE), whole);
         Yard.assertSame(recall(SCORE), whole);
-        assertThat(workforce().lapsInGateway()).isZero();
+        assertThat(workforce().passesInGateway()).isZero();
     }
 
     @Test
@@ -165,12 +165,12 @@ class LostWorkersTest {
             yard.pass(Duration.ofSeconds(10));
             Yard.assertSame(recall(SCORE), whole);
         }
-        assertThat(workforce().lapsAtWorkers()).isZero();
+        assertThat(workforce().passesAtWorkers()).isZero();
         yard.start(2);
         assertThat(recall(SCORE)).isEqualTo(new Answer.Forgotten());
         Yard.assertSame(keep(SCORE), whole);
         Yard.assertSame(recall(SCORE), whole);
-        assertThat(workforce().lapsAtWorkers()).isPositive();
+        assertThat(workforce().passesAtWorkers()).isPositive();
     }
 
     @Test
@@ -181,14 +181,14 @@ class LostWorkersTest {
         yard.start(1);
         yard.pass(Duration.ofSeconds(29));
         yard.agreed(SUMS);
-        assertThat(workforce().lapsAtWorkers()).isZero();
+        assertThat(workforce().passesAtWorkers()).isZero();
         yard.pass(Duration.ofSeconds(1));
         yard.agreed(SUMS);
-        assertThat(workforce().lapsAtWorkers()).isOne();
+        assertThat(workforce().passesAtWorkers()).isOne();
     }
 
     @Test
-    void aWorkerWhoseWarmUpIsKeptWaitingByRealLapsIsReady() throws IOException {
+    void aWorkerWhoseWarmUpIsKeptWaitingByRealPassesIsReady() throws IOException {
         for (int worker = 0; worker < 3; worker++) {
             yard.warmUpForever(worker);
         }
@@ -213,7 +213,7 @@ class LostWorkersTest {
         Yard.assertSame(recall(SCORE), whole);
         assertThat(yard.rowsInSlowShard).isEqualTo(2 * Table.BLOCK_ROWS);
         assertThat(workforce().fetchedBytes()).isEqualTo(HELD_BYTES);
-        assertThat(workforce().lapsInGateway()).isZero();
+        assertThat(workforce().passesInGateway()).isZero();
     }
 
     private void loseEveryWorker() throws IOException {
@@ -224,11 +224,11 @@ class LostWorkersTest {
     }
 
     @Test
-    void aWorkerNamesTheJobWhoseRiderFailed() throws IOException {
+    void aWorkerNamesTheJobWhoseConsumerFailed() throws IOException {
         keep(SCORE);
         yard.kill(1);
         yard.pass(Duration.ofSeconds(5));
-        Logger log = (Logger) LoggerFactory.getLogger("org.larkspur.spark.worker.Deputy");
+        Logger log = (Logger) LoggerFactory.getLogger("org.larkspur.spark.worker.ShardConsumer");
         ListAppender<ILoggingEvent> lines = new ListAppender<>();
         lines.start();
         log.setLevel(Level.WARN);
@@ -284,7 +284,7 @@ class LostWorkersTest {
         }
     }
 
-    private Workforce workforce() {
+    private WorkerGauges workforce() {
         return yard.divided.workforce();
     }
 }

@@ -28,7 +28,7 @@ import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.scan.Workforce;
+import org.larkspur.site.scan.WorkerGauges;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Table;
 
@@ -48,10 +48,10 @@ class SiteTotalTest {
 
     @AfterEach
     void nothingWasLeftToTheGateway() {
-        Workforce workforce = yard.divided.workforce();
+        WorkerGauges workforce = yard.divided.workforce();
         yard.demolish();
-        assertThat(workforce.lapsAtWorkers()).isPositive();
-        assertThat(workforce.lapsInGateway()).isZero();
+        assertThat(workforce.passesAtWorkers()).isPositive();
+        assertThat(workforce.passesInGateway()).isZero();
     }
 
     @Test
@@ -74,11 +74,11 @@ class SiteTotalTest {
     }
 
     @Test
-    void doubtfulCellsAreCountedExactlyInASecondLap() {
+    void doubtfulCellsAreCountedExactlyInASecondPass() {
         RowExpr wide = RowExpr.concat(
                 List.of(ordinary(), ordinary(), column(Loans.SIXTY_ONES), column(Loans.ONE_SPIKE_A_BLOCK)));
         yard.agreed(new Fragment.Cross(ALL, wide, column(Loans.HEAVY_TAIL)));
-        assertThat(yard.divided.workforce().lapsAtWorkers()).isEqualTo(2);
+        assertThat(yard.divided.workforce().passesAtWorkers()).isEqualTo(2);
     }
 
     @Test
@@ -154,7 +154,7 @@ class SiteTotalTest {
     }
 
     @Test
-    void productsWithAKeptTableTakeNoFurtherLap() {
+    void productsWithAKeptTableTakeNoFurtherPass() {
         Function<Double, Fragment> product = cell -> new Fragment.KeptGramProduct(
                 ALL,
                 ordinary(),
@@ -162,9 +162,9 @@ class SiteTotalTest {
                 RowExpr.ONE,
                 Matrix.filled(ordinary().cols(), 1, cell));
         assertThat(yard.agreed(product.apply(1.0))).isInstanceOf(Cells.class);
-        long laps = yard.divided.workforce().lapsAtWorkers();
+        long passes = yard.divided.workforce().passesAtWorkers();
         assertThat(yard.agreed(product.apply(2.0))).isInstanceOf(Cells.class);
-        assertThat(yard.divided.workforce().lapsAtWorkers()).isEqualTo(laps);
+        assertThat(yard.divided.workforce().passesAtWorkers()).isEqualTo(passes);
     }
 
     @Test

@@ -37,11 +37,11 @@ import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
 import org.larkspur.spark.gateway.Cluster;
 import org.larkspur.spark.gateway.DividedScan;
-import org.larkspur.spark.wire.Desk;
+import org.larkspur.spark.wire.GatewayEndpoint;
+import org.larkspur.spark.wire.ObjectCodec;
 import org.larkspur.spark.wire.Outcome;
-import org.larkspur.spark.wire.Parcels;
-import org.larkspur.spark.wire.Post;
-import org.larkspur.spark.worker.Station;
+import org.larkspur.spark.wire.WorkerIncarnation;
+import org.larkspur.spark.worker.ShardScanner;
 
 /**
  * A site with its workers in one process, and beside it the same site without workers. In place of Spark it runs each
@@ -58,10 +58,10 @@ final class Yard implements Cluster {
     /** Whether each task also runs at its second seat, as a speculative copy that finishes too. */
     volatile boolean speculating;
 
-    /** Laps are said to take a second, and twenty on this shard. */
+    /** Passes are said to take a second, and twenty on this shard. */
     volatile int slowShard = -1;
 
-    /** In the last lap. */
+    /** In the last pass. */
     volatile long rowsInSlowShard;
 
     /** Completed once a job has been given to a paused worker. */
@@ -69,10 +69,10 @@ final class Yard implements Cluster {
 
     private final Path root;
     private final AtomicLong nanos = new AtomicLong();
-    private final Map<String, Station> stations = new ConcurrentHashMap<>();
+    private final Map<String, ShardScanner> stations = new ConcurrentHashMap<>();
     private final Set<String> paused = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> demolished = new CompletableFuture<>();
-    private Desk desk;
+    private GatewayEndpoint desk;
     private int executors;
 
     Yard(Path root, int workers) throws IOException, ImportException {
@@ -99,7 +99,7 @@ final class Yard implements Cluster {
         }
     }
 
-    private Cluster answeredBy(Desk gateway) {
+    private Cluster answeredBy(GatewayEndpoint gateway) {
         desk = gateway;
         return this;
     }
@@ -109,8 +109,8 @@ final class Yard implements Cluster {
     }
 
     void start(int worker) throws IOException {
-        Post post = new Post(name(worker), String.valueOf(executors++), name(worker));
-        stations.put(name(worker), new Station(post, root.resolve(name(worker)), 2, MEMORY, desk));
+        WorkerIncarnation post = new WorkerIncarnation(name(worker), String.valueOf(executors++), name(worker));
+        stations.put(name(worker), new ShardScanner(post, root.resolve(name(worker)), 2, MEMORY, desk));
         pass(Duration.ZERO);
     }
 
@@ -130,7 +130,7 @@ final class Yard implements Cluster {
     /** The clock moves on, and then every live worker is heard and brings its disk up to date. */
     void pass(Duration time) throws IOException {
         nanos.addAndGet(time.toNanos());
-        for (Map.Entry<String, Station> worker : stations.entrySet()) {
+        for (Map.Entry<String, ShardScanner> worker : stations.entrySet()) {
             if (!paused.contains(worker.getKey())) {
                 worker.getValue().pulse();
                 worker.getValue().restock();
@@ -209,19 +209,19 @@ final class Yard implements Cluster {
     }
 
     private byte[] retimed(byte[] parcel) {
-        Outcome.Report report = Parcels.unpackTight(parcel, Outcome.Report.class);
+        Outcome.Report report = ObjectCodec.unpackTight(parcel, Outcome.Report.class);
         List<Outcome> outcomes = new ArrayList<>(report.outcomes());
         boolean slow = report.shard() == slowShard;
-        long lap = Duration.ofSeconds(slow ? 20 : 1).toNanos();
+        long pass = Duration.ofSeconds(slow ? 20 : 1).toNanos();
         for (int i = 0; i < outcomes.size(); i++) {
             if (outcomes.get(i) instanceof Outcome.Found found) {
-                outcomes.set(i, new Outcome.Found(found.census(), found.findings(), lap));
+                outcomes.set(i, new Outcome.Found(found.census(), found.findings(), pass));
                 if (slow) {
                     rowsInSlowShard = found.census().rows();
                 }
             }
         }
-        return Parcels.packTight(new Outcome.Report(report.shard(), outcomes));
+        return ObjectCodec.packTight(new Outcome.Report(report.shard(), outcomes));
     }
 
     private byte[] run(byte[] batch, int shard, Seat seat) {
@@ -235,9 +235,9 @@ final class Yard implements Cluster {
                 .orElseThrow();
     }
 
-    private Optional<byte[]> run(byte[] batch, int shard, Post post) {
+    private Optional<byte[]> run(byte[] batch, int shard, WorkerIncarnation post) {
         try {
-            Station station = stations.get(post.worker());
+            ShardScanner station = stations.get(post.worker());
             return station == null ? Optional.empty() : Optional.of(station.scan(shard, batch, () -> false));
         } catch (IOException e) {
             return Optional.empty();
@@ -247,7 +247,7 @@ final class Yard implements Cluster {
     /** The divided scan closes its cluster. */
     @Override
     public void close() {
-        stations.values().forEach(Station::close);
+        stations.values().forEach(ShardScanner::close);
     }
 
     void demolish() {

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.larkspur.protocol.link.PortWait;
 import org.larkspur.site.disk.Durable;
 import org.larkspur.site.source.ImportException;
-import org.larkspur.site.warmup.WarmUp;
+import org.larkspur.site.warmup.SiteWarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +63,7 @@ public final class SiteMain {
                 Thread.ofPlatform()
                         .daemon()
                         .name("warm-up")
-                        .start(() -> WarmUp.run(config.stateDir().resolve("warm-up"), busy));
+                        .start(() -> SiteWarmUp.run(config.stateDir().resolve("warm-up"), busy));
                 Runtime.getRuntime()
                         .addShutdownHook(new Thread(() -> http.node().ifPresent(SiteNode::silence)));
                 while (true) {

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.larkspur.site.scan.ScanGauges;
-import org.larkspur.site.scan.Workforce;
+import org.larkspur.site.scan.WorkerGauges;
 
 /** Counts of work, memory and lines, read when asked for. None has a label, and none is computed from a cell. */
 final class SiteMetrics {
@@ -26,25 +26,25 @@ final class SiteMetrics {
         gauge("row.memory.budget.bytes", "The most row memory allowed", scan(ScanGauges::rowMemoryBudgetBytes));
         gauge(
                 "work.memory.bytes",
-                "Memory granted to steps, riders, builds, replies and caches",
+                "Memory granted to steps, scan consumers, builds, replies and caches",
                 site -> site.evaluator().workMemory().used());
         gauge("spilled.bytes", "Intermediates on disk", scan(ScanGauges::spilledBytes));
         gauge("intermediates", "Intermediates held, in memory or spilled", scan(ScanGauges::intermediates));
-        gauge("riders", "Fragments in the shared scan, or waiting to board", scan(ScanGauges::riders));
+        gauge("scan.consumers", "Fragments in the shared scan, or waiting for it", scan(ScanGauges::consumers));
         gauge("versions", "Data versions held", site -> site.store().versionsHeld());
-        gauge("workers", "Workers that answer and hold their blocks", workforce(Workforce::ready));
-        counter("workers.laps", "Laps that the workers took", workforce(Workforce::lapsAtWorkers));
+        gauge("workers", "Workers that answer and hold their blocks", workforce(WorkerGauges::ready));
+        counter("workers.passes", "Passes that the workers took", workforce(WorkerGauges::passesAtWorkers));
         counter(
-                "workers.laps.missed",
-                "Laps that the gateway took in their place",
-                workforce(Workforce::lapsInGateway));
-        counter("workers.fetched.bytes", "Blocks sent to workers", workforce(Workforce::fetchedBytes));
+                "workers.passes.missed",
+                "Passes that the gateway took in their place",
+                workforce(WorkerGauges::passesInGateway));
+        counter("workers.fetched.bytes", "Blocks sent to workers", workforce(WorkerGauges::fetchedBytes));
         counter("scanned.bytes", "Read from the store by the scan", scan(ScanGauges::scannedBytes));
         counter(
                 "verified.bytes",
                 "Read from the store to vouch for answers",
                 site -> site.store().verifiedBytes());
-        counter("passes", "Blocks read, in laps of their tables", scan(ScanGauges::passes));
+        counter("passes", "Blocks read, in passes over their tables", scan(ScanGauges::passes));
         counter(
                 "boundary.lines",
                 "Lines in the boundary log",
@@ -80,7 +80,7 @@ final class SiteMetrics {
         return site -> value.applyAsDouble(site.evaluator().gauges());
     }
 
-    private static ToDoubleFunction<SiteNode> workforce(ToDoubleFunction<Workforce> value) {
+    private static ToDoubleFunction<SiteNode> workforce(ToDoubleFunction<WorkerGauges> value) {
         return site -> value.applyAsDouble(site.evaluator().workforce());
     }
 

@@ -21,7 +21,7 @@ public final class AnchorCommand implements Callable<Integer> {
     private CommandSpec spec;
 
     @Mixin
-    private Access access;
+    private ConnectionOptions access;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -50,7 +50,7 @@ public final class ApproveCommand implements Callable<Integer> {
     private Path out;
 
     @Mixin
-    private Access access;
+    private ConnectionOptions access;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

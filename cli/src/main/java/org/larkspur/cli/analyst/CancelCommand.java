@@ -18,7 +18,7 @@ public final class CancelCommand implements Callable<Integer> {
     private String id;
 
     @Mixin
-    private Access access;
+    private ConnectionOptions access;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

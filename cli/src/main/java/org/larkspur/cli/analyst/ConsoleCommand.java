@@ -21,7 +21,7 @@ public final class ConsoleCommand implements Callable<Integer> {
     private Printing printing;
 
     @Mixin
-    private Access access;
+    private ConnectionOptions access;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -25,7 +25,7 @@ public final class DatasetsCommand implements Callable<Integer> {
     private Printing printing;
 
     @Mixin
-    private Access access;
+    private ConnectionOptions access;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

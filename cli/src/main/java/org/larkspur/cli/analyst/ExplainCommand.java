@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Printing;
-import org.larkspur.cli.client.JobRequest;
+import org.larkspur.cli.client.SubmitRequest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -24,11 +24,11 @@ public final class ExplainCommand implements Callable<Integer> {
     private Printing printing;
 
     @Mixin
-    private Access access;
+    private ConnectionOptions access;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        JobRequest request = call.request();
+        SubmitRequest request = call.request();
         JsonNode plan = access.connect().explain(request);
         printing.print(plan, plan.path("text").asText());
         return Exit.OK.code();

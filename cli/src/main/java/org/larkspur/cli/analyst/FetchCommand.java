@@ -18,10 +18,10 @@ public final class FetchCommand implements Callable<Integer> {
     private String id;
 
     @Mixin
-    private Report report;
+    private JobSummary report;
 
     @Mixin
-    private Access access;
+    private ConnectionOptions access;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -31,7 +31,7 @@ public final class JobsCommand implements Callable<Integer> {
     private Printing printing;
 
     @Mixin
-    private Access access;
+    private ConnectionOptions access;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -5,7 +5,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Locale;
 import org.larkspur.cli.client.ApiClient;
-import org.larkspur.cli.client.Job;
+import org.larkspur.cli.client.RemoteJob;
 
 /** Shows a job's progress: rewritten in place on a terminal, and a line now and then anywhere else. */
 public final class ProgressLine {
@@ -19,10 +19,10 @@ public final class ProgressLine {
         this.screen = screen;
     }
 
-    public Job awaitEnd(ApiClient api, String id) throws IOException, InterruptedException {
+    public RemoteJob awaitEnd(ApiClient api, String id) throws IOException, InterruptedException {
         long start = System.nanoTime();
         while (true) {
-            Job job = api.job(id, Duration.ofSeconds(terminal ? 1 : 10));
+            RemoteJob job = api.job(id, Duration.ofSeconds(terminal ? 1 : 10));
             String line = String.format(
                     Locale.ROOT,
                     "Job %s %s after %.1f s: %d round trips, %s from the sites%s",

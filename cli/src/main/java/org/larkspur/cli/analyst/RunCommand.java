@@ -6,7 +6,7 @@ import java.util.concurrent.Callable;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.client.ApiClient;
-import org.larkspur.cli.client.JobRequest;
+import org.larkspur.cli.client.SubmitRequest;
 import org.larkspur.language.machine.Script;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +27,7 @@ public final class RunCommand implements Callable<Integer> {
     private ScriptCall call;
 
     @Mixin
-    private Report report;
+    private JobSummary report;
 
     @Option(names = "--detach", description = "Print the job's id and return. 'larkspur fetch' picks it up.")
     private boolean detach;
@@ -40,11 +40,11 @@ public final class RunCommand implements Callable<Integer> {
     private Path pooled;
 
     @Mixin
-    private Access access;
+    private ConnectionOptions access;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        JobRequest request = call.request();
+        SubmitRequest request = call.request();
         if (pooled == null) {
             runFederated(request);
         } else {
@@ -53,7 +53,7 @@ public final class RunCommand implements Callable<Integer> {
         return Exit.OK.code();
     }
 
-    private void runFederated(JobRequest request) throws IOException, InterruptedException {
+    private void runFederated(SubmitRequest request) throws IOException, InterruptedException {
         ApiClient api = access.connect();
         String id;
         try {
@@ -74,7 +74,7 @@ public final class RunCommand implements Callable<Integer> {
         }
     }
 
-    private void runPooled(JobRequest request) throws IOException {
+    private void runPooled(SubmitRequest request) throws IOException {
         try {
             report.finished(Script.compile(request.script()).runPooled(request.args(), new PooledData(pooled)::read));
         } catch (LarkspurException failure) {

@@ -3,7 +3,7 @@ package org.larkspur.cli.analyst;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.larkspur.cli.client.JobRequest;
+import org.larkspur.cli.client.SubmitRequest;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -21,7 +21,7 @@ final class ScriptCall {
             description = "Take one of the alternatives that 'explain' lists, whatever it costs.")
     private Map<String, String> force = new LinkedHashMap<>();
 
-    JobRequest request() throws IOException {
-        return new JobRequest(script.text(), script.args(), tolerance, force);
+    SubmitRequest request() throws IOException {
+        return new SubmitRequest(script.text(), script.args(), tolerance, force);
     }
 }

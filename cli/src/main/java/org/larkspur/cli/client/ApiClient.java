@@ -46,18 +46,18 @@ public final class ApiClient {
     }
 
     /** Returns the job's id, once the job is durable. */
-    public String submit(JobRequest request) throws IOException, InterruptedException {
+    public String submit(SubmitRequest request) throws IOException, InterruptedException {
         return call("POST", "/v1/jobs", Json.MAPPER.writeValueAsString(request))
                 .path("id")
                 .asText();
     }
 
-    public JsonNode explain(JobRequest request) throws IOException, InterruptedException {
+    public JsonNode explain(SubmitRequest request) throws IOException, InterruptedException {
         return call("POST", "/v1/explain", Json.MAPPER.writeValueAsString(request));
     }
 
-    public Job job(String id, Duration wait) throws IOException, InterruptedException {
-        return new Job(get(jobPath(id) + "?wait=" + wait.toSeconds()));
+    public RemoteJob job(String id, Duration wait) throws IOException, InterruptedException {
+        return new RemoteJob(get(jobPath(id) + "?wait=" + wait.toSeconds()));
     }
 
     public Matrix output(String id, String name) throws IOException, InterruptedException {
@@ -148,7 +148,7 @@ public final class ApiClient {
         if (response.statusCode() == 404) {
             throw new CommandFailure(body.path("error").path("message").asText("nothing is at " + response.uri()));
         }
-        throw Job.failure(body.path("error"));
+        throw RemoteJob.failure(body.path("error"));
     }
 
     private static String jobPath(String id) {

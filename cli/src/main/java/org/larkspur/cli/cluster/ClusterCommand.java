@@ -55,7 +55,8 @@ public final class ClusterCommand {
             @Parameters(paramLabel = "SITE") String site,
             @Parameters(paramLabel = "FOLDER") Path source)
             throws IOException, InterruptedException {
-        Publication publication = new Publication(dir.folder(), dir.cluster().layout(), site);
+        PublishVersion publication =
+                new PublishVersion(dir.folder(), dir.cluster().layout(), site);
         out().println(site + " now serves version " + publication.publish(source) + ".");
     }
 
@@ -78,7 +79,7 @@ public final class ClusterCommand {
                     state,
                     layout.cut().contains(node)));
         }
-        for (Crew crew : layout.crews()) {
+        for (SparkProcesses crew : layout.crews()) {
             for (String member : crew.members()) {
                 nodes.add(new Status(
                         member,

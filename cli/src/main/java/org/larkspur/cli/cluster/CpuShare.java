@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 
 /**
  * A site's part of a machine that it shares with the others. Sites that hold one dataset scan it at the same time, and a
- * job waits for the slowest, so their laps should take equally long. A site that runs ahead only makes more laps with
- * fewer riders, on cores that the largest needs.
+ * job waits for the slowest, so their passes should take equally long. A site that runs ahead only makes more passes with
+ * fewer consumers, on cores that the largest needs.
  *
  * @param niceness of the site's session, where the kernel shares the cores among sessions before it does among threads
  */

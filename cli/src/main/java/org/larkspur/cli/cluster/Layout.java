@@ -25,7 +25,7 @@ record Layout(
         List<String> coordinators,
         SortedMap<String, String> tokens,
         String secret,
-        Conditions conditions,
+        ClusterSettings conditions,
         int firstPort,
         Set<String> cut) {
 
@@ -45,15 +45,15 @@ record Layout(
         return Stream.concat(coordinators.stream(), shares.keySet().stream()).toList();
     }
 
-    List<Crew> crews() {
+    List<SparkProcesses> crews() {
         return sites().stream()
                 .filter(conditions.workers()::containsKey)
-                .map(site -> new Crew(site, conditions.workers().get(site)))
+                .map(site -> new SparkProcesses(site, conditions.workers().get(site)))
                 .toList();
     }
 
     /** The crew to which a master or a worker belongs. */
-    Optional<Crew> crewWith(String member) {
+    Optional<SparkProcesses> crewWith(String member) {
         return crews().stream().filter(crew -> crew.members().contains(member)).findAny();
     }
 
@@ -79,10 +79,10 @@ record Layout(
                 coordinators,
                 sites(),
                 hosts(),
-                crews().stream().map(Crew::site).toList());
+                crews().stream().map(SparkProcesses::site).toList());
     }
 
-    Layout with(Conditions changed, int newFirstPort) {
+    Layout with(ClusterSettings changed, int newFirstPort) {
         return new Layout(origin, shares, partners, coordinators, tokens, secret, changed, newFirstPort, cut);
     }
 

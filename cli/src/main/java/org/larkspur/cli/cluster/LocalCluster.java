@@ -55,12 +55,12 @@ public final class LocalCluster {
         checkNode(node);
         try (FileChannel _ = lockAndReload()) {
             // A node that was killed a moment ago may still be there, and gives up its ports last of all.
-            if (!Patience.await(ORDERLY_STOP, () -> !isRunning(node))) {
+            if (!Polling.await(ORDERLY_STOP, () -> !isRunning(node))) {
                 Manifest.write(folder, layout);
                 return false;
             }
             // A coordinator waits for its ports by itself, and may be the only one that knows the latest results.
-            if (layout.sites().contains(node) && !Patience.await(FORCED_STOP, () -> hasFreePorts(node))) {
+            if (layout.sites().contains(node) && !Polling.await(FORCED_STOP, () -> hasFreePorts(node))) {
                 throw new CommandFailure("another program holds one of " + node + "'s ports, "
                         + layout.ports().ownedBy(node));
             }
@@ -69,7 +69,7 @@ public final class LocalCluster {
             if (layout.crewWith(node)
                     .filter(crew -> crew.workers().contains(node))
                     .isPresent()) {
-                Patience.await(
+                Polling.await(
                         SCANNER_START,
                         () -> new Daemon(folder.node(node)).scanner().isPresent());
             }
@@ -126,14 +126,14 @@ public final class LocalCluster {
             processes.addAll(daemon.family());
         }
         processes.forEach(ProcessHandle::destroy);
-        if (!Patience.await(
+        if (!Polling.await(
                 ORDERLY_STOP, () -> !isAnythingRunning() && processes.stream().noneMatch(LocalCluster::runs))) {
             processes.forEach(ProcessHandle::destroyForcibly);
         }
-        if (!Patience.await(FORCED_STOP, () -> !isAnythingRunning())) {
+        if (!Polling.await(FORCED_STOP, () -> !isAnythingRunning())) {
             throw new CommandFailure("some of the cluster's processes will not end; see 'larkspur cluster status'");
         }
-        Patience.await(ORDERLY_STOP, () -> processes.stream().noneMatch(ProcessHandle::isAlive));
+        Polling.await(ORDERLY_STOP, () -> processes.stream().noneMatch(ProcessHandle::isAlive));
     }
 
     /** A zombie is alive, but has no command. */
@@ -149,7 +149,7 @@ public final class LocalCluster {
         }
         Files.createDirectories(folder.registrar().root());
         return Optional.of(daemon.start(
-                JavaCommand.watcher(Registrar.class, folder.registrar().config())));
+                JavaCommand.watcher(ManifestUpdater.class, folder.registrar().config())));
     }
 
     /** Returns the shaper's process if it had to be started. */
@@ -163,7 +163,7 @@ public final class LocalCluster {
         List<String> command = new ArrayList<>(List.of("nice", "-n", "-10"));
         command.addAll(JavaCommand.shaper(folder.shaper().config()));
         Process process = daemon.start(command);
-        if (!Patience.await(SHAPER_START, () -> !process.isAlive() || shaperTakesCuts()) || !process.isAlive()) {
+        if (!Polling.await(SHAPER_START, () -> !process.isAlive() || shaperTakesCuts()) || !process.isAlive()) {
             process.destroyForcibly();
             throw new CommandFailure("the shaper could not start: " + daemon.lastWords());
         }
@@ -187,12 +187,12 @@ public final class LocalCluster {
 
     private List<String> commandOf(String name) throws IOException {
         RunFolder.Node node = folder.node(name);
-        Optional<Crew> crew = layout.crewWith(name);
+        Optional<SparkProcesses> crew = layout.crewWith(name);
         if (layout.coordinators().contains(name)) {
             return JavaCommand.coordinator(node.config());
         }
-        CpuShare share =
-                new Wiring(folder, layout).cpuShare(crew.map(Crew::site).orElse(name));
+        CpuShare share = new Wiring(folder, layout)
+                .cpuShare(crew.map(SparkProcesses::site).orElse(name));
         if (crew.isPresent()) {
             return share.applyTo(crew.get().command(folder, name));
         }

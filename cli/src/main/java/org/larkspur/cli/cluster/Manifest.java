@@ -56,7 +56,7 @@ public record Manifest(
             URI metrics = wiring.siteHttp(name).resolve("/metrics");
             nodes.put(name, Node.in(site, new Daemon(site).pid(), site.boundaryLog(), metrics));
         }
-        for (Crew crew : layout.crews()) {
+        for (SparkProcesses crew : layout.crews()) {
             RunFolder.Node master = folder.node(crew.master());
             masters.put(
                     crew.master(),

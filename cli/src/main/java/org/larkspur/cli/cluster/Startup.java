@@ -43,7 +43,7 @@ public final class Startup {
         return Files.exists(folder.layout()) && !Files.exists(folder.unfinished());
     }
 
-    public void found(Founding founding, Conditions conditions) throws IOException, InterruptedException {
+    public void found(Bootstrap founding, ClusterSettings conditions) throws IOException, InterruptedException {
         Files.createDirectories(folder.root());
         try (FileChannel _ = folder.lock()) {
             clearFailedFounding();
@@ -57,7 +57,7 @@ public final class Startup {
         }
     }
 
-    void bringBack(Conditions conditions) throws IOException, InterruptedException {
+    void bringBack(ClusterSettings conditions) throws IOException, InterruptedException {
         try (FileChannel _ = folder.lock()) {
             LocalCluster cluster = LocalCluster.in(folder);
             Layout layout = cluster.layout().withCut(Set.of());
@@ -150,7 +150,7 @@ public final class Startup {
         for (String site : layout.sites()) {
             await(layout, IMPORT_LIMIT, site + " is still importing", () -> health.of(site) == Health.State.READY);
         }
-        for (Crew crew : layout.crews()) {
+        for (SparkProcesses crew : layout.crews()) {
             await(
                     layout,
                     WORKERS_LIMIT,
@@ -167,9 +167,9 @@ public final class Startup {
         });
     }
 
-    private void await(Layout layout, Duration limit, String complaint, Patience.Condition condition)
+    private void await(Layout layout, Duration limit, String complaint, Polling.Condition condition)
             throws IOException, InterruptedException {
-        if (!Patience.await(limit, () -> allAlive(layout) && condition.holds())) {
+        if (!Polling.await(limit, () -> allAlive(layout) && condition.holds())) {
             throw new CommandFailure(Exit.UNAVAILABLE, complaint + "; see output.log in " + folder.nodes() + "/*");
         }
     }

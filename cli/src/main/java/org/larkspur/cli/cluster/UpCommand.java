@@ -98,9 +98,9 @@ final class UpCommand implements Callable<Integer> {
         } else if (source == null) {
             throw new CommandFailure(Exit.USAGE, "a new cluster needs --data DATA or --rows N");
         } else {
-            Founding founding =
-                    new Founding(source.origin(), coordinators.orElse(1), analysts.orElse(DEFAULT_ANALYSTS));
-            startup.found(founding, conditionsOver(Conditions.STAND_IN));
+            Bootstrap founding =
+                    new Bootstrap(source.origin(), coordinators.orElse(1), analysts.orElse(DEFAULT_ANALYSTS));
+            startup.found(founding, conditionsOver(ClusterSettings.STAND_IN));
         }
         spec.commandLine()
                 .getOut()
@@ -124,11 +124,11 @@ final class UpCommand implements Callable<Integer> {
         }
     }
 
-    private Conditions conditionsOver(Conditions usual) {
+    private ClusterSettings conditionsOver(ClusterSettings usual) {
         Map<String, Integer> crews = new HashMap<>(usual.workers());
         crews.putAll(workers);
         crews.values().removeIf(count -> count == 0);
-        return new Conditions(
+        return new ClusterSettings(
                 rttMs.orElse(usual.rttMs()),
                 mbit.orElse(usual.mbit()),
                 siteMemory.map(ByteSize::bytes).orElse(usual.siteMemoryBytes()),

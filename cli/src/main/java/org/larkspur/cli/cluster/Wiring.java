@@ -22,7 +22,7 @@ record Wiring(RunFolder folder, Layout layout) {
         for (String name : layout.sites()) {
             site(name).write(folder.node(name).config());
         }
-        for (Crew crew : layout.crews()) {
+        for (SparkProcesses crew : layout.crews()) {
             crew.writeConfigs(this);
         }
     }
@@ -47,7 +47,7 @@ record Wiring(RunFolder folder, Layout layout) {
                 }
             }
         }
-        Conditions conditions = layout.conditions();
+        ClusterSettings conditions = layout.conditions();
         return new Network(conditions.rttMs(), conditions.mbit(), ports.control(), layout.secret(), routes);
     }
 

@@ -7,7 +7,7 @@ import java.util.concurrent.Callable;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Printing;
 import org.larkspur.cli.TextTable;
-import org.larkspur.cli.analyst.Access;
+import org.larkspur.cli.analyst.ConnectionOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -30,7 +30,7 @@ public final class DoctorCommand implements Callable<Integer> {
     private Printing printing;
 
     @Mixin
-    private Access access;
+    private ConnectionOptions access;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

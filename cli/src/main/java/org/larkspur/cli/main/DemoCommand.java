@@ -18,10 +18,10 @@ import org.larkspur.cli.Installation;
 import org.larkspur.cli.TextTable;
 import org.larkspur.cli.analyst.ProgressLine;
 import org.larkspur.cli.client.ApiClient;
-import org.larkspur.cli.client.Job;
-import org.larkspur.cli.client.JobRequest;
-import org.larkspur.cli.cluster.Conditions;
-import org.larkspur.cli.cluster.Founding;
+import org.larkspur.cli.client.RemoteJob;
+import org.larkspur.cli.client.SubmitRequest;
+import org.larkspur.cli.cluster.Bootstrap;
+import org.larkspur.cli.cluster.ClusterSettings;
 import org.larkspur.cli.cluster.LocalCluster;
 import org.larkspur.cli.cluster.Manifest;
 import org.larkspur.cli.cluster.Origin;
@@ -60,7 +60,7 @@ final class DemoCommand implements Callable<Integer> {
         RunFolder folder = new RunFolder(Files.createTempDirectory("larkspur-demo-"));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(folder)));
         out().printf(Locale.ROOT, "%,d loans at 14 lenders and 3 partners, each behind an 80 ms, 1 Gbps link.%n", rows);
-        new Startup(folder, out()).found(new Founding(new Origin.Generated(rows), 1, 1), Conditions.STAND_IN);
+        new Startup(folder, out()).found(new Bootstrap(new Origin.Generated(rows), 1, 1), ClusterSettings.STAND_IN);
         ApiClient api = Manifest.read(folder).client(Duration.ofMinutes(1));
         for (Model model : MODELS) {
             fit(api, model);
@@ -73,9 +73,9 @@ final class DemoCommand implements Callable<Integer> {
     private void fit(ApiClient api, Model model) throws IOException, InterruptedException {
         out().printf("%n== %s: examples/%s ==%n%n", model.title(), model.script());
         String script = Files.readString(Installation.home().resolve("examples").resolve(model.script()));
-        JobRequest request = new JobRequest(script, model.args(), null, Map.of());
+        SubmitRequest request = new SubmitRequest(script, model.args(), null, Map.of());
         out().println(api.explain(request).path("text").asText());
-        Job job = new ProgressLine(out()).awaitEnd(api, api.submit(request));
+        RemoteJob job = new ProgressLine(out()).awaitEnd(api, api.submit(request));
         if (job.failure().isPresent()) {
             throw job.failure().get();
         }

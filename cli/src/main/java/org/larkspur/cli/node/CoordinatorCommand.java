@@ -18,7 +18,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Handover.to(JavaCommand.coordinator(config));
+        ExecHandoff.to(JavaCommand.coordinator(config));
         return Exit.OK.code();
     }
 }

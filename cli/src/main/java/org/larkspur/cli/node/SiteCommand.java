@@ -28,7 +28,7 @@ public final class SiteCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         SiteConfig site = SiteConfig.read(config);
-        Handover.to(
+        ExecHandoff.to(
                 workers.isPresent()
                         ? SparkProcess.gateway(config, site, workers.get())
                         : JavaCommand.site(config, site));

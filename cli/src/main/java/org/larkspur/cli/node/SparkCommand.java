@@ -19,13 +19,13 @@ public final class SparkCommand {
     @Command(description = "Runs the site's master in the foreground.")
     void master(@Parameters(paramLabel = "CONFIG") Path config) throws IOException {
         WorkersConfig.read(config);
-        Handover.to(SparkProcess.master(config));
+        ExecHandoff.to(SparkProcess.master(config));
     }
 
     @Command(description = "Runs one of the site's workers in the foreground.")
     void worker(@Parameters(paramLabel = "CONFIG") Path config, @Parameters(paramLabel = "NAME") String name)
             throws IOException {
-        Handover.to(SparkProcess.worker(
+        ExecHandoff.to(SparkProcess.worker(
                 config, WorkersConfig.read(config).worker(name).name()));
     }
 }

@@ -2,20 +2,20 @@ package org.larkspur.cli.shaper;
 
 /** A node's place on the network. */
 final class Access {
-    private final Line out;
-    private final Line in;
+    private final AccessLine out;
+    private final AccessLine in;
     private boolean cut;
 
     Access(double mbit) {
-        this.out = new Line(mbit);
-        this.in = new Line(mbit);
+        this.out = new AccessLine(mbit);
+        this.in = new AccessLine(mbit);
     }
 
-    Line out() {
+    AccessLine out() {
         return out;
     }
 
-    Line in() {
+    AccessLine in() {
         return in;
     }
 

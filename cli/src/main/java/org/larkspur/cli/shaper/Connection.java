@@ -20,9 +20,9 @@ final class Connection {
             EventLoop loop,
             ByteBuffer scratch,
             SocketChannel caller,
-            Pace fromCaller,
+            RateLimiter fromCaller,
             SocketChannel callee,
-            Pace fromCallee,
+            RateLimiter fromCallee,
             Consumer<Connection> whenClosed)
             throws IOException {
         this.near = loop.watch(caller, 0, this::serveCaller);

@@ -16,7 +16,7 @@ final class Pipe {
 
     private final EventLoop loop;
     private final ByteBuffer scratch;
-    private final Pace pace;
+    private final RateLimiter pace;
     private final SelectionKey source;
     private final SelectionKey sink;
     private final Runnable whenFinished;
@@ -30,7 +30,13 @@ final class Pipe {
 
     private record Packet(long arrival, ByteBuffer bytes) {}
 
-    Pipe(EventLoop loop, ByteBuffer scratch, Pace pace, SelectionKey source, SelectionKey sink, Runnable whenFinished) {
+    Pipe(
+            EventLoop loop,
+            ByteBuffer scratch,
+            RateLimiter pace,
+            SelectionKey source,
+            SelectionKey sink,
+            Runnable whenFinished) {
         this.loop = loop;
         this.scratch = scratch;
         this.pace = pace;

@@ -12,14 +12,14 @@ import java.util.TreeMap;
 final class Shaper implements AutoCloseable {
     private final EventLoop loop = new EventLoop();
     private final SortedMap<String, Access> nodes = new TreeMap<>();
-    private final List<Link> links = new ArrayList<>();
+    private final List<ShapedLink> links = new ArrayList<>();
 
     Shaper(Network network) throws IOException {
-        ByteBuffer scratch = ByteBuffer.allocateDirect(Pace.MAX_QUANTUM);
+        ByteBuffer scratch = ByteBuffer.allocateDirect(RateLimiter.MAX_QUANTUM);
         for (Network.Route route : network.routes()) {
             Access caller = nodes.computeIfAbsent(route.from(), _ -> new Access(network.mbit()));
             Access callee = nodes.computeIfAbsent(route.to(), _ -> new Access(network.mbit()));
-            links.add(new Link(loop, scratch, route, caller, callee, network.rttMs()));
+            links.add(new ShapedLink(loop, scratch, route, caller, callee, network.rttMs()));
         }
         loop.start();
     }
@@ -28,7 +28,7 @@ final class Shaper implements AutoCloseable {
     void cutOnly(Set<String> cut) {
         loop.call(() -> {
             nodes.forEach((name, access) -> access.setCut(cut.contains(name)));
-            links.forEach(Link::refresh);
+            links.forEach(ShapedLink::refresh);
             return null;
         });
     }

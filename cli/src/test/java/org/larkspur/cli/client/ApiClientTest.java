@@ -24,7 +24,7 @@ import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 
 class ApiClientTest {
-    private static final JobRequest REQUEST = new JobRequest("print(1)", Map.of(), null, Map.of());
+    private static final SubmitRequest REQUEST = new SubmitRequest("print(1)", Map.of(), null, Map.of());
 
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<String> requests = new CopyOnWriteArrayList<>();

@@ -25,7 +25,7 @@ class WiringTest {
             COORDINATORS,
             new TreeMap<>(),
             "secret",
-            Conditions.STAND_IN,
+            ClusterSettings.STAND_IN,
             20_000,
             Set.of());
     private final Wiring wiring = new Wiring(new RunFolder(Path.of("run")), layout);

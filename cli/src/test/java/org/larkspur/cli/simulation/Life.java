@@ -5,11 +5,11 @@ import java.time.Instant;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
-import org.larkspur.coordinator.convoy.Timetable;
+import org.larkspur.coordinator.batching.BatchClock;
 import org.larkspur.protocol.link.Scheduler;
 
 /** One process, from its start to its death. Nothing happens to it while it is paused, or once it is dead. */
-final class Life implements Scheduler, Timetable {
+final class Life implements Scheduler, BatchClock {
     final String node;
 
     private final Timeline timeline;

@@ -165,8 +165,8 @@ final class SimulatedSite {
                     @Override
                     public void received(ByteString message) {
                         Wire.ToSite parsed = Messages.parse(Wire.ToSite.getDefaultInstance(), message);
-                        // Each step here ends before the next comes, so a scan would wait for a convoy in vain.
-                        if (parsed.hasConvoy()) {
+                        // Each step here ends before the next comes, so a scan would wait for a batch in vain.
+                        if (parsed.hasBatch()) {
                             return;
                         }
                         listener.received(message);
@@ -204,7 +204,7 @@ final class SimulatedSite {
             case STEP ->
                 awaitReply(message.getStep().getTerm(), message.getStep().getStamp());
             case CLOSE -> highestTerm = Math.max(highestTerm, message.getClose().getTerm());
-            case CONVOY -> throw new IllegalStateException("it is never delivered");
+            case BATCH -> throw new IllegalStateException("it is never delivered");
             case BEAT, KIND_NOT_SET -> {
                 highestTerm = Math.max(highestTerm, message.getBeat().getTerm());
                 flushLog();

@@ -7,7 +7,7 @@ import java.util.Map;
 import javax.net.ssl.SSLContext;
 
 /**
- * @param tokensFile see {@link Tokens}
+ * @param tokensFile see {@link TokenRegistry}
  * @param coordinators where each one's API is to be found, by name
  */
 public record ApiConfig(InetSocketAddress address, SSLContext tls, Path tokensFile, Map<String, URI> coordinators) {}

@@ -31,7 +31,7 @@ public final class ApiServer implements AutoCloseable {
             throws IOException {
         this.config = config;
         this.ledger = ledger;
-        Doorkeeper door = new Doorkeeper(new Tokens(config.tokensFile()));
+        Authenticator door = new Authenticator(new TokenRegistry(config.tokensFile()));
         javalin = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;
             settings.startup.showOldJavalinVersionWarning = false;
@@ -75,7 +75,7 @@ public final class ApiServer implements AutoCloseable {
         javalin.stop();
     }
 
-    private static void route(RoutesConfig routes, Doorkeeper door, JobRoutes jobs, ConsortiumRoutes consortium) {
+    private static void route(RoutesConfig routes, Authenticator door, JobRoutes jobs, ConsortiumRoutes consortium) {
         routes.post("/v1/jobs", door.guard(jobs::submit));
         routes.post("/v1/explain", door.guard(jobs::explain));
         routes.get("/v1/jobs", door.guard(jobs::list));
@@ -116,7 +116,7 @@ public final class ApiServer implements AutoCloseable {
             case 429, 503 -> http.header("Retry-After", "1");
             default -> {}
         }
-        http.status(rejection.status()).contentType(Json.TYPE).result(rejection.body());
+        http.status(rejection.status()).contentType(ApiJson.TYPE).result(rejection.body());
     }
 
     private static Rejection rejection(Exception failure, Context http) {

@@ -40,7 +40,7 @@ final class ConsoleRoutes {
 
     void coordinators(Context http) {
         String leader = ledger.standing().leader().map(origins.byName()::get).orElse(null);
-        Json.reply(http, new Coordinators(origins.all(), leader));
+        ApiJson.reply(http, new Coordinators(origins.all(), leader));
     }
 
     void file(Context http) {

@@ -14,7 +14,7 @@ import org.larkspur.coordinator.federation.Anchor;
 import org.larkspur.coordinator.federation.SiteHealth;
 import org.larkspur.coordinator.jobs.Jobs;
 import org.larkspur.coordinator.ledger.Ledger;
-import org.larkspur.coordinator.ledger.Standing;
+import org.larkspur.coordinator.ledger.ReplicaStatus;
 
 /** The catalog, the sites, and whether jobs can run. */
 final class ConsortiumRoutes {
@@ -55,16 +55,16 @@ final class ConsortiumRoutes {
         List<FederationMap> maps = List.copyOf(sites.catalog().get().datasets());
         List<Dataset> datasets =
                 maps.stream().map(map -> describe(map, maps, versions)).toList();
-        Json.reply(http, Map.of("datasets", datasets));
+        ApiJson.reply(http, Map.of("datasets", datasets));
     }
 
     void sites(Context http) {
         jobs.confirmLead();
-        Json.reply(http, Map.of("sites", describeSites()));
+        ApiJson.reply(http, Map.of("sites", describeSites()));
     }
 
     void anchors(Context http) {
-        Json.reply(http, knownAnchors());
+        ApiJson.reply(http, knownAnchors());
     }
 
     void anchor(Context http) {
@@ -73,19 +73,19 @@ final class ConsortiumRoutes {
         if (anchor == null) {
             throw Rejection.notFound("site with an anchor");
         }
-        Json.reply(http, Map.of(site, anchor));
+        ApiJson.reply(http, Map.of(site, anchor));
     }
 
     void health(Context http) {
-        Standing standing = ledger.standing();
-        boolean leads = standing.role() == Standing.Role.LEADER;
+        ReplicaStatus standing = ledger.standing();
+        boolean leads = standing.role() == ReplicaStatus.Role.LEADER;
         List<String> missing = describeSites().stream()
                 .filter(site -> !site.reachable() || site.version() == null)
                 .map(Site::name)
                 .toList();
         boolean ready = leads && missing.isEmpty();
         String role = standing.role().name().toLowerCase(Locale.ROOT);
-        Json.reply(
+        ApiJson.reply(
                 http.status(ready ? 200 : 503),
                 new Health(ready, role, standing.leader().orElse(null), missing));
     }

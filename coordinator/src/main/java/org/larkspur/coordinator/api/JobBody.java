@@ -48,7 +48,7 @@ record JobBody(JobRequest request, String requestId) {
             if (bytes.length > MAX_BYTES) {
                 throw Rejection.tooLarge("the body is longer than " + MAX_BYTES + " bytes");
             }
-            JsonNode body = Json.MAPPER.readTree(bytes);
+            JsonNode body = ApiJson.MAPPER.readTree(bytes);
             if (!body.isObject()) {
                 throw Rejection.malformed("the body must be a JSON object");
             }

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.jobs.AttemptReport;
 import org.larkspur.coordinator.jobs.JobStatus;
 import org.larkspur.coordinator.jobs.Jobs;
-import org.larkspur.coordinator.jobs.Report;
 import org.larkspur.coordinator.ledger.Job;
 
 /** Submitting, watching and cancelling jobs, and fetching what they wrote. */
@@ -32,18 +32,18 @@ final class JobRoutes {
         JobBody body = JobBody.read(analyst, http);
         checkCanPlan();
         JobId id = jobs.submit(body.request(), body.requestId());
-        Json.reply(http.status(202).header("Location", "/v1/jobs/" + id), Map.of("id", id.name()));
+        ApiJson.reply(http.status(202).header("Location", "/v1/jobs/" + id), Map.of("id", id.name()));
     }
 
     void explain(AnalystId analyst, Context http) throws InterruptedException {
         JobBody body = JobBody.read(analyst, http);
         checkCanPlan();
-        Json.reply(http, jobs.explain(body.request()));
+        ApiJson.reply(http, jobs.explain(body.request()));
     }
 
     void list(AnalystId analyst, Context http) {
         int limit = (int) number(http, "limit", DEFAULT_LISTED, MAX_LISTED);
-        Json.reply(
+        ApiJson.reply(
                 http,
                 Map.of(
                         "jobs",
@@ -63,7 +63,7 @@ final class JobRoutes {
 
     void plan(AnalystId analyst, Context http) throws IOException, InterruptedException {
         Job job = found(jobs.status(analyst, id(http), Duration.ZERO)).job();
-        http.contentType(Json.TYPE).result(jobs.archive().plan(job.id()));
+        http.contentType(ApiJson.TYPE).result(jobs.archive().plan(job.id()));
     }
 
     void output(AnalystId analyst, Context http) throws IOException, InterruptedException {
@@ -71,7 +71,7 @@ final class JobRoutes {
         if (!status.job().hasEnded()) {
             throw Rejection.notEnded();
         }
-        Report.Output output = status.report().outputs().reversed().stream()
+        AttemptReport.Output output = status.report().outputs().reversed().stream()
                 .filter(candidate -> candidate.name().equals(http.pathParam("name")))
                 .findFirst()
                 .orElseThrow(() -> Rejection.notFound("output"));
@@ -79,12 +79,12 @@ final class JobRoutes {
     }
 
     /** A piece at a time, so that many large downloads at once need little memory. */
-    private void stream(JobId id, Report.Output output, Context http) throws IOException {
+    private void stream(JobId id, AttemptReport.Output output, Context http) throws IOException {
         int total = output.rows() * output.cols();
         // Read before the reply begins, while a damaged disk can still be reported as such.
         double[] cells = jobs.archive().cells(id, output, 0, Math.min(total, CELLS_AT_A_TIME));
         try (JsonGenerator json =
-                Json.MAPPER.createGenerator(http.contentType(Json.TYPE).outputStream())) {
+                ApiJson.MAPPER.createGenerator(http.contentType(ApiJson.TYPE).outputStream())) {
             json.writeStartObject();
             json.writeNumberField("rows", output.rows());
             json.writeNumberField("cols", output.cols());
@@ -109,7 +109,8 @@ final class JobRoutes {
     }
 
     private void reply(Context http, JobStatus status) throws IOException {
-        Json.reply(http, JobView.of(status, jobs.archive().request(status.job().id())));
+        ApiJson.reply(
+                http, JobView.of(status, jobs.archive().request(status.job().id())));
     }
 
     private static JobStatus found(Optional<JobStatus> status) {

@@ -6,10 +6,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.jobs.AttemptReport;
 import org.larkspur.coordinator.jobs.Failure;
 import org.larkspur.coordinator.jobs.JobRequest;
 import org.larkspur.coordinator.jobs.JobStatus;
-import org.larkspur.coordinator.jobs.Report;
 import org.larkspur.coordinator.ledger.Job;
 
 /** A job as the API shows it. */
@@ -53,7 +53,7 @@ record JobView(
     }
 
     static JobView of(JobStatus status, JobRequest request) {
-        Report report = status.report();
+        AttemptReport report = status.report();
         Map<String, Double> estimatedError = new LinkedHashMap<>();
         report.outputs().forEach(output -> estimatedError.put(output.name(), output.estimatedError()));
         return new JobView(

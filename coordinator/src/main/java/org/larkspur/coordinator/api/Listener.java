@@ -45,7 +45,7 @@ final class Listener {
         Rejection rejection = response.getStatus() == 500
                 ? Rejection.internal()
                 : Rejection.malformed(response.getStatus(), "the request is not one that HTTP allows");
-        response.getHeaders().put(HttpHeader.CONTENT_TYPE, Json.TYPE);
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, ApiJson.TYPE);
         // Jetty hangs up after such a request, and a client that is not told would send its next into the void.
         response.getHeaders().put(HttpHeader.CONNECTION, "close");
         response.write(true, ByteBuffer.wrap(rejection.body()), callback);

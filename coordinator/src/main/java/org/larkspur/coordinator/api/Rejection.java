@@ -70,7 +70,7 @@ final class Rejection extends RuntimeException {
     }
 
     byte[] body() {
-        return Json.encode(Map.of("error", failure));
+        return ApiJson.encode(Map.of("error", failure));
     }
 
     private static Rejection of(int status, String code, String message, String hint) {

@@ -10,7 +10,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.language.Rounding;
-import org.larkspur.planner.Caution;
+import org.larkspur.planner.Deoptimization;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Plan;
 import org.larkspur.planner.PlannedRun;
@@ -34,11 +34,11 @@ final class CheckedRun {
     private static final int MOST_ROUND_TRIPS = 20_000;
 
     private final Function<Rounding, PlannedRun> start;
-    private final Temperament own = new Temperament(Rounding.NONE, 0);
-    private final TieScouts scouts;
+    private final PerturbationSettings own = new PerturbationSettings(Rounding.NONE, 0);
+    private final DiscontinuityProbe scouts;
     private final PlannedRun primary;
-    private final List<Twin> twins = new ArrayList<>();
-    private final List<ZeroDoubt> doubts = new ArrayList<>();
+    private final List<PerturbedRun> twins = new ArrayList<>();
+    private final List<CancellationProbe> doubts = new ArrayList<>();
     private final Federation federation;
     private final Combine combine;
     private final KeepCarried keeping;
@@ -51,23 +51,23 @@ final class CheckedRun {
         this.combine = combine;
         this.keeping = new KeepCarried(plan.residence());
         this.start = rounding -> planner.start(plan, rounding);
-        this.sample =
-                new SampleSites(start, federation.catalog(), !forcing.cautions().contains(Caution.FULL_TWIN));
+        this.sample = new SampleSites(
+                start, federation.catalog(), !forcing.deoptimizations().contains(Deoptimization.FULL_TWIN));
         this.primary = start.apply(own);
-        this.scouts = new TieScouts(forcing.cautions());
-        boolean leaning = forcing.cautions().contains(Caution.LEANING_TWINS);
-        boolean loud = forcing.cautions().contains(Caution.LOUD_TWINS);
+        this.scouts = new DiscontinuityProbe(forcing.deoptimizations());
+        boolean leaning = forcing.deoptimizations().contains(Deoptimization.LEANING_TWINS);
+        boolean loud = forcing.deoptimizations().contains(Deoptimization.LOUD_TWINS);
         int count = leaning || plan.estimate().passes() <= PASSES_OF_A_SHORT_PLAN ? TWINS_OF_A_SHORT_PLAN : 1;
         for (int number = 0; number < count; number++) {
             Noise noise = Noise.soft(number);
-            ZeroDoubt doubt = new ZeroDoubt(noise);
+            CancellationProbe doubt = new CancellationProbe(noise);
             doubts.add(doubt);
             int lean = leaning ? 1 - 2 * number : 0;
-            twins.add(new Twin(start, noise, new Temperament(loud ? noise : doubt, lean)));
+            twins.add(new PerturbedRun(start, noise, new PerturbationSettings(loud ? noise : doubt, lean)));
         }
         for (int number = 0; loud && number < LOUD_TWINS; number++) {
             Noise noise = Noise.loud(TWINS_OF_A_SHORT_PLAN + number);
-            twins.add(new Twin(start, noise, new Temperament(noise, 0)));
+            twins.add(new PerturbedRun(start, noise, new PerturbationSettings(noise, 0)));
         }
     }
 
@@ -78,9 +78,9 @@ final class CheckedRun {
                         .max()
                         .orElse(0)
                 / tolerance;
-        List<Twin> soft = twins.subList(0, doubts.size());
-        Map<Rounding.Test, Reach> closeCalls = own.comparisons()
-                .closeCalls(soft.stream().map(Twin::comparisons).toList(), used);
+        List<PerturbedRun> soft = twins.subList(0, doubts.size());
+        Map<Rounding.Test, RoundingRange> closeCalls = own.comparisons()
+                .closeCalls(soft.stream().map(PerturbedRun::comparisons).toList(), used);
         if (closeCalls.isEmpty()) {
             return result;
         }
@@ -101,7 +101,7 @@ final class CheckedRun {
         }
         try {
             return AccuracyVerdict.vouchFor(
-                    primary.result(), twins.stream().map(Twin::result).toList(), tolerance);
+                    primary.result(), twins.stream().map(PerturbedRun::result).toList(), tolerance);
         } catch (LarkspurException failure) {
             if (failure.code() == ErrorCode.NUMERICALLY_UNSTABLE) {
                 settleDoubts();
@@ -112,8 +112,8 @@ final class CheckedRun {
 
     /** A twin that doubted a zero may have strayed for that alone, or be waiting for a change of exactly zero. */
     private void settleDoubts() {
-        if (doubts.stream().anyMatch(ZeroDoubt::raised)) {
-            throw Caution.LOUD_TWINS.needed();
+        if (doubts.stream().anyMatch(CancellationProbe::raised)) {
+            throw Deoptimization.LOUD_TWINS.needed();
         }
     }
 

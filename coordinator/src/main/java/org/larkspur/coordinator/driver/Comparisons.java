@@ -63,14 +63,14 @@ final class Comparisons {
      *
      * @param used the share of the tolerance that the twins' results have used up
      */
-    Map<Rounding.Test, Reach> closeCalls(List<Comparisons> twins, double used) {
-        Map<Rounding.Test, Reach> reaches = new HashMap<>();
+    Map<Rounding.Test, RoundingRange> closeCalls(List<Comparisons> twins, double used) {
+        Map<Rounding.Test, RoundingRange> reaches = new HashMap<>();
         turns.forEach((test, own) -> {
             for (Comparisons twin : twins) {
                 List<Turn> other = twin.turns.getOrDefault(test, List.of());
-                Reach reach = new Reach(ratioReached(own, other, used), distanceReached(own, other));
+                RoundingRange reach = new RoundingRange(ratioReached(own, other, used), distanceReached(own, other));
                 if (reach.ratio() > 0 || reach.distance() > 0) {
-                    reaches.merge(test, reach, Reach::or);
+                    reaches.merge(test, reach, RoundingRange::or);
                 }
             }
         });

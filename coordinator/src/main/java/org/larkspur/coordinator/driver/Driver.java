@@ -7,12 +7,12 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.coordinator.convoy.Convoys;
-import org.larkspur.coordinator.convoy.Timetable;
+import org.larkspur.coordinator.batching.BatchClock;
+import org.larkspur.coordinator.batching.StepBatching;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.language.machine.Script;
-import org.larkspur.planner.Caution;
+import org.larkspur.planner.Deoptimization;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Planner;
@@ -24,17 +24,17 @@ public final class Driver implements Engine {
     private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
 
     private final Consortium consortium;
-    private final Convoys convoys;
+    private final StepBatching batches;
     private final Combine combine = new Combine();
-    private final Rehearsed rehearsed = new Rehearsed();
+    private final PlannerCache rehearsed = new PlannerCache();
 
     public Driver(Consortium consortium) {
-        this(consortium, Timetable.SYSTEM);
+        this(consortium, BatchClock.SYSTEM);
     }
 
-    public Driver(Consortium consortium, Timetable timetable) {
+    public Driver(Consortium consortium, BatchClock clock) {
         this.consortium = consortium;
-        this.convoys = new Convoys(consortium, timetable);
+        this.batches = new StepBatching(consortium, clock);
     }
 
     @Override
@@ -52,7 +52,7 @@ public final class Driver implements Engine {
         Script script = Script.compile(submission.script());
         Forcing forcing = Forcing.parse(options.force());
         Set<DatasetName> datasets = script.datasets(submission.args(), consortium.catalog());
-        try (Federation federation = convoys.escort(consortium.open(attempt, submission, datasets))) {
+        try (Federation federation = batches.escort(consortium.open(attempt, submission, datasets))) {
             onPinned.accept(federation);
             Planner planner = new Planner(script, submission.args(), federation.catalog(), consortium);
             rehearsed.take(submission).ifPresent(planner::learnFrom);
@@ -77,9 +77,9 @@ public final class Driver implements Engine {
         CheckedRun run = new CheckedRun(planner, forcing, federation, combine);
         try {
             return run.result(tolerance);
-        } catch (Caution.Needed needed) {
-            LOG.info("starting again with {}", needed.caution());
-            return checked(planner, forcing.with(needed.caution()), federation, tolerance);
+        } catch (Deoptimization.Needed needed) {
+            LOG.info("starting again with {}", needed.deoptimization());
+            return checked(planner, forcing.with(needed.deoptimization()), federation, tolerance);
         } catch (LarkspurException failure) {
             // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
             if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE || !run.reordered() || !forcing.leavesThePlanOpen()) {

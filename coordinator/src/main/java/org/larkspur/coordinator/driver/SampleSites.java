@@ -16,7 +16,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.language.Rounding;
-import org.larkspur.planner.Caution;
+import org.larkspur.planner.Deoptimization;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
@@ -56,7 +56,7 @@ final class SampleSites {
     /**
      * Starts a round trip with the script's own questions.
      *
-     * @throws Caution.Needed if twins have been leaning on a sample in a loop that turns out to be no descent
+     * @throws Deoptimization.Needed if twins have been leaning on a sample in a loop that turns out to be no descent
      */
     void expect(RoundTrip trip, List<Question> own) {
         if (allowed) {
@@ -65,7 +65,7 @@ final class SampleSites {
             descent.expect(trip, own);
         }
         if (used && descent.isDisproved()) {
-            throw Caution.FULL_TWIN.needed();
+            throw Deoptimization.FULL_TWIN.needed();
         }
     }
 
@@ -79,7 +79,7 @@ final class SampleSites {
         return sampleFor(questions.get(index));
     }
 
-    /** @throws Caution.Needed if twins have been leaning on a sample that hid something from them */
+    /** @throws Deoptimization.Needed if twins have been leaning on a sample that hid something from them */
     void observe(RoundTrip trip, Combine combine, List<Reply> replies) {
         if (!allowed) {
             return;
@@ -103,7 +103,7 @@ final class SampleSites {
                                 .mapToDouble(part -> Nearness.norm(part.values()))
                                 .sum());
                 if (used && trail.misled()) {
-                    throw Caution.FULL_TWIN.needed();
+                    throw Deoptimization.FULL_TWIN.needed();
                 }
             }
         }

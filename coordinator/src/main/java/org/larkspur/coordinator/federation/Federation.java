@@ -28,7 +28,7 @@ public interface Federation extends AutoCloseable {
      * Returns once every site has found the blocks behind its answers sound, after it read them. That takes a round
      * trip, unless all the answers were verified as they came.
      *
-     * @throws Spoiled if a site has found rot, as may any exchange
+     * @throws Spoiled if a site has found corruption, as may any exchange
      */
     void verify() throws InterruptedException;
 

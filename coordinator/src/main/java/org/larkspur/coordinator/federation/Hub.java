@@ -51,7 +51,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     private final RecentMoments recentMoments = new RecentMoments();
     private final MomentCopies copies;
     private final AwakeClock clock;
-    private final Handover handover;
+    private final LeaderHandoff handover;
     private final MaskedBuilds masked;
     private final Scheduler.Repetition ticking;
     private volatile long term = FOLLOWING;
@@ -70,7 +70,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         sites.stream().sorted().forEach(site -> members.put(site, new Member(site, clock)));
         this.copies =
                 new MomentCopies(Math.min(MAX_COPY_BYTES, Runtime.getRuntime().maxMemory() / 8));
-        this.handover = new Handover(register, members.values(), scheduler);
+        this.handover = new LeaderHandoff(register, members.values(), scheduler);
         this.masked = new MaskedBuilds(this, register);
         this.ticking = scheduler.every(AwakeClock.TICK, this::tick);
     }
@@ -182,7 +182,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     @Override
     public void herald(Set<SiteId> sites, int steps) {
         ByteString notice = Wire.ToSite.newBuilder()
-                .setConvoy(Wire.Convoy.newBuilder().setSteps(steps))
+                .setBatch(Wire.Batch.newBuilder().setSteps(steps))
                 .build()
                 .toByteString();
         sites.forEach(site -> member(site).send(_ -> notice));
@@ -222,7 +222,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         return Objects.requireNonNull(members.get(site), "not a site of the consortium");
     }
 
-    void deliver(Reply reply) {
+    void deliver(SiteReply reply) {
         RoundTrips attempt = attempts.get(reply.stamp().attempt());
         if (attempt != null) {
             attempt.take(reply);
@@ -245,7 +245,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     void awaitAnnouncements() throws InterruptedException {
         for (Optional<Member> missing = unannounced(); missing.isPresent(); missing = unannounced()) {
             if (missing.get().silence().isUnreachable()) {
-                throw Mishaps.unreachable(missing.get().site());
+                throw RoundTripFailures.unreachable(missing.get().site());
             }
             awaitTick();
         }
@@ -265,7 +265,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
 
     synchronized RoundTrips enrol(AttemptId attempt, long firstStep) throws InterruptedException {
         if (term == FOLLOWING) {
-            throw Mishaps.deposed();
+            throw RoundTripFailures.deposed();
         }
         RoundTrips trips = new RoundTrips(this, attempt, term, firstStep);
         if (attempts.putIfAbsent(attempt, trips) != null) {
@@ -282,7 +282,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
                 attempts.values().forEach(attempt -> attempt.open().unreachable(member.site()));
             }
         }
-        if (clock.hasPassed(Silence.HEARTBEAT, lastBeat)) {
+        if (clock.hasPassed(FailureDetector.HEARTBEAT, lastBeat)) {
             beat();
         }
         CountDownLatch waiters = nextTick;

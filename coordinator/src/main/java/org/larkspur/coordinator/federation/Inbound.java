@@ -47,8 +47,8 @@ final class Inbound implements Link.Listener {
             case HEARTBEAT -> member.heard(message.getHeartbeat(), hub.term());
             case REPLY -> {
                 Wire.Reply reply = message.getReply();
-                hub.deliver(
-                        new Reply(member.site(), Identifiers.decode(reply.getStamp()), outcomeOf(reply), bytes.size()));
+                hub.deliver(new SiteReply(
+                        member.site(), Identifiers.decode(reply.getStamp()), outcomeOf(reply), bytes.size()));
             }
             case KIND_NOT_SET -> throw new IllegalArgumentException("a message of no kind");
         }
@@ -59,25 +59,25 @@ final class Inbound implements Link.Listener {
         member.disconnect(lane, link);
     }
 
-    private Reply.Outcome outcomeOf(Wire.Reply reply) {
+    private SiteReply.Outcome outcomeOf(Wire.Reply reply) {
         return switch (reply.getOutcomeCase()) {
             case OPENED -> opened(reply);
             case ANSWERS -> answered(reply);
-            case REFUSED -> new Reply.Refused(Refusal.valueOf(reply.getRefused()));
-            case SHARE -> new Reply.Shared(new DataVersion(reply.getVersion()), reply.getShare());
-            case BUSY -> new Reply.Busy();
-            case SPOILED -> new Reply.Rotten();
+            case REFUSED -> new SiteReply.Refused(Refusal.valueOf(reply.getRefused()));
+            case SHARE -> new SiteReply.Shared(new DataVersion(reply.getVersion()), reply.getShare());
+            case BUSY -> new SiteReply.Busy();
+            case SPOILED -> new SiteReply.Corrupt();
             case OUTCOME_NOT_SET -> throw new IllegalArgumentException("a reply that says nothing");
         };
     }
 
-    private Reply.Opened opened(Wire.Reply reply) {
+    private SiteReply.Opened opened(Wire.Reply reply) {
         Optional<Announcement> pinned = reply.getOpened().hasPinned()
                 ? Optional.of(
                         Announcement.decode(member.site(), reply.getOpened().getPinned()))
                 : lastAnnounced;
         return pinned.filter(known -> known.version().name().equals(reply.getVersion()))
-                .map(Reply.Opened::new)
+                .map(SiteReply.Opened::new)
                 .orElseThrow(() -> new IllegalArgumentException("a pin of a version that was not announced"));
     }
 
@@ -85,7 +85,7 @@ final class Inbound implements Link.Listener {
      * Tables are kept even from a reply that comes too late for its own job, because confirmations for other jobs may
      * be on their way. Those travel behind the table on the same link, so a copy that is missing now is lost.
      */
-    private Reply.Outcome answered(Wire.Reply reply) {
+    private SiteReply.Outcome answered(Wire.Reply reply) {
         List<Answer> answers = new ArrayList<>(reply.getAnswers().getEachCount());
         for (Wire.Answer answer : reply.getAnswers().getEachList()) {
             switch (answer.getKindCase()) {
@@ -104,7 +104,7 @@ final class Inbound implements Link.Listener {
             }
         }
         return answers.size() < reply.getAnswers().getEachCount()
-                ? new Reply.CopyLost()
-                : new Reply.Answered(new DataVersion(reply.getVersion()), answers, reply.getReusedList());
+                ? new SiteReply.CopyLost()
+                : new SiteReply.Answered(new DataVersion(reply.getVersion()), answers, reply.getReusedList());
     }
 }

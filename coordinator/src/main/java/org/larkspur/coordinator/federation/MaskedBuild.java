@@ -23,7 +23,7 @@ import org.larkspur.coordinator.masked.Pairing;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.EncodedWork;
 import org.larkspur.protocol.codec.WorkEncoder;
-import org.larkspur.protocol.masked.Courtesy;
+import org.larkspur.protocol.masked.CpuThrottle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,18 +42,18 @@ final class MaskedBuild {
     private final Pairing pairing;
     private final AnalystId analyst;
     private final JobId job;
-    private final Courtesy courtesy;
+    private final CpuThrottle throttle;
     private Optional<Dealer> dealer = Optional.empty();
     private Wire.Stamp dealtFor = Wire.Stamp.getDefaultInstance();
 
     /** @param job in whose name the sites log what they send */
-    MaskedBuild(Hub hub, RoundTrips trips, Pairing pairing, AnalystId analyst, JobId job, Courtesy courtesy) {
+    MaskedBuild(Hub hub, RoundTrips trips, Pairing pairing, AnalystId analyst, JobId job, CpuThrottle throttle) {
         this.hub = hub;
         this.trips = trips;
         this.pairing = pairing;
         this.analyst = analyst;
         this.job = job;
-        this.courtesy = courtesy;
+        this.throttle = throttle;
     }
 
     /** Two sites that cannot reach each other get as long as one that the coordinator cannot reach. */
@@ -67,7 +67,7 @@ final class MaskedBuild {
                     failingSince = hub.clock().nanos();
                 }
                 if (!(outcome instanceof Refused refused && refused.refusal == Refusal.PEER_LOST)
-                        || hub.clock().hasPassed(Silence.UNREACHABLE, failingSince)
+                        || hub.clock().hasPassed(FailureDetector.UNREACHABLE, failingSince)
                         || step == MOST_STEPS) {
                     return outcome;
                 }
@@ -93,7 +93,7 @@ final class MaskedBuild {
     /** Sites that must count in secret first order supplies, and are asked again. */
     private Outcome step() throws InterruptedException {
         try {
-            Map<SiteId, Reply.Outcome> replies = ask(Map.of());
+            Map<SiteId, SiteReply.Outcome> replies = ask(Map.of());
             if (refusalIn(replies).isEmpty()
                     && shareOf(pairing.caller(), replies).hasOrder()) {
                 dealer.ifPresent(Dealer::close);
@@ -101,7 +101,7 @@ final class MaskedBuild {
                         pairing,
                         shareOf(pairing.caller(), replies).getOrder(),
                         shareOf(pairing.host(), replies).getOrder(),
-                        courtesy));
+                        throttle));
             }
             return outcomeOf(replies);
         } catch (IllegalArgumentException | ArithmeticException e) {
@@ -113,7 +113,7 @@ final class MaskedBuild {
         }
     }
 
-    private Map<SiteId, Reply.Outcome> ask(Map<SiteId, Wire.Supplies> supplies) throws InterruptedException {
+    private Map<SiteId, SiteReply.Outcome> ask(Map<SiteId, Wire.Supplies> supplies) throws InterruptedException {
         Map<SiteId, Pairing.Party> parties =
                 pairing.parties().stream().collect(Collectors.toMap(Pairing.Party::site, party -> party));
         Map<SiteId, Work> work = new HashMap<>();
@@ -128,7 +128,7 @@ final class MaskedBuild {
     }
 
     /** Supplies serve one try, so a second order means that a try broke off. */
-    private Outcome outcomeOf(Map<SiteId, Reply.Outcome> replies) throws InterruptedException {
+    private Outcome outcomeOf(Map<SiteId, SiteReply.Outcome> replies) throws InterruptedException {
         Optional<Refused> refused = refusalIn(replies);
         if (refused.isPresent()) {
             return refused.get();
@@ -140,9 +140,9 @@ final class MaskedBuild {
     }
 
     /** A site that refuses hangs up, so its peer can only say that it lost it. */
-    private static Optional<Refused> refusalIn(Map<SiteId, Reply.Outcome> replies) {
+    private static Optional<Refused> refusalIn(Map<SiteId, SiteReply.Outcome> replies) {
         return replies.entrySet().stream()
-                .flatMap(reply -> reply.getValue() instanceof Reply.Refused(Refusal refusal)
+                .flatMap(reply -> reply.getValue() instanceof SiteReply.Refused(Refusal refusal)
                         ? Stream.of(new Refused(reply.getKey(), refusal))
                         : Stream.empty())
                 .min(Comparator.comparing(one -> one.refusal == Refusal.PEER_LOST));
@@ -151,7 +151,7 @@ final class MaskedBuild {
     private Wire.Step.Builder head(Pairing.Party party, Wire.Stamp stamp) {
         if (!stamp.equals(dealtFor)) {
             dealer.ifPresent(Dealer::close);
-            dealer = Optional.of(new Dealer(pairing, job, courtesy));
+            dealer = Optional.of(new Dealer(pairing, job, throttle));
             dealtFor = stamp;
         }
         return Wire.Step.newBuilder()
@@ -162,11 +162,11 @@ final class MaskedBuild {
                 .setDeal(dealer.orElseThrow().dealTo(party.site()));
     }
 
-    private static Wire.Share shareOf(Pairing.Party party, Map<SiteId, Reply.Outcome> replies) {
-        if (replies.get(party.site()) instanceof Reply.Shared(DataVersion version, Wire.Share share)
+    private static Wire.Share shareOf(Pairing.Party party, Map<SiteId, SiteReply.Outcome> replies) {
+        if (replies.get(party.site()) instanceof SiteReply.Shared(DataVersion version, Wire.Share share)
                 && version.equals(party.version())) {
             return share;
         }
-        throw Mishaps.misbehaved(party.site());
+        throw RoundTripFailures.misbehaved(party.site());
     }
 }

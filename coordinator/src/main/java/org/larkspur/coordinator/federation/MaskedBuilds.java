@@ -26,7 +26,7 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.masked.Pairing;
-import org.larkspur.protocol.masked.Courtesy;
+import org.larkspur.protocol.masked.CpuThrottle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,8 +71,8 @@ final class MaskedBuilds {
     }
 
     private final Hub hub;
-    private final ProductShelf shelf;
-    private final Courtesy courtesy;
+    private final MaskedProductStore shelf;
+    private final CpuThrottle throttle;
     private final Map<Lineage, Build> builds = new HashMap<>();
     private final Map<SiteId, Semaphore> room = new ConcurrentHashMap<>();
     private final AtomicLong serials = new AtomicLong();
@@ -81,8 +81,8 @@ final class MaskedBuilds {
 
     MaskedBuilds(Hub hub, SiteRegister register) {
         this.hub = hub;
-        this.shelf = new ProductShelf(register, SHELF_BYTES);
-        this.courtesy = new Courtesy(
+        this.shelf = new MaskedProductStore(register, SHELF_BYTES);
+        this.throttle = new CpuThrottle(
                 Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
                 () -> hub.attempts().anyMatch(attempt -> !building.contains(attempt) && !waiting.containsKey(attempt)));
     }
@@ -225,7 +225,7 @@ final class MaskedBuilds {
         RoundTrips trips = hub.enrol(own, serial * STEPS_APART);
         building.add(own);
         try {
-            return new MaskedBuild(hub, trips, pairing, analyst, first.job(), courtesy).run();
+            return new MaskedBuild(hub, trips, pairing, analyst, first.job(), throttle).run();
         } finally {
             trips.close();
             building.remove(own);
@@ -245,7 +245,7 @@ final class MaskedBuilds {
             return build.outcome.get();
         } catch (ExecutionException e) {
             switch (e.getCause()) {
-                case InterruptedException _ -> throw Mishaps.deposed();
+                case InterruptedException _ -> throw RoundTripFailures.deposed();
                 case LarkspurException named -> throw named;
                 default -> throw new IllegalStateException("a masked product failed", e.getCause());
             }

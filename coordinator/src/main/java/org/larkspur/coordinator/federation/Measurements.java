@@ -32,7 +32,7 @@ final class Measurements {
                 sane(Sample::scanBytesPerSecond).max().orElse(rates.scanBytesPerSecond()),
                 sane(Sample::flopsPerSecond).max().orElse(rates.flopsPerSecond()),
                 heartbeat.getMemoryBytes() > 0 ? heartbeat.getMemoryBytes() : rates.memoryBytes(),
-                Math.max(0, heartbeat.getRiders()));
+                Math.max(0, heartbeat.getConsumers()));
         memoryUsedBytes = Math.max(0, heartbeat.getMemoryUsedBytes());
     }
 

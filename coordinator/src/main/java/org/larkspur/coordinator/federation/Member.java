@@ -18,7 +18,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
-import org.larkspur.protocol.codec.PhrasebookMirror;
+import org.larkspur.protocol.codec.DictionaryMirror;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
@@ -32,7 +32,7 @@ final class Member {
 
     private final SiteId site;
     private final AwakeClock clock;
-    private final Silence silence;
+    private final FailureDetector silence;
     private final Measurements measurements = new Measurements();
     private final LongAdder bytesFrom = new LongAdder();
     private final LongAdder bytesTo = new LongAdder();
@@ -40,7 +40,7 @@ final class Member {
     private final Deque<Inquiry> inquiries = new ArrayDeque<>();
 
     /** Present from the first announcement on the main link until that link ends: only then is the site sent work. */
-    private Optional<PhrasebookMirror> session = Optional.empty();
+    private Optional<DictionaryMirror> session = Optional.empty();
 
     private volatile Optional<Announcement> announcement = Optional.empty();
     private volatile Optional<Anchor> anchor = Optional.empty();
@@ -48,14 +48,14 @@ final class Member {
     Member(SiteId site, AwakeClock clock) {
         this.site = site;
         this.clock = clock;
-        this.silence = new Silence(clock);
+        this.silence = new FailureDetector(clock);
     }
 
     SiteId site() {
         return site;
     }
 
-    Silence silence() {
+    FailureDetector silence() {
         return silence;
     }
 
@@ -113,7 +113,7 @@ final class Member {
         announcement = Optional.of(news);
         boolean begins = session.isEmpty();
         if (begins) {
-            session = Optional.of(new PhrasebookMirror());
+            session = Optional.of(new DictionaryMirror());
         }
         return begins;
     }
@@ -175,7 +175,7 @@ final class Member {
      *
      * @return the bytes sent
      */
-    synchronized int send(Function<PhrasebookMirror, ByteString> message) {
+    synchronized int send(Function<DictionaryMirror, ByteString> message) {
         return session.map(mirror -> send(links.get(Lane.MAIN), message.apply(mirror)))
                 .orElse(0);
     }

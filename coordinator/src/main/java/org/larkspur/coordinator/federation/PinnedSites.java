@@ -113,7 +113,7 @@ final class PinnedSites implements Federation {
         Map<SiteId, EncodedWork> encoded = encoder.encode(work);
         space.hold(this, cellsOfAnswersTo(work));
         work.forEach(this::noteMoments);
-        Tally.Complete complete = trips.make(work.keySet(), (site, stamp, inFull, mirror) -> {
+        ReplyCollector.Complete complete = trips.make(work.keySet(), (site, stamp, inFull, mirror) -> {
             Wire.Step.Builder head = Wire.Step.newBuilder()
                     .setTerm(trips.term())
                     .setStamp(stamp)
@@ -132,7 +132,7 @@ final class PinnedSites implements Federation {
                         answers.put(site, checked(site, work.get(site).fragments(), outcome)));
         // A step that was refused whole has checked nothing.
         unverified.removeIf(
-                site -> verifying.contains(site) && complete.outcomes().get(site) instanceof Reply.Answered);
+                site -> verifying.contains(site) && complete.outcomes().get(site) instanceof SiteReply.Answered);
         return answers;
     }
 
@@ -171,33 +171,33 @@ final class PinnedSites implements Federation {
         }
     }
 
-    private List<Answer> checked(SiteId site, List<Fragment> fragments, Reply.Outcome outcome) {
+    private List<Answer> checked(SiteId site, List<Fragment> fragments, SiteReply.Outcome outcome) {
         return switch (outcome) {
-            case Reply.Refused(Refusal refusal) when fragments.isEmpty() -> throw refusal.by(site);
-            case Reply.Refused(Refusal refusal) -> Collections.nCopies(fragments.size(), refusal);
-            case Reply.Answered(DataVersion version, List<Answer> answers, List<Wire.Hash> _) -> {
+            case SiteReply.Refused(Refusal refusal) when fragments.isEmpty() -> throw refusal.by(site);
+            case SiteReply.Refused(Refusal refusal) -> Collections.nCopies(fragments.size(), refusal);
+            case SiteReply.Answered(DataVersion version, List<Answer> answers, List<Wire.Hash> _) -> {
                 if (!version.equals(versions.get(site))) {
                     throw Refusal.VERSION_GONE.by(site);
                 }
                 if (answers.size() != fragments.size()
                         || !IntStream.range(0, answers.size()).allMatch(i -> fits(answers.get(i), fragments.get(i)))) {
-                    throw Mishaps.misbehaved(site);
+                    throw RoundTripFailures.misbehaved(site);
                 }
                 yield answers;
             }
-            case Reply.Opened _, Reply.Shared _, Reply.Busy _, Reply.Rotten _, Reply.CopyLost _ ->
-                throw Mishaps.misbehaved(site);
+            case SiteReply.Opened _, SiteReply.Shared _, SiteReply.Busy _, SiteReply.Corrupt _, SiteReply.CopyLost _ ->
+                throw RoundTripFailures.misbehaved(site);
         };
     }
 
-    private static void requireConfirmed(SiteId site, List<Wire.Reuse> reuses, Reply.Outcome outcome) {
-        if (outcome instanceof Reply.Refused(Refusal refusal)) {
+    private static void requireConfirmed(SiteId site, List<Wire.Reuse> reuses, SiteReply.Outcome outcome) {
+        if (outcome instanceof SiteReply.Refused(Refusal refusal)) {
             throw refusal.by(site);
         }
-        if (!(outcome instanceof Reply.Answered answered
+        if (!(outcome instanceof SiteReply.Answered answered
                 && answered.reused()
                         .equals(reuses.stream().map(Wire.Reuse::getSide).toList()))) {
-            throw Mishaps.misbehaved(site);
+            throw RoundTripFailures.misbehaved(site);
         }
     }
 

@@ -74,10 +74,13 @@ final class Pinning {
         if (!sites.isEmpty()) {
             trips.make(sites, (_, stamp, _, _) -> message(stamp)).outcomes().forEach((site, outcome) -> {
                 switch (outcome) {
-                    case Reply.Opened(Announcement announcement) -> pinned.put(site, announcement);
-                    case Reply.Refused(Refusal refusal) -> throw refusal.by(site);
-                    case Reply.Answered _, Reply.Shared _, Reply.Busy _, Reply.Rotten _, Reply.CopyLost _ ->
-                        throw Mishaps.misbehaved(site);
+                    case SiteReply.Opened(Announcement announcement) -> pinned.put(site, announcement);
+                    case SiteReply.Refused(Refusal refusal) -> throw refusal.by(site);
+                    case SiteReply.Answered _,
+                            SiteReply.Shared _,
+                            SiteReply.Busy _,
+                            SiteReply.Corrupt _,
+                            SiteReply.CopyLost _ -> throw RoundTripFailures.misbehaved(site);
                 }
             });
         }

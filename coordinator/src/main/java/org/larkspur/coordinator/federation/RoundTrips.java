@@ -14,8 +14,8 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.DictionaryMirror;
 import org.larkspur.protocol.codec.Identifiers;
-import org.larkspur.protocol.codec.PhrasebookMirror;
 
 /** One attempt's round trips: it stamps each, and tries it again until all its sites have replied to the same try. */
 final class RoundTrips {
@@ -26,7 +26,7 @@ final class RoundTrips {
 
     interface Request {
         /** @param inFull the site's last confirmation was of no use */
-        ByteString to(SiteId site, Wire.Stamp stamp, boolean inFull, PhrasebookMirror mirror);
+        ByteString to(SiteId site, Wire.Stamp stamp, boolean inFull, DictionaryMirror mirror);
     }
 
     private final Hub hub;
@@ -37,14 +37,14 @@ final class RoundTrips {
     private final LongAdder bytesFrom = new LongAdder();
     private final LongAdder bytesTo = new LongAdder();
     private long nextStep;
-    private volatile Tally open;
+    private volatile ReplyCollector open;
 
     RoundTrips(Hub hub, AttemptId attempt, long term, long firstStep) {
         this.nextStep = firstStep;
         this.hub = hub;
         this.attempt = attempt;
         this.term = term;
-        this.open = new Tally(new Stamp(attempt, 0, 0), Set.of());
+        this.open = new ReplyCollector(new Stamp(attempt, 0, 0), Set.of());
     }
 
     AttemptId attempt() {
@@ -56,7 +56,7 @@ final class RoundTrips {
     }
 
     /** The try that is under way, or else the last one. */
-    Tally open() {
+    ReplyCollector open() {
         return open;
     }
 
@@ -68,7 +68,7 @@ final class RoundTrips {
         return new Federation.Traffic(tries.sum(), bytesFrom.sum(), bytesTo.sum());
     }
 
-    void take(Reply reply) {
+    void take(SiteReply reply) {
         bytesFrom.add(reply.bytes());
         open.offer(reply);
     }
@@ -77,38 +77,39 @@ final class RoundTrips {
      * A site that is busy is asked again under the same try, while the others work. A new try would have them all compute
      * again, and would end only if all happened to have room at once.
      *
-     * <p>No outcome in the result is {@link Reply.Busy}, {@link Reply.Rotten} or {@link Reply.CopyLost}.
+     * <p>No outcome in the result is {@link SiteReply.Busy}, {@link SiteReply.Corrupt} or {@link SiteReply.CopyLost}.
      */
-    Tally.Complete make(Set<SiteId> sites, Request request) throws InterruptedException {
+    ReplyCollector.Complete make(Set<SiteId> sites, Request request) throws InterruptedException {
         return make(sites, request, false);
     }
 
     /** The same for sites that work with each other, and so must all start again if one is busy. */
-    Tally.Complete makeTogether(Set<SiteId> sites, Request request) throws InterruptedException {
+    ReplyCollector.Complete makeTogether(Set<SiteId> sites, Request request) throws InterruptedException {
         return make(sites, request, true);
     }
 
-    private Tally.Complete make(Set<SiteId> sites, Request request, boolean together) throws InterruptedException {
+    private ReplyCollector.Complete make(Set<SiteId> sites, Request request, boolean together)
+            throws InterruptedException {
         long step = nextStep++;
         asked.addAll(sites);
         Set<SiteId> inFull = new HashSet<>();
         int broken = 0;
         for (int tryNumber = 1; ; tryNumber++) {
             Stamp stamp = new Stamp(attempt, step, tryNumber);
-            Tally tally = begin(stamp, sites);
+            ReplyCollector tally = begin(stamp, sites);
             send(stamp, sites, request, inFull);
-            for (int asks = 1; !together && tally.await() instanceof Tally.Deferred; asks++) {
+            for (int asks = 1; !together && tally.await() instanceof ReplyCollector.Deferred; asks++) {
                 backOff(asks);
                 send(stamp, tally.takeTurnedAway(), request, inFull);
             }
             switch (tally.await()) {
-                case Tally.Complete complete -> {
+                case ReplyCollector.Complete complete -> {
                     if (stands(complete, inFull)) {
                         return complete;
                     }
                 }
-                case Tally.Deferred _ -> backOff(tryNumber);
-                case Tally.Broken _ -> {
+                case ReplyCollector.Deferred _ -> backOff(tryNumber);
+                case ReplyCollector.Broken _ -> {
                     if (++broken == MAX_BROKEN_TRIES) {
                         throw new LarkspurException(
                                 ErrorCode.LIMIT_EXCEEDED,
@@ -116,21 +117,21 @@ final class RoundTrips {
                                 "Report this to the consortium's operator.");
                     }
                 }
-                case Tally.Unreachable(SiteId site) -> throw Mishaps.unreachable(site);
-                case Tally.Deposed _ -> throw Mishaps.deposed();
+                case ReplyCollector.Unreachable(SiteId site) -> throw RoundTripFailures.unreachable(site);
+                case ReplyCollector.Deposed _ -> throw RoundTripFailures.deposed();
             }
         }
     }
 
     /** Unless it stands, the sites whose tables must come in full next time are added. */
-    private static boolean stands(Tally.Complete complete, Set<SiteId> inFull) {
-        List<SiteId> rotten = sitesThatSaid(Reply.Rotten.class, complete);
-        if (!rotten.isEmpty()) {
-            throw new Spoiled(rotten.getFirst());
+    private static boolean stands(ReplyCollector.Complete complete, Set<SiteId> inFull) {
+        List<SiteId> corrupt = sitesThatSaid(SiteReply.Corrupt.class, complete);
+        if (!corrupt.isEmpty()) {
+            throw new CorruptionDetected(corrupt.getFirst());
         }
-        List<SiteId> lost = sitesThatSaid(Reply.CopyLost.class, complete);
+        List<SiteId> lost = sitesThatSaid(SiteReply.CopyLost.class, complete);
         if (!lost.isEmpty() && !inFull.addAll(lost)) {
-            throw Mishaps.misbehaved(lost.getFirst());
+            throw RoundTripFailures.misbehaved(lost.getFirst());
         }
         return lost.isEmpty();
     }
@@ -138,7 +139,7 @@ final class RoundTrips {
     /** Why the attempt is held up, if it is for more than a pass and a round trip. */
     Optional<String> waitingFor() {
         List<String> reasons = new ArrayList<>();
-        Tally tally = open;
+        ReplyCollector tally = open;
         for (SiteId site : tally.owing()) {
             SiteHealth health = hub.member(site).health();
             if (!health.reachable()) {
@@ -165,15 +166,15 @@ final class RoundTrips {
      * The tally is in place before anything is checked or sent. So whatever happens to a link, a site or the leadership
      * is either seen here, or reported to the tally.
      */
-    private Tally begin(Stamp stamp, Set<SiteId> sites) throws InterruptedException {
-        Tally tally = new Tally(stamp, sites);
+    private ReplyCollector begin(Stamp stamp, Set<SiteId> sites) throws InterruptedException {
+        ReplyCollector tally = new ReplyCollector(stamp, sites);
         open = tally;
         if (Thread.interrupted() || hub.term() != term) {
-            throw Mishaps.deposed();
+            throw RoundTripFailures.deposed();
         }
         for (SiteId site : sites) {
             if (hub.member(site).silence().isUnreachable()) {
-                throw Mishaps.unreachable(site);
+                throw RoundTripFailures.unreachable(site);
             }
         }
         tries.increment();
@@ -193,7 +194,8 @@ final class RoundTrips {
         }
     }
 
-    private static List<SiteId> sitesThatSaid(Class<? extends Reply.Outcome> kind, Tally.Complete complete) {
+    private static List<SiteId> sitesThatSaid(
+            Class<? extends SiteReply.Outcome> kind, ReplyCollector.Complete complete) {
         List<SiteId> sites = new ArrayList<>();
         complete.outcomes().forEach((site, outcome) -> {
             if (kind.isInstance(outcome)) {

@@ -7,11 +7,11 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.driver.JobResult;
+import org.larkspur.coordinator.federation.CorruptionDetected;
 import org.larkspur.coordinator.federation.Federation;
-import org.larkspur.coordinator.federation.Spoiled;
 import org.larkspur.coordinator.ledger.Command;
+import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.NotLeading;
-import org.larkspur.coordinator.ledger.Tenure;
 import org.larkspur.language.value.Space;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,8 +23,8 @@ final class Attempt {
     private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
 
     private final AttemptId id;
-    private final Tenure tenure;
-    private final Archive archive;
+    private final LeaderTerm leaderTerm;
+    private final JobDocuments archive;
     private final Engine engine;
     private final JobLimits limits;
     private final JobMemory memory;
@@ -34,9 +34,15 @@ final class Attempt {
     private volatile boolean spoiled;
     private Thread thread;
 
-    Attempt(AttemptId id, Tenure tenure, Archive archive, Engine engine, JobLimits limits, JobMemory memory) {
+    Attempt(
+            AttemptId id,
+            LeaderTerm leaderTerm,
+            JobDocuments archive,
+            Engine engine,
+            JobLimits limits,
+            JobMemory memory) {
         this.id = id;
-        this.tenure = tenure;
+        this.leaderTerm = leaderTerm;
         this.archive = archive;
         this.engine = engine;
         this.limits = limits;
@@ -61,7 +67,7 @@ final class Attempt {
                 });
     }
 
-    /** For when the job has been ended from outside, or the tenure has. */
+    /** For when the job has been ended from outside, or the leader term has. */
     void abandon() {
         abandoned = true;
         thread.interrupt();
@@ -70,8 +76,8 @@ final class Attempt {
     /** The job's next attempt, if this one has ended without ending the job. */
     Optional<Attempt> successor() {
         return spoiled && !abandoned
-                ? Optional.of(
-                        new Attempt(new AttemptId(id.job(), id.number() + 1), tenure, archive, engine, limits, memory))
+                ? Optional.of(new Attempt(
+                        new AttemptId(id.job(), id.number() + 1), leaderTerm, archive, engine, limits, memory))
                 : Optional.empty();
     }
 
@@ -79,31 +85,31 @@ final class Attempt {
         return account.isWaiting();
     }
 
-    Report progress() {
+    AttemptReport progress() {
         Federation pinned = federation;
-        return pinned == null ? Report.BLANK : Report.of(pinned);
+        return pinned == null ? AttemptReport.BLANK : AttemptReport.of(pinned);
     }
 
     private void run() {
         try {
             checkAttempts();
             // Committed first, so that no later leader can use the same number.
-            tenure.commit(new Command.Start(id, System.currentTimeMillis()), Map.of());
+            leaderTerm.commit(new Command.Start(id, System.currentTimeMillis()), Map.of());
             JobRequest request = archive.request(id.job());
             if (archive.hasEnded(id.job())) {
                 return;
             }
             JobResult result = engine.run(id, request.submission(), request.options(), pinned -> federation = pinned);
             checkSize(result);
-            Report report = progress().completed(result);
-            Archive.complete(tenure, id, report, result);
+            AttemptReport report = progress().completed(result);
+            JobDocuments.complete(leaderTerm, id, report, result);
             LOG.info(
                     "job {}: ran to its end in {} round trips",
                     id,
                     report.stats().roundTrips());
         } catch (NotLeading e) {
             throw e;
-        } catch (Spoiled e) {
+        } catch (CorruptionDetected e) {
             LOG.warn("job {}: {}", id, e.getMessage());
             spoiled = true;
         } catch (LarkspurException e) {
@@ -118,7 +124,7 @@ final class Attempt {
 
     private void fail(Failure failure) {
         if (!abandoned) {
-            Archive.fail(tenure, id.job(), progress().failed(failure));
+            JobDocuments.fail(leaderTerm, id.job(), progress().failed(failure));
             LOG.info("job {}: failed with {}", id, failure.code());
         }
     }

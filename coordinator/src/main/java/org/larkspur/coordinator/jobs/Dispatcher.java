@@ -15,17 +15,17 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.ledger.Job;
-import org.larkspur.coordinator.ledger.Tenure;
+import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the unfinished jobs for the length of one tenure. Nothing in it outlives the tenure, or needs to. */
+/** Runs the unfinished jobs for the length of one leader term. Nothing in it outlives the leader term, or needs to. */
 final class Dispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
     private static final class Tracked {
         final Job job;
-        /** Opens when the job has ended, or the tenure has. */
+        /** Opens when the job has ended, or the leader term has. */
         final CountDownLatch settled = new CountDownLatch(1);
 
         Attempt attempt;
@@ -36,8 +36,8 @@ final class Dispatcher {
         }
     }
 
-    private final Tenure tenure;
-    private final Archive archive;
+    private final LeaderTerm leaderTerm;
+    private final JobDocuments archive;
     private final Engine engine;
     private final JobLimits limits;
     private final FairQueue queue;
@@ -50,8 +50,8 @@ final class Dispatcher {
             1, Thread.ofPlatform().name("job-deadlines").daemon().factory());
     private boolean stopped;
 
-    Dispatcher(Tenure tenure, Archive archive, Engine engine, JobLimits limits) {
-        this.tenure = tenure;
+    Dispatcher(LeaderTerm leaderTerm, JobDocuments archive, Engine engine, JobLimits limits) {
+        this.leaderTerm = leaderTerm;
         this.archive = archive;
         this.engine = engine;
         this.limits = limits;
@@ -59,8 +59,8 @@ final class Dispatcher {
         deadlines.setRemoveOnCancelPolicy(true);
     }
 
-    Tenure tenure() {
-        return tenure;
+    LeaderTerm leaderTerm() {
+        return leaderTerm;
     }
 
     /** Submissions that are still on their way into the ledger are not counted, so the limits are not exact. */
@@ -85,7 +85,7 @@ final class Dispatcher {
 
     /** Records the failure first and stops the thread second, so the job ends at once whatever the thread is at. */
     void fail(JobId id, Failure failure) {
-        Archive.fail(tenure, id, progress(id).failed(failure));
+        JobDocuments.fail(leaderTerm, id, progress(id).failed(failure));
         LOG.info("job {}: told to end with {}", id, failure.code());
         synchronized (this) {
             Tracked job = tracked.get(id);
@@ -105,8 +105,8 @@ final class Dispatcher {
         }
     }
 
-    Report progress(JobId id) {
-        return attempt(id).map(Attempt::progress).orElse(Report.BLANK);
+    AttemptReport progress(JobId id) {
+        return attempt(id).map(Attempt::progress).orElse(AttemptReport.BLANK);
     }
 
     synchronized Optional<String> reasonToWait(Job job) {
@@ -151,7 +151,7 @@ final class Dispatcher {
             }
             Tracked job = tracked.get(next.get());
             job.attempt = new Attempt(
-                    new AttemptId(job.job.id(), job.job.attempt() + 1), tenure, archive, engine, limits, memory);
+                    new AttemptId(job.job.id(), job.job.attempt() + 1), leaderTerm, archive, engine, limits, memory);
             job.deadline = deadlines.schedule(
                     () -> fail(job.job.id(), outOfTime()), limits.runTime().toMillis(), TimeUnit.MILLISECONDS);
             job.attempt.start(() -> carryOn(job));

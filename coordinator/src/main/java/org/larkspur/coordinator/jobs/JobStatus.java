@@ -4,7 +4,7 @@ import java.util.Optional;
 import org.larkspur.coordinator.ledger.Job;
 
 /** A job at one moment. {@code waitingFor} says why it is queued, or held up while it runs. */
-public record JobStatus(Job job, Report report, Optional<String> waitingFor) {
+public record JobStatus(Job job, AttemptReport report, Optional<String> waitingFor) {
     public enum State {
         QUEUED,
         RUNNING,

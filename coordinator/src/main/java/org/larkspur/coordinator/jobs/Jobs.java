@@ -14,11 +14,11 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.ledger.Job;
+import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Leadership;
 import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.NotLeading;
-import org.larkspur.coordinator.ledger.Standing;
-import org.larkspur.coordinator.ledger.Tenure;
+import org.larkspur.coordinator.ledger.ReplicaStatus;
 import org.larkspur.planner.Explanation;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +36,7 @@ public final class Jobs implements Leadership, AutoCloseable {
     private final Engine engine;
     private final JobLimits limits;
     private final Function<AttemptId, Optional<String>> holdUps;
-    private final Archive archive;
+    private final JobDocuments archive;
     private final Explainer explainer;
     private volatile Dispatcher dispatcher;
 
@@ -46,13 +46,13 @@ public final class Jobs implements Leadership, AutoCloseable {
         this.engine = engine;
         this.limits = limits;
         this.holdUps = holdUps;
-        archive = new Archive(ledger);
+        archive = new JobDocuments(ledger);
         explainer = new Explainer(engine);
     }
 
     @Override
-    public void lead(Tenure tenure) {
-        Dispatcher next = new Dispatcher(tenure, archive, engine, limits);
+    public void lead(LeaderTerm leaderTerm) {
+        Dispatcher next = new Dispatcher(leaderTerm, archive, engine, limits);
         try {
             next.enqueue(ledger.unfinished());
         } finally {
@@ -85,7 +85,7 @@ public final class Jobs implements Leadership, AutoCloseable {
         }
         leading.checkRoomFor(analyst);
         JobId id = new JobId(UUID.randomUUID().toString());
-        Archive.accept(leading.tenure(), id, requestId, request, explain(request));
+        JobDocuments.accept(leading.leaderTerm(), id, requestId, request, explain(request));
         Optional<Job> accepted = ledger.job(id);
         if (accepted.isEmpty()) {
             return ledger.requested(analyst, requestId).orElseThrow().id();
@@ -102,7 +102,7 @@ public final class Jobs implements Leadership, AutoCloseable {
             return explainer.explain(request);
         } catch (LarkspurException refusal) {
             // A deposed leader's catalog may lack what the script reads.
-            leading.tenure().confirm();
+            leading.leaderTerm().confirm();
             throw refusal;
         }
     }
@@ -110,7 +110,7 @@ public final class Jobs implements Leadership, AutoCloseable {
     /** Empty if there is no such job, or it is another analyst's. */
     public Optional<JobStatus> status(AnalystId analyst, JobId id, Duration patience)
             throws IOException, InterruptedException {
-        if (ledger.standing().role() != Standing.Role.CATCHING_UP) {
+        if (ledger.standing().role() != ReplicaStatus.Role.CATCHING_UP) {
             Optional<Job> ended = own(analyst, id).filter(Job::hasEnded);
             if (ended.isPresent()) {
                 return Optional.of(finalStatus(ended.get()));
@@ -121,10 +121,10 @@ public final class Jobs implements Leadership, AutoCloseable {
             leading.awaitEnd(id, patience);
         }
         if (own(analyst, id).filter(Job::hasEnded).isEmpty()) {
-            leading.tenure().confirm();
+            leading.leaderTerm().confirm();
         }
         // Before the job is read, since an attempt's figures are dropped once it has ended.
-        Report progress = leading.progress(id);
+        AttemptReport progress = leading.progress(id);
         Job job = own(analyst, id).orElse(null);
         if (job == null) {
             return Optional.empty();
@@ -156,11 +156,11 @@ public final class Jobs implements Leadership, AutoCloseable {
 
     /** For anything else that only a leader knows. */
     public void confirmLead() {
-        leading().tenure().confirm();
+        leading().leaderTerm().confirm();
     }
 
     /** To be read only for a job that {@link #status} has shown to be the analyst's. */
-    public Archive archive() {
+    public JobDocuments archive() {
         return archive;
     }
 

@@ -26,7 +26,7 @@ public sealed interface Command {
     /** Keeps a small value on behalf of the sites: what one has announced, or the head of its boundary log. */
     record Put(String key, byte[] value) implements Command {}
 
-    /** Opens a tenure, whose term is greater than any before it and no less than {@code leastTerm}. */
+    /** Opens a leader term, whose term is greater than any before it and no less than {@code leastTerm}. */
     record Inaugurate(long leastTerm) implements Command {}
 
     /** Changes nothing. That it commits proves that its writer still leads. */

@@ -15,7 +15,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 /**
  * One entry of the log: a command in JSON, followed by raw bytes that it adds to its job's documents.
  *
- * @param term of the tenure that wrote it; the entry is void if another has begun since
+ * @param term of the leader term that wrote it; the entry is void if another has begun since
  */
 record Entry(long term, Command command, Map<Document, byte[]> attachments) {
     static final ObjectMapper JSON = JsonMapper.builder()

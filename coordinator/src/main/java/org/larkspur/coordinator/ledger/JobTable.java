@@ -40,7 +40,7 @@ final class JobTable {
     private record RequestKey(AnalystId analyst, String requestId) {}
 
     private final Retention retention;
-    private final Packs packs;
+    private final PackFiles packs;
     private final LinkedHashMap<JobId, Row> unfinished = new LinkedHashMap<>();
     private final LinkedHashMap<JobId, Row> ended = new LinkedHashMap<>();
     private final Map<RequestKey, JobId> requests = new HashMap<>();
@@ -48,7 +48,7 @@ final class JobTable {
     private long term;
     private long endedBytes;
 
-    JobTable(Image image, Retention retention, Packs packs) {
+    JobTable(Image image, Retention retention, PackFiles packs) {
         this.retention = retention;
         this.packs = packs;
         term = image.term();
@@ -56,7 +56,7 @@ final class JobTable {
         image.rows().forEach(this::store);
     }
 
-    /** @return false if the entry is void, because its tenure is over */
+    /** @return false if the entry is void, because its leader term is over */
     synchronized boolean apply(Entry entry) throws IOException {
         if (entry.term() != term && !(entry.command() instanceof Command.Inaugurate)) {
             return false;

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * The durable record of jobs, on one coordinator or replicated over several.
  *
  * <p>Reads are local and may lag, so only two kinds are to be believed: that a job has ended, which never changes, and
- * whatever is read after {@link Tenure#confirm}. Writes go through a {@link Tenure}.
+ * whatever is read after {@link LeaderTerm#confirm}. Writes go through a {@link LeaderTerm}.
  */
 public final class Ledger implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
@@ -30,31 +30,33 @@ public final class Ledger implements Closeable {
     private final LedgerConfig config;
     private Thread watcher;
     private volatile boolean closed;
-    private volatile Tenure tenure;
+    private volatile LeaderTerm leaderTerm;
 
     public Ledger(LedgerConfig config) throws IOException {
         this.config = config;
         replica = new Replica(config);
     }
 
-    /** To be called once. Until then this coordinator replicates, but takes up no tenure. */
+    /** To be called once. Until then this coordinator replicates, but takes up no leader term. */
     public void start(Leadership leadership) {
         watcher = Thread.ofPlatform().name("ledger-watch").daemon().start(() -> watch(leadership));
     }
 
-    public Standing standing() {
+    public ReplicaStatus standing() {
         DivisionInfo raft = replica.info();
         // A leader that is stepping down still names itself for a moment.
         Optional<String> leader = Optional.ofNullable(raft.getLeaderId())
                 .map(RaftPeerId::toString)
                 .filter(config.peers()::containsKey);
         if (!raft.isAlive() || replica.machine().hasLogFailed()) {
-            return new Standing(Standing.Role.STOPPED, Optional.empty());
+            return new ReplicaStatus(ReplicaStatus.Role.STOPPED, Optional.empty());
         }
         if (!replica.hasCaughtUp()) {
-            return new Standing(Standing.Role.CATCHING_UP, leader);
+            return new ReplicaStatus(ReplicaStatus.Role.CATCHING_UP, leader);
         }
-        return new Standing(tenure != null && raft.isLeader() ? Standing.Role.LEADER : Standing.Role.FOLLOWER, leader);
+        return new ReplicaStatus(
+                leaderTerm != null && raft.isLeader() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER,
+                leader);
     }
 
     public Optional<Job> job(JobId id) {
@@ -110,7 +112,7 @@ public final class Ledger implements Closeable {
         }
     }
 
-    Mark mark() {
+    HighWaterMark mark() {
         return replica.mark();
     }
 
@@ -135,7 +137,7 @@ public final class Ledger implements Closeable {
             Extent extent = extents.get(i);
             if (skip < extent.length() && out.hasRemaining()) {
                 int taken = (int) Math.min(extent.length() - skip, out.remaining());
-                out.put(replica.mender().read(new Mender.Piece(id, document, i), extent), (int) skip, taken);
+                out.put(replica.scrubber().read(new Scrubber.Piece(id, document, i), extent), (int) skip, taken);
             }
             skip = Math.max(0, skip - extent.length());
         }
@@ -151,7 +153,7 @@ public final class Ledger implements Closeable {
         while (!closed) {
             try {
                 Thread.sleep(WATCH_PERIOD);
-                replica.checkProbation();
+                replica.checkRecoveryGuard();
                 if (replica.info().isLeaderReady()) {
                     hold(leadership);
                 }
@@ -173,16 +175,16 @@ public final class Ledger implements Closeable {
         long term = replica.append(new Entry(0, new Command.Inaugurate(leastTerm), Map.of()))
                 .get();
         mark().led(term);
-        Tenure held = new Tenure(replica, term, config.isAlone());
+        LeaderTerm held = new LeaderTerm(replica, term, config.isAlone());
         LOG.info("leading, in term {}", term);
         try {
             leadership.lead(held);
-            tenure = held;
+            leaderTerm = held;
             while (!held.isOver() && replica.info().isLeader() && replica.info().getCurrentTerm() == raftTerm) {
                 Thread.sleep(WATCH_PERIOD);
             }
         } finally {
-            tenure = null;
+            leaderTerm = null;
             held.end();
             leadership.stepDown();
             LOG.info("no longer leading, after term {}", term);

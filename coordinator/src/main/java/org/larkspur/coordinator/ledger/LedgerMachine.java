@@ -21,23 +21,23 @@ final class LedgerMachine extends BaseStateMachine {
     static final Message VOID = Message.valueOf("void");
 
     private final Retention retention;
-    private final Probation probation;
+    private final RecoveryGuard recoveryGuard;
     private final Snapshots snapshots = new Snapshots();
-    private volatile Packs packs;
+    private volatile PackFiles packs;
     private volatile JobTable table;
     private boolean receivingSnapshot;
     private volatile boolean logFailed;
 
-    LedgerMachine(Retention retention, Probation probation) {
+    LedgerMachine(Retention retention, RecoveryGuard recoveryGuard) {
         this.retention = retention;
-        this.probation = probation;
+        this.recoveryGuard = recoveryGuard;
     }
 
     JobTable table() {
         return table;
     }
 
-    Packs packs() {
+    PackFiles packs() {
         return packs;
     }
 
@@ -45,7 +45,7 @@ final class LedgerMachine extends BaseStateMachine {
     public synchronized void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
         snapshots.init(storage);
-        packs = new Packs(snapshots.folder());
+        packs = new PackFiles(snapshots.folder());
         reinitialize();
     }
 
@@ -85,7 +85,7 @@ final class LedgerMachine extends BaseStateMachine {
         receivingSnapshot = false;
         LogEntryProto logged = transaction.getLogEntry();
         try {
-            probation.keepMark();
+            recoveryGuard.keepMark();
             boolean valid =
                     table.apply(Entry.decode(logged.getStateMachineLogEntry().getLogData()));
             updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());

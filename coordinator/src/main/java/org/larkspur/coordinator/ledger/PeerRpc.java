@@ -23,30 +23,30 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 
-/** Carries Ratis's messages between coordinators, and submits each, coming or going, to the {@link Probation}. */
+/** Carries Ratis's messages between coordinators, and submits each, coming or going, to the {@link RecoveryGuard}. */
 final class PeerRpc implements RaftServerRpc {
     private final RaftServer server;
-    private final Map<String, PeerLine> lines;
-    private final Map<String, Witness> witnesses;
-    private final Probation probation;
+    private final Map<String, PeerClient> lines;
+    private final Map<String, PeerHighWaterMark> witnesses;
+    private final RecoveryGuard recoveryGuard;
     private final LedgerMachine machine;
 
     PeerRpc(
             RaftServer server,
-            Map<String, PeerLine> lines,
-            Map<String, Witness> witnesses,
-            Probation probation,
+            Map<String, PeerClient> lines,
+            Map<String, PeerHighWaterMark> witnesses,
+            RecoveryGuard recoveryGuard,
             LedgerMachine machine) {
         this.server = server;
         this.lines = lines;
         this.witnesses = witnesses;
-        this.probation = probation;
+        this.recoveryGuard = recoveryGuard;
         this.machine = machine;
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        return probation.mayVote(request)
+        return recoveryGuard.mayVote(request)
                 ? RequestVoteReplyProto.parseFrom(
                         send(request.getServerRequest(), PeerCall.VOTE, request.toByteArray()))
                 : denyVote(request);
@@ -83,53 +83,54 @@ final class PeerRpc implements RaftServerRpc {
             case SNAPSHOT ->
                 install(InstallSnapshotRequestProto.parseFrom(request)).toByteArray();
             case WORD -> wordFor(new String(request, StandardCharsets.UTF_8)).encode();
-            case PIECE -> Mender.lend(machine, request);
+            case PIECE -> Scrubber.lend(machine, request);
         };
         if (call != PeerCall.PULSE) {
-            probation.keepMark();
+            recoveryGuard.keepMark();
         }
         return reply;
     }
 
-    private Word wordFor(String asker) {
-        return probation.word(
-                Optional.ofNullable(witnesses.get(asker)).map(Witness::edition).orElse(0L));
+    private PeerReport wordFor(String asker) {
+        return recoveryGuard.word(Optional.ofNullable(witnesses.get(asker))
+                .map(PeerHighWaterMark::edition)
+                .orElse(0L));
     }
 
     private byte[] send(RaftRpcRequestProto envelope, PeerCall call, byte[] request) throws IOException {
-        probation.keepMark();
+        recoveryGuard.keepMark();
         return lineTo(envelope).call(call, request);
     }
 
-    private PeerLine lineTo(RaftRpcRequestProto envelope) {
+    private PeerClient lineTo(RaftRpcRequestProto envelope) {
         return lines.get(envelope.getReplyId().toStringUtf8());
     }
 
     private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
-        return probation.mayVote(request) ? server.requestVote(request) : denyVote(request);
+        return recoveryGuard.mayVote(request) ? server.requestVote(request) : denyVote(request);
     }
 
     private RequestVoteReplyProto denyVote(RequestVoteRequestProto request) throws IOException {
         return RequestVoteReplyProto.newBuilder()
                 .setServerReply(denial(request.getServerRequest()))
-                .setTerm(probation.leastRaftTerm())
+                .setTerm(recoveryGuard.leastRaftTerm())
                 .build();
     }
 
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
-        if (request.getLeaderTerm() >= probation.leastRaftTerm()) {
+        if (request.getLeaderTerm() >= recoveryGuard.leastRaftTerm()) {
             return server.appendEntries(request);
         }
         return AppendEntriesReplyProto.newBuilder()
                 .setServerReply(denial(request.getServerRequest()))
                 .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
-                .setTerm(probation.leastRaftTerm())
+                .setTerm(recoveryGuard.leastRaftTerm())
                 .build();
     }
 
     private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
             throws IOException, InterruptedException {
-        if (request.getLeaderTerm() < probation.leastRaftTerm()) {
+        if (request.getLeaderTerm() < recoveryGuard.leastRaftTerm()) {
             throw new IOException("the snapshot comes from a deposed leader");
         }
         // Ratis swaps the snapshot's folder without a thought for entries that are being applied in it.

@@ -55,7 +55,7 @@ final class RatisSettings {
         Log.setLogMetadataEnabled(properties, false);
         // A crash can tear the last entry. If more than that is gone, the mark shows it.
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
-        // The tenure makes writers wait well before Ratis would turn them away.
+        // The leader term makes writers wait well before Ratis would turn them away.
         Write.setElementLimit(properties, 65_536);
         Write.setByteLimit(properties, SizeInBytes.valueOf("256MB"));
     }

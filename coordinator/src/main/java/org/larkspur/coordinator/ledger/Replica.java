@@ -40,29 +40,29 @@ final class Replica implements Closeable {
 
     private final LedgerConfig config;
     private final Deque<Closeable> opened = new ArrayDeque<>();
-    private final Map<String, PeerLine> lines = new HashMap<>();
-    private final Map<String, Witness> witnesses = new HashMap<>();
+    private final Map<String, PeerClient> lines = new HashMap<>();
+    private final Map<String, PeerHighWaterMark> witnesses = new HashMap<>();
     private final ClientId client = ClientId.randomId();
-    private final Mark mark;
-    private final Probation probation;
+    private final HighWaterMark mark;
+    private final RecoveryGuard recoveryGuard;
     private LedgerMachine machine;
-    private Mender mender;
+    private Scrubber scrubber;
     private RaftServer server;
     private RaftServer.Division raft;
 
     Replica(LedgerConfig config) throws IOException {
         this.config = config;
         requireRoom(config.stateDir());
-        mark = own(new Mark(config.markDir()));
-        probation = new Probation(mark);
+        mark = own(new HighWaterMark(config.markDir()));
+        recoveryGuard = new RecoveryGuard(mark);
         try {
             if (config.isAlone()) {
                 startAlone();
             } else {
                 startAmongPeers();
             }
-            mender = new Mender(machine, lines.values());
-            own(new Chore("ledger-scrub", Mender.BETWEEN_ROUNDS, mender::scrub));
+            scrubber = new Scrubber(machine, lines.values());
+            own(new PeriodicTask("ledger-scrub", Scrubber.BETWEEN_ROUNDS, scrubber::scrub));
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -73,11 +73,11 @@ final class Replica implements Closeable {
         return machine;
     }
 
-    Mender mender() {
-        return mender;
+    Scrubber scrubber() {
+        return scrubber;
     }
 
-    Witness witnessOf(String peer) {
+    PeerHighWaterMark witnessOf(String peer) {
         return witnesses.get(peer);
     }
 
@@ -85,20 +85,20 @@ final class Replica implements Closeable {
         return raft.getInfo();
     }
 
-    Mark mark() {
+    HighWaterMark mark() {
         return mark;
     }
 
     boolean hasCaughtUp() {
-        return probation.isOver();
+        return recoveryGuard.isOver();
     }
 
     /** Asks the peers for their word until there is a floor, and then notices when the log has caught up. */
-    void checkProbation() throws IOException {
-        if (probation.hasFloor()) {
-            probation.keepMark();
+    void checkRecoveryGuard() throws IOException {
+        if (recoveryGuard.hasFloor()) {
+            recoveryGuard.keepMark();
         } else {
-            probation.hear(
+            recoveryGuard.hear(
                     witnesses.values().stream()
                             .flatMap(witness -> witness.ask().stream())
                             .toList(),
@@ -156,16 +156,16 @@ final class Replica implements Closeable {
                         config.stateDir(),
                         disk.lastEntry().getIndex(),
                         promised.lastEntry().getIndex()));
-        probation.takeWordOfPeers(Position.START);
+        recoveryGuard.takeWordOfPeers(Position.START);
     }
 
     private void startAmongPeers() throws IOException {
         SSLContext tls = config.credentials().sslContext();
         // The port comes first, so that a second process with the same settings stops before it touches the disk.
         PeerPort port = own(new PeerPort(config.address(), tls, config.peers().keySet()));
-        config.peers().forEach((name, address) -> lines.put(name, own(new PeerLine(name, address, tls))));
-        lines.forEach((name, line) ->
-                witnesses.put(name, new Witness(config.markDir().resolve(name + ".witnessed"), line, config.name())));
+        config.peers().forEach((name, address) -> lines.put(name, own(new PeerClient(name, address, tls))));
+        lines.forEach((name, line) -> witnesses.put(
+                name, new PeerHighWaterMark(config.markDir().resolve(name + ".witnessed"), line, config.name())));
         try {
             startRatis();
         } catch (IOException | CompletionException e) {
@@ -175,7 +175,10 @@ final class Replica implements Closeable {
             startRatis();
         }
         port.serve(rpc()::respond);
-        witnesses.values().forEach(witness -> own(new Chore("ledger-witness", Witness.BETWEEN_VISITS, witness::visit)));
+        witnesses
+                .values()
+                .forEach(witness ->
+                        own(new PeriodicTask("ledger-witness", PeerHighWaterMark.BETWEEN_VISITS, witness::visit)));
     }
 
     private void startRatis() throws IOException {
@@ -183,19 +186,19 @@ final class Replica implements Closeable {
                 .sorted()
                 .map(name -> RaftPeer.newBuilder().setId(name).build())
                 .toList();
-        machine = new LedgerMachine(config.retention(), probation);
+        machine = new LedgerMachine(config.retention(), recoveryGuard);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroup(RaftGroup.valueOf(GROUP, members))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(config, folder()))
                 .setParameters(
-                        PeerRpcType.parameters(built -> new PeerRpc(built, lines, witnesses, probation, machine)))
+                        PeerRpcType.parameters(built -> new PeerRpc(built, lines, witnesses, recoveryGuard, machine)))
                 .setStateMachine(machine)
                 .build();
         own(server);
         raft = server.getDivision(GROUP);
-        probation.watch(() -> Position.of(raft));
+        recoveryGuard.watch(() -> Position.of(raft));
         server.start();
     }
 

@@ -2,6 +2,6 @@
  * Accepted jobs and their results, in a Raft log kept by Apache Ratis.
  *
  * <p>{@link org.larkspur.coordinator.ledger.Ledger} is the way in. {@code JobTable} is the replicated state, and
- * {@code Probation} keeps a coordinator whose disk has gone back in time from doing harm.
+ * {@code RecoveryGuard} keeps a coordinator whose disk has gone back in time from doing harm.
  */
 package org.larkspur.coordinator.ledger;

@@ -15,12 +15,12 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.Wire;
-import org.larkspur.protocol.masked.Courtesy;
+import org.larkspur.protocol.masked.CpuThrottle;
+import org.larkspur.protocol.masked.DealerRandomness;
 import org.larkspur.protocol.masked.FixedPoint;
 import org.larkspur.protocol.masked.Masks;
 import org.larkspur.protocol.masked.Order;
 import org.larkspur.protocol.masked.Shape;
-import org.larkspur.protocol.masked.Supplies;
 
 /**
  * Deals the masks for one try at one pairing, and works out their product while the sites exchange rows. Its seeds are
@@ -32,7 +32,7 @@ public final class Dealer implements AutoCloseable {
     private final FutureTask<RingMatrix> correction;
 
     /** @param job in whose name the sites log what they send */
-    public Dealer(Pairing pairing, JobId job, Courtesy courtesy) {
+    public Dealer(Pairing pairing, JobId job, CpuThrottle throttle) {
         this.pairing = pairing;
         for (Pairing.Party party : pairing.parties()) {
             boolean calls = party.site().equals(pairing.caller().site());
@@ -50,7 +50,7 @@ public final class Dealer implements AutoCloseable {
                             .build());
         }
         correction = begin(
-                () -> Masks.product(pairing.shape(), masksOf(pairing.caller()), masksOf(pairing.host()), courtesy));
+                () -> Masks.product(pairing.shape(), masksOf(pairing.caller()), masksOf(pairing.host()), throttle));
     }
 
     /**
@@ -59,14 +59,14 @@ public final class Dealer implements AutoCloseable {
      * @throws IllegalArgumentException if the orders differ, or ask for too much
      */
     public static Map<SiteId, Wire.Supplies> supply(
-            Pairing pairing, Wire.Order callers, Wire.Order hosts, Courtesy courtesy) throws InterruptedException {
+            Pairing pairing, Wire.Order callers, Wire.Order hosts, CpuThrottle throttle) throws InterruptedException {
         Order order = Order.of(pairing.rows(), callers);
         if (!order.isFor(hosts)) {
             throw new IllegalArgumentException("the orders differ");
         }
-        Wire.Supplies toCaller = Supplies.seeded(callers);
-        Wire.Supplies seeded = Supplies.seeded(hosts);
-        Wire.Supplies toHost = resultOf(begin(() -> Supplies.corrected(order, toCaller, seeded, courtesy)));
+        Wire.Supplies toCaller = DealerRandomness.seeded(callers);
+        Wire.Supplies seeded = DealerRandomness.seeded(hosts);
+        Wire.Supplies toHost = resultOf(begin(() -> DealerRandomness.corrected(order, toCaller, seeded, throttle)));
         return Map.of(pairing.caller().site(), toCaller, pairing.host().site(), toHost);
     }
 

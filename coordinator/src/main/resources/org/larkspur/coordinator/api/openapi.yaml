@@ -480,7 +480,7 @@ components:
             scan_bytes_per_second: {type: number}
             flops_per_second: {type: number}
             memory_bytes: {type: integer}
-            riders: {type: integer, description: How many jobs share its scan.}
+            consumers: {type: integer, description: How many jobs share its scan.}
         memory_used_bytes: {type: integer, description: "Of `rates.memory_bytes`, rounded down to a whole percent."}
         bytes_from_site: {type: integer}
         bytes_to_site: {type: integer}

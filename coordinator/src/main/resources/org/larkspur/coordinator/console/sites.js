@@ -62,7 +62,7 @@ function totals(sites) {
       `${sites.length - away.length} of ${sites.length}`,
       away.length ? `missing ${away.join(", ")}` : "every site",
     ),
-    tile("In the scan", count(Math.max(0, ...sites.map((site) => site.rates.riders))), "at the busiest site"),
+    tile("In the scan", count(Math.max(0, ...sites.map((site) => site.rates.consumers))), "at the busiest site"),
     tile("Sent", bytes(sum((site) => site.bytes_from_site)), "by all the sites"),
     tile("Received", bytes(sum((site) => site.bytes_to_site)), "from the coordinator"),
   );
@@ -76,7 +76,7 @@ function row(site, speeds, fastest) {
     site.reachable ? badge("completed", "reachable") : badge("failed", `silent for ${duration(site.silent_seconds)}`),
     html("code.note", site.version ?? "none yet"),
     site.reachable && duration(site.rates.round_trip_seconds),
-    site.reachable && count(site.rates.riders),
+    site.reachable && count(site.rates.consumers),
     site.reachable && html("div.gauge", meter(share, used), html("span.note", used)),
     bytes(site.bytes_from_site),
     bytes(site.bytes_to_site),

@@ -60,7 +60,7 @@ final class Description {
         assertThat(document.at(response).path("content").has(type))
                 .as("%s gives %s as %s", operation, status, type)
                 .isTrue();
-        if (type.equals(Json.TYPE)) {
+        if (type.equals(ApiJson.TYPE)) {
             assertThat(schema(response + BODY).validate(reply.json()))
                     .as(reply.body())
                     .isEmpty();

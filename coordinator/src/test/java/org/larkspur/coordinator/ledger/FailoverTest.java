@@ -155,7 +155,7 @@ class FailoverTest {
         Credentials genuine = authority.issueToCoordinator(fellow, List.of("127.0.0.1"));
         Credentials foreign = Authority.create().issueToCoordinator(fellow, List.of("127.0.0.1"));
 
-        assertThat(call(genuine)).hasSize(Word.BYTES);
+        assertThat(call(genuine)).hasSize(PeerReport.BYTES);
         for (Credentials impostor : List.of(
                 authority.issueToSite(fellow),
                 authority.issueToCoordinator("coordinator-9", List.of("127.0.0.1")),
@@ -165,7 +165,7 @@ class FailoverTest {
     }
 
     private byte[] call(Credentials caller) throws IOException {
-        try (PeerLine line = new PeerLine(first.name, first.ledgerAddress, caller.sslContext())) {
+        try (PeerClient line = new PeerClient(first.name, first.ledgerAddress, caller.sslContext())) {
             return line.call(PeerCall.WORD, new byte[0]);
         }
     }

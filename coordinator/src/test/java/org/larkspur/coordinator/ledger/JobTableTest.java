@@ -24,12 +24,12 @@ class JobTableTest {
     @TempDir
     Path folder;
 
-    private Packs packs;
+    private PackFiles packs;
     private JobTable table;
 
     @BeforeEach
     void open() {
-        packs = new Packs(folder);
+        packs = new PackFiles(folder);
         table = new JobTable(JobTable.Image.EMPTY, new Retention(Duration.ofSeconds(100), 3, 20, 1), packs);
     }
 
@@ -72,7 +72,7 @@ class JobTableTest {
     }
 
     @Test
-    void anEntryFromAnEarlierTenureIsVoid() throws IOException {
+    void anEntryFromAnEarlierLeaderTermIsVoid() throws IOException {
         apply(new Command.Inaugurate(50));
         apply(new Command.Inaugurate(7));
 

@@ -13,7 +13,7 @@ import org.larkspur.coordinator.Coordinators;
 
 class LedgerTest {
     @Test
-    void aLeaderWhoseHeapWasFullTakesUpAnotherTenure(@TempDir Path folder) throws IOException {
+    void aLeaderWhoseHeapWasFullTakesUpAnotherLeaderTerm(@TempDir Path folder) throws IOException {
         AtomicBoolean full = new AtomicBoolean(true);
         LedgerConfig config = new LedgerConfig(
                 Coordinators.AUTHORITY.issueToCoordinator("coordinator-1", List.of("127.0.0.1")),
@@ -25,7 +25,7 @@ class LedgerTest {
         try (Ledger ledger = new Ledger(config)) {
             ledger.start(new Leadership() {
                 @Override
-                public void lead(Tenure tenure) {
+                public void lead(LeaderTerm leaderTerm) {
                     if (full.getAndSet(false)) {
                         throw new OutOfMemoryError("for a moment");
                     }
@@ -35,7 +35,7 @@ class LedgerTest {
                 public void stepDown() {}
             });
 
-            await().atMost(Coordinators.PATIENCE).until(() -> ledger.standing().role() == Standing.Role.LEADER);
+            await().atMost(Coordinators.PATIENCE).until(() -> ledger.standing().role() == ReplicaStatus.Role.LEADER);
         }
     }
 }

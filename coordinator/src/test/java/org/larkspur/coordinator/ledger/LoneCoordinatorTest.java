@@ -56,7 +56,7 @@ class LoneCoordinatorTest {
             // As if the clock had since been put back by a year.
             node.stop();
             long future = System.currentTimeMillis() + Duration.ofDays(365).toMillis();
-            try (Mark mark = new Mark(node.markDir)) {
+            try (HighWaterMark mark = new HighWaterMark(node.markDir)) {
                 mark.led(future);
             }
             Folders.empty(node.stateDir);

@@ -81,7 +81,7 @@ class LostDiskTest {
             awaitServed(victim, late);
             awaitWitnessed(victim, leader, leader);
             suffer(victim, loss);
-            victim.awaitRole(Standing.Role.FOLLOWER);
+            victim.awaitRole(ReplicaStatus.Role.FOLLOWER);
             assertThat(cluster.terms).as("the leader was not disturbed").hasSize(1);
             leader.stop();
 
@@ -173,7 +173,7 @@ class LostDiskTest {
             }
 
             asked.ada().assertDrawn(done, 1, 1000);
-            leader.ledger.replica().mender().scrub();
+            leader.ledger.replica().scrubber().scrub();
 
             sound.stop();
             asked.cut(true);

@@ -8,7 +8,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
- * Raft in its plainest form, under the real {@link Probation} and {@link Mark}, which it consults where {@link PeerRpc}
+ * Raft in its plainest form, under the real {@link RecoveryGuard} and {@link HighWaterMark}, which it consults where {@link PeerRpc}
  * does. Ratis keeps its own threads and clocks, so no seed could replay it.
  */
 final class ModelReplica {
@@ -31,8 +31,8 @@ final class ModelReplica {
     final Path markFolder;
     final long[] witnessed = new long[3];
     Disk disk = Disk.EMPTY;
-    Mark mark;
-    Probation probation;
+    HighWaterMark mark;
+    RecoveryGuard recoveryGuard;
     boolean standing;
     boolean leading;
 
@@ -46,9 +46,9 @@ final class ModelReplica {
     }
 
     void start() throws IOException {
-        mark = new Mark(markFolder);
-        probation = new Probation(mark);
-        probation.watch(() -> disk.position());
+        mark = new HighWaterMark(markFolder);
+        recoveryGuard = new RecoveryGuard(mark);
+        recoveryGuard.watch(() -> disk.position());
     }
 
     void crash() throws IOException {
@@ -90,7 +90,7 @@ final class ModelReplica {
 
     /** @param entries the start of the leader's log */
     boolean append(long term, List<Logged> entries) throws IOException {
-        if (!probation.hasFloor() || term < probation.leastRaftTerm() || term < disk.term()) {
+        if (!recoveryGuard.hasFloor() || term < recoveryGuard.leastRaftTerm() || term < disk.term()) {
             return false;
         }
         learn(term);
@@ -120,16 +120,16 @@ final class ModelReplica {
 
     /** What a refusal tells the sender. */
     long termToTell() throws IOException {
-        return probation.hasFloor() ? Math.max(disk.term(), probation.leastRaftTerm()) : 0;
+        return recoveryGuard.hasFloor() ? Math.max(disk.term(), recoveryGuard.leastRaftTerm()) : 0;
     }
 
     private boolean mayVoteIn(long term) {
-        return probation.mayVote(
+        return recoveryGuard.mayVote(
                 RequestVoteRequestProto.newBuilder().setCandidateTerm(term).build());
     }
 
     private void write(Disk next) throws IOException {
         disk = next;
-        probation.keepMark();
+        recoveryGuard.keepMark();
     }
 }

@@ -104,17 +104,17 @@ class SeededElectionsTest {
     }
 
     private void visitPeers(ModelReplica node) throws IOException {
-        List<Word> words = new ArrayList<>();
+        List<PeerReport> words = new ArrayList<>();
         for (ModelReplica peer : peersOf(node)) {
             if (peer.isUp() && random.nextInt(4) > 0) {
-                words.add(peer.probation.word(peer.witnessed[node.id]));
+                words.add(peer.recoveryGuard.word(peer.witnessed[node.id]));
                 node.witnessed[peer.id] =
                         Math.max(node.witnessed[peer.id], words.getLast().edition());
             }
         }
         try {
-            if (!node.probation.hasFloor()) {
-                node.probation.hear(words, 2);
+            if (!node.recoveryGuard.hasFloor()) {
+                node.recoveryGuard.hear(words, 2);
             }
         } catch (IOException tooFew) {
             assertThat(words).hasSizeLessThan(2);
@@ -199,7 +199,7 @@ class SeededElectionsTest {
     }
 
     private boolean isMended() {
-        behind.removeIf(node -> node.isUp() && node.probation.isOver());
+        behind.removeIf(node -> node.isUp() && node.recoveryGuard.isOver());
         return behind.isEmpty();
     }
 
@@ -213,9 +213,9 @@ class SeededElectionsTest {
 
     /** It comes on the caller's connection, which does not outlive the caller. */
     private void reply(ModelReplica to, Message message) {
-        Probation life = to.probation;
+        RecoveryGuard life = to.recoveryGuard;
         send(to, () -> {
-            if (to.probation == life && life.hasFloor()) {
+            if (to.recoveryGuard == life && life.hasFloor()) {
                 message.arrive();
             }
         });

@@ -71,9 +71,9 @@ public final class StripTally {
         }
     }
 
-    public Tally tally(int lane) {
+    public TermSummary tally(int lane) {
         long contributing = (long) state[CONTRIBUTING + lane];
-        return new Tally(
+        return new TermSummary(
                 contributing,
                 state[MASS + lane],
                 state[LARGEST + lane] + state[SECOND + lane],

@@ -40,7 +40,7 @@ public final class TermTally {
         lead = both;
     }
 
-    public Tally tally() {
-        return new Tally(contributing, mass, largest + second, (contributing - lead) / 2);
+    public TermSummary tally() {
+        return new TermSummary(contributing, mass, largest + second, (contributing - lead) / 2);
     }
 }

@@ -95,8 +95,8 @@ class KernelAgreementTest {
                     back.getLast().push(job.scores, job.sums, job.first, job.end);
                 }
             }
-            List<Carpool> pools = Carpool.of(forward);
-            List<Carpool> backPools = Carpool.of(back);
+            List<MergedStack> pools = MergedStack.of(forward);
+            List<MergedStack> backPools = MergedStack.of(back);
             forward.get(1).rows().select(someRows(0.5).bits());
 
             pools.forEach(pool -> pool.multiply(panel));
@@ -130,20 +130,20 @@ class KernelAgreementTest {
         double[] out = new double[length];
         for (int round = 0; round <= 4000; round++) {
             for (UnaryOp function : UnaryOp.values()) {
-                Elementwise.map(function, left, out, length);
+                VectorFunctions.map(function, left, out, length);
                 if (round % 1000 == 0) {
                     assertAgree(function, out, ScalarTwins.map(function, left), 4);
                 }
             }
             for (BinaryOp function : BinaryOp.values()) {
-                Elementwise.zip(function, left, right, out, length);
+                VectorFunctions.zip(function, left, right, out, length);
                 if (round % 1000 == 0) {
                     assertAgree(function, out, ScalarTwins.zip(function, left, right), 0);
                 }
             }
         }
         double[] zeros = new double[length];
-        Elementwise.choose(left, right, zeros, out, length);
+        VectorFunctions.choose(left, right, zeros, out, length);
         assertAgree(
                 "choose",
                 out,

@@ -74,7 +74,7 @@ public class ScanKernelBenchmark {
 
     @Benchmark
     public void sigmoid() {
-        Elementwise.map(UnaryOp.SIGMOID, scores[0], out, ROWS);
+        VectorFunctions.map(UnaryOp.SIGMOID, scores[0], out, ROWS);
     }
 
     @Benchmark

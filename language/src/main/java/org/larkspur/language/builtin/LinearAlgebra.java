@@ -19,7 +19,7 @@ import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Lazy;
-import org.larkspur.language.value.Pairing;
+import org.larkspur.language.value.OuterProduct;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Value;
 
@@ -45,7 +45,7 @@ final class LinearAlgebra {
                         call.graph(),
                         RowFold.SUM,
                         Axis.ALL,
-                        call.value("X") instanceof Pairing ? diagonal(call) : diagonalOf(call, call.square("X"))));
+                        call.value("X") instanceof OuterProduct ? diagonal(call) : diagonalOf(call, call.square("X"))));
         library.define("lower.tri", "target, diag?, values?", call -> triangle(call, 1));
         library.define("upper.tri", "target, diag?, values?", call -> triangle(call, -1));
     }
@@ -128,7 +128,7 @@ final class LinearAlgebra {
         if (call.value("X") instanceof Diagonal(Value weights)) {
             return weights;
         }
-        if (call.value("X") instanceof Pairing pairing) {
+        if (call.value("X") instanceof OuterProduct pairing) {
             return Folds.fold(
                     call.graph(),
                     RowFold.SUM,

@@ -14,7 +14,7 @@ import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
-import org.larkspur.language.value.Pairing;
+import org.larkspur.language.value.OuterProduct;
 import org.larkspur.language.value.Positions;
 import org.larkspur.language.value.RowSet;
 import org.larkspur.language.value.Rows;
@@ -64,7 +64,7 @@ record Alignment(Graph graph, String operation, Rows leader) {
                 yield constant(filled.row());
             }
             case Positions _ -> throw Errors.addressesRows("a sequence that runs along the rows");
-            case Central _, Filled _, Diagonal _, Selection _, Pairing _, Text _, Items _ ->
+            case Central _, Filled _, Diagonal _, Selection _, OuterProduct _, Text _, Items _ ->
                 constant(onlyRow(Shapes.central(graph, operand, operation)));
         };
     }

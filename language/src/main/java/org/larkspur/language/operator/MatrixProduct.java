@@ -17,7 +17,7 @@ import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Lazy;
-import org.larkspur.language.value.Pairing;
+import org.larkspur.language.value.OuterProduct;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Selection;
 import org.larkspur.language.value.Tall;
@@ -51,10 +51,10 @@ public final class MatrixProduct {
     }
 
     private static Value withoutDiagonals(Graph graph, Value left, Value right) {
-        if (left instanceof Pairing pairing && right instanceof Tall tall && !tall.transposed()) {
+        if (left instanceof OuterProduct pairing && right instanceof Tall tall && !tall.transposed()) {
             return times(graph, pairing.left(), times(graph, pairing.right().turned(), tall));
         }
-        if (right instanceof Pairing pairing && left instanceof Tall tall && tall.transposed()) {
+        if (right instanceof OuterProduct pairing && left instanceof Tall tall && tall.transposed()) {
             return times(
                     graph, times(graph, tall, pairing.left()), pairing.right().turned());
         }
@@ -63,7 +63,7 @@ public final class MatrixProduct {
                 && !x.transposed()
                 && y.transposed()
                 && x.width() == y.width()) {
-            return new Pairing(x, y.turned(), graph.line());
+            return new OuterProduct(x, y.turned(), graph.line());
         }
         if (left instanceof Rows rows) {
             return rows.transposed() ? cross(graph, rows.turned(), right) : project(graph, rows, right);

@@ -10,7 +10,7 @@ import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
-import org.larkspur.language.value.Pairing;
+import org.larkspur.language.value.OuterProduct;
 import org.larkspur.language.value.Positions;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Selection;
@@ -43,7 +43,7 @@ public final class Shapes {
             case Selection(Central cells) ->
                 (Central) Filters.keepRows(graph, square(graph, cells), Optional.empty(), true);
             case Rows _, Diagonal _, Selection _ -> throw Errors.releasesRows(operation);
-            case Pairing pairing ->
+            case OuterProduct pairing ->
                 throw Errors.releasesRows("a product of the rows with each other")
                         .at(pairing.line());
             case Text _, Items _ ->
@@ -76,7 +76,7 @@ public final class Shapes {
             case Filled filled -> filled.height();
             case Positions positions -> positions.height();
             case Diagonal diagonal -> height(graph, diagonal.weights());
-            case Pairing pairing -> height(graph, pairing.left());
+            case OuterProduct pairing -> height(graph, pairing.left());
             case Selection(Rows weights) ->
                 weights.set().and(weights.columns().expr(graph)).count(graph);
             case Selection(Value weights) -> height(graph, Filters.keepRows(graph, weights, Optional.empty(), true));
@@ -91,7 +91,7 @@ public final class Shapes {
             case Tall tall -> height(graph, tall.turned());
             case Diagonal _ -> height(graph, value);
             case Selection selection -> height(graph, selection.weights());
-            case Pairing pairing -> height(graph, pairing.right());
+            case OuterProduct pairing -> height(graph, pairing.right());
             case Positions _, Items _ -> Central.ONE;
             case Central _, Text _ ->
                 Central.integer(central(graph, value, "ncol").cols());
@@ -106,7 +106,7 @@ public final class Shapes {
         return switch (value) {
             case Tall tall -> tall.turned();
             case Diagonal _ -> value;
-            case Pairing(Rows left, Rows right, int line) -> new Pairing(right, left, line);
+            case OuterProduct(Rows left, Rows right, int line) -> new OuterProduct(right, left, line);
             case Central _, Positions _, Selection _, Text _, Items _ -> transpose(graph, central(graph, value, "t"));
         };
     }

@@ -159,7 +159,7 @@ public final class Graph {
             Lineage lineage = fragment.lineage();
             aggregate.question = memo.find(lineage).orElseGet(() -> ask(lineage, fragment));
         }
-        Question question = aggregate.question;
+        PendingAggregate question = aggregate.question;
         if (question.refusal != null) {
             aggregate.fail(question.refusal);
         } else if (question.answer != null) {
@@ -171,9 +171,9 @@ public final class Graph {
         }
     }
 
-    private Question ask(Lineage lineage, Fragment fragment) {
+    private PendingAggregate ask(Lineage lineage, Fragment fragment) {
         meter.aggregate();
-        Question question = memo.add(lineage, (long) fragment.resultRows() * fragment.resultCols());
+        PendingAggregate question = memo.add(lineage, (long) fragment.resultRows() * fragment.resultCols());
         question.answer = rehearsal.flatMap(trace -> trace.answerTo(lineage)).orElse(null);
         question.foreknown = question.answer != null;
         return question;

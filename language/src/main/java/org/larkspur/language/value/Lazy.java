@@ -35,7 +35,7 @@ public final class Lazy<T> {
     boolean restsOnPlaceholder;
 
     /** An aggregate's question, from when its fragment is known until it is answered. */
-    Question question;
+    PendingAggregate question;
 
     /** Only in a rehearsal, and only for a central value that a plan lists. */
     Rehearsal.Origin origin;

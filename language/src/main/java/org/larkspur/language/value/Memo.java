@@ -10,20 +10,20 @@ final class Memo {
     private static final int MAX_QUESTIONS = 1024;
     private static final long MAX_CELLS = 1 << 20;
 
-    private final LinkedHashMap<Lineage, Question> questions = new LinkedHashMap<>(16, 0.75f, true);
+    private final LinkedHashMap<Lineage, PendingAggregate> questions = new LinkedHashMap<>(16, 0.75f, true);
     private long cells;
     private int trip;
 
-    Optional<Question> find(Lineage lineage) {
-        Question known = questions.get(lineage);
+    Optional<PendingAggregate> find(Lineage lineage) {
+        PendingAggregate known = questions.get(lineage);
         if (known != null) {
             known.lastTrip = trip;
         }
         return Optional.ofNullable(known);
     }
 
-    Question add(Lineage lineage, long size) {
-        Question question = new Question(size, trip + 1);
+    PendingAggregate add(Lineage lineage, long size) {
+        PendingAggregate question = new PendingAggregate(size, trip + 1);
         question.lastTrip = trip;
         questions.put(lineage, question);
         cells += size;
@@ -32,9 +32,9 @@ final class Memo {
 
     /** What was used since the last trip always stays: a blocked operation asks for it again when it is rerun. */
     void startTrip() {
-        Iterator<Question> oldest = questions.values().iterator();
+        Iterator<PendingAggregate> oldest = questions.values().iterator();
         while (questions.size() > MAX_QUESTIONS || cells > MAX_CELLS) {
-            Question question = oldest.next();
+            PendingAggregate question = oldest.next();
             if (question.lastTrip == trip) {
                 break;
             }

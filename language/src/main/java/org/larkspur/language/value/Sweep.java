@@ -80,7 +80,7 @@ public final class Sweep {
         }
     }
 
-    private boolean hasRoomFor(Question question) {
+    private boolean hasRoomFor(PendingAggregate question) {
         return demands.isEmpty() || (demands.size() < MAX_DEMANDS && cells + question.cells <= MAX_CELLS);
     }
 
@@ -95,7 +95,8 @@ public final class Sweep {
         return new Progress.Waiting(List.copyOf(demands));
     }
 
-    private record Asked(Fragment fragment, int line, boolean speculative, Question question) implements Demand {
+    private record Asked(Fragment fragment, int line, boolean speculative, PendingAggregate question)
+            implements Demand {
         @Override
         public void supply(Matrix value) {
             if (value.rows() != fragment.resultRows() || value.cols() != fragment.resultCols()) {

@@ -3,7 +3,7 @@ package org.larkspur.language.value;
 import java.util.function.Consumer;
 
 /** An immutable value of the language. */
-public sealed interface Value permits Central, Text, Tall, Positions, Diagonal, Selection, Pairing, Items {
+public sealed interface Value permits Central, Text, Tall, Positions, Diagonal, Selection, OuterProduct, Items {
     /** Names the nodes on which the value rests. */
     void visit(Consumer<Lazy<?>> visitor);
 

@@ -33,7 +33,7 @@ public final class Approver {
     private static final int ERRATIC_SCENARIOS = 6;
     private static final Rounding ASKEW = (value, magnitude) -> value + 0x1p-48 * magnitude;
 
-    private final Repertoire repertoire;
+    private final ScenarioFragments repertoire;
     private final Catalog catalog;
     private final List<Take> takes = new ArrayList<>();
     private final Set<Lineage> bound = new HashSet<>();
@@ -46,12 +46,12 @@ public final class Approver {
     /** A scenario may hold a random generator, so it is made anew for each rehearsal. */
     private record Take(Catalog catalog, Supplier<Scenario> scenario) {}
 
-    private Approver(Repertoire repertoire, Catalog catalog) {
+    private Approver(ScenarioFragments repertoire, Catalog catalog) {
         this.repertoire = repertoire;
         this.catalog = catalog;
     }
 
-    public static Draft draft(Subject subject, Repertoire repertoire, Catalog catalog) {
+    public static Draft draft(Subject subject, ScenarioFragments repertoire, Catalog catalog) {
         Approver approver = new Approver(repertoire, catalog);
         approver.explore();
         ShapeGrammar grammar = new ShapeGrammar(approver.bound);

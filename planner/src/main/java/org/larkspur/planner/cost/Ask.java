@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.larkspur.planner.linear.Coverage;
-import org.larkspur.planner.rewrite.Residence;
+import org.larkspur.planner.rewrite.MaterializationPolicy;
 
 /**
  * One aggregate of a rehearsal, with all that is needed to price each way of answering it.
@@ -13,10 +13,13 @@ import org.larkspur.planner.rewrite.Residence;
  * @param needs empty unless it follows from tables of moments
  */
 public record Ask(
-        CallSite origin, Map<Residence, List<Load>> scans, List<Coverage> needs, Optional<KeptTables> atSites) {
+        CallSite origin,
+        Map<MaterializationPolicy, List<Load>> scans,
+        List<Coverage> needs,
+        Optional<KeptTables> atSites) {
     public boolean allows(GramPlace place) {
         return switch (place) {
-            case SCAN -> !scans.get(Residence.RECOMPUTE).isEmpty();
+            case SCAN -> !scans.get(MaterializationPolicy.RECOMPUTE).isEmpty();
             case SITES -> atSites.isPresent();
             case CENTRE -> !needs.isEmpty();
         };

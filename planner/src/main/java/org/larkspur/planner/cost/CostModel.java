@@ -14,7 +14,7 @@ import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.TableKey;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.masked.MaskedTraffic;
-import org.larkspur.planner.rewrite.Residence;
+import org.larkspur.planner.rewrite.MaterializationPolicy;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /** Prices a forecast under a set of decisions. It remembers the rates that it first saw, so that prices compare. */
@@ -30,7 +30,7 @@ public final class CostModel {
 
     private final SiteGroups groups;
     private final Conditions conditions;
-    private final Map<Integer, Map<FederationMap, Pace>> paces = new HashMap<>();
+    private final Map<Integer, Map<FederationMap, GroupRates>> paces = new HashMap<>();
     private final Map<Coverage, Boolean> shared = new HashMap<>();
 
     public CostModel(SiteGroups groups, Conditions conditions) {
@@ -40,7 +40,10 @@ public final class CostModel {
 
     /** @param batched whether the aggregates of a round share a round trip */
     public Estimate estimate(
-            Forecast forecast, Function<CallSite, GramDecision> decisions, Residence residence, boolean batched) {
+            Forecast forecast,
+            Function<CallSite, GramDecision> decisions,
+            MaterializationPolicy residence,
+            boolean batched) {
         Bill bill = new Bill(forecast.columnsKept().get(residence));
         for (List<Ask> round : forecast.rounds()) {
             for (Ask ask : round) {
@@ -70,7 +73,7 @@ public final class CostModel {
 
     /** Whether the table has yet to cross the link, and will take long to. */
     public boolean isWorthScouting(Coverage table) {
-        Pace pace = paceOf(groups.of(localized(table).cohort().base()), 0);
+        GroupRates pace = paceOf(groups.of(localized(table).cohort().base()), 0);
         double wireTime = pace.sites() * table.cells() * Double.BYTES * pace.secondsPerByte();
         return pace.sites() > 1
                 && wireTime > TRIPS_WORTH_A_SCOUT * (pace.roundTripSeconds() + SECONDS_OF_A_TRIP)
@@ -81,9 +84,9 @@ public final class CostModel {
         return (Fragment.Moments) groups.localize(table.fragment()).orElseThrow();
     }
 
-    private Pace paceOf(FederationMap group, int columnsHeld) {
+    private GroupRates paceOf(FederationMap group, int columnsHeld) {
         return paces.computeIfAbsent(columnsHeld, _ -> new IdentityHashMap<>())
-                .computeIfAbsent(group, _ -> Pace.of(group, conditions, columnsHeld));
+                .computeIfAbsent(group, _ -> GroupRates.of(group, conditions, columnsHeld));
     }
 
     private final class Bill {
@@ -138,7 +141,7 @@ public final class CostModel {
                 if (atSites.add(need.key())) {
                     Load table = loadOf(need.whole());
                     round.add(table.unsent());
-                    // A second lap chooses the rows by which the gate will judge each product.
+                    // A second pass chooses the rows by which the gate will judge each product.
                     seconds += table.columnsRead() * paceOf(table.group(), 0).secondsPerColumn();
                     passes += table.columnsRead() > 0 ? 1 : 0;
                 }
@@ -168,7 +171,7 @@ public final class CostModel {
             double trip = 0;
             double reading = 0;
             for (Load load : round) {
-                Pace pace = paceOf(load.group(), columnsKept);
+                GroupRates pace = paceOf(load.group(), columnsKept);
                 long out = pace.sites() * (long) (load.cellsOut() * Double.BYTES + FRAMING_BYTES);
                 long in = pace.sites() * (long) (load.cellsIn() * Double.BYTES + FRAMING_BYTES);
                 trip = Math.max(trip, pace.roundTripSeconds());

@@ -37,13 +37,13 @@ public final class Bilinear {
         TRACE
     }
 
-    private record Block(Coverage needs, Line[] left, Line[] right, boolean swapped) {
+    private record Block(Coverage needs, LinearColumn[] left, LinearColumn[] right, boolean swapped) {
         /** The lines over the table's left atom. */
-        Line[] first() {
+        LinearColumn[] first() {
             return swapped ? right : left;
         }
 
-        Line[] second() {
+        LinearColumn[] second() {
             return swapped ? left : right;
         }
     }
@@ -74,8 +74,8 @@ public final class Bilinear {
      * cancel between the terms would otherwise be lost alike in every run.
      */
     public void disturb(Rounding rounding) {
-        UnaryOperator<Line[]> disturbed = lines ->
-                Arrays.stream(lines).map(line -> line.disturbed(rounding)).toArray(Line[]::new);
+        UnaryOperator<LinearColumn[]> disturbed = lines ->
+                Arrays.stream(lines).map(line -> line.disturbed(rounding)).toArray(LinearColumn[]::new);
         blocks.replaceAll(block ->
                 new Block(block.needs, disturbed.apply(block.left), disturbed.apply(block.right), block.swapped));
     }
@@ -146,7 +146,7 @@ public final class Bilinear {
         Iterator<GramTable> unpatched = tables.iterator();
         for (int b = 0; b < blocks.size(); b++) {
             Block block = blocks.get(b);
-            Line[] first = block.first();
+            LinearColumn[] first = block.first();
             GramTable.CellSink sink = (i, j, value) -> {
                 int whole = block.swapped ? j * rightCols + i : i * rightCols + j;
                 cells[part == Part.WHOLE ? whole : i] += value;
@@ -195,7 +195,7 @@ public final class Bilinear {
         }
     }
 
-    private static Block block(Cohort cohort, Term l, Line[] leftLines, Term r, Line[] rightLines) {
+    private static Block block(Cohort cohort, Term l, LinearColumn[] leftLines, Term r, LinearColumn[] rightLines) {
         RowExpr weight = Factors.product(l.weightedBy(r.weights()).weights());
         TableKey key = TableKey.of(cohort, l.atom(), r.atom(), weight);
         boolean swapped = !key.left().equals(l.atom());
@@ -209,17 +209,17 @@ public final class Bilinear {
     }
 
     /** On the diagonal, two terms that make different columns never meet, as with a lender's and a partner's. */
-    private static boolean overlap(Line[] left, Line[] right) {
+    private static boolean overlap(LinearColumn[] left, LinearColumn[] right) {
         return IntStream.range(0, left.length).anyMatch(col -> isUsed(left[col]) && isUsed(right[col]));
     }
 
-    private static boolean isUsed(Line line) {
+    private static boolean isUsed(LinearColumn line) {
         return line.index().length > 0 || line.offset() != 0;
     }
 
-    private static BitSet columnsOf(Line[] lines) {
+    private static BitSet columnsOf(LinearColumn[] lines) {
         BitSet columns = new BitSet();
-        for (Line line : lines) {
+        for (LinearColumn line : lines) {
             for (int index : line.index()) {
                 columns.set(index);
             }

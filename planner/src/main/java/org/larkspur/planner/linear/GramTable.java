@@ -39,7 +39,7 @@ public final class GramTable {
     }
 
     /** The weighted sum over the rows of each first line times each second line, or only of those that face. */
-    void contract(Line[] first, Line[] second, boolean diagonal, CellSink sink) {
+    void contract(LinearColumn[] first, LinearColumn[] second, boolean diagonal, CellSink sink) {
         if (symmetric && second.length < first.length) {
             contract(second, first, diagonal, (j, i, value) -> sink.add(i, j, value));
             return;
@@ -48,7 +48,7 @@ public final class GramTable {
         double[] sums = new double[width];
         for (int i = 0; i < first.length; i++) {
             Arrays.fill(sums, 0);
-            Line line = first[i];
+            LinearColumn line = first[i];
             for (int e = 0; e < line.index().length; e++) {
                 addRow(left.position[line.index()[e]], line.coef()[e], sums);
             }
@@ -60,7 +60,7 @@ public final class GramTable {
     }
 
     /** What a line's sum of squares would be if its parts did not cancel each other. */
-    double squaresWithoutCancellation(Line line) {
+    double squaresWithoutCancellation(LinearColumn line) {
         double offset = left.offsetOf(line);
         double sum = offset * offset * Math.abs(cells[cells.length - 1]);
         for (int e = 0; e < line.index().length; e++) {
@@ -80,7 +80,7 @@ public final class GramTable {
         }
     }
 
-    private double dot(Line line, double offset, double[] sums) {
+    private double dot(LinearColumn line, double offset, double[] sums) {
         double sum = 0;
         for (int e = 0; e < line.index().length; e++) {
             sum += line.coef()[e] * sums[right.position[line.index()[e]]];
@@ -104,7 +104,7 @@ public final class GramTable {
         }
 
         /** The line's value in a row that equals the pivots. */
-        double offsetOf(Line line) {
+        double offsetOf(LinearColumn line) {
             double offset = line.offset();
             for (int e = 0; e < line.index().length; e++) {
                 offset += line.coef()[e] * (pivot[position[line.index()[e]]] - line.shift()[e]);

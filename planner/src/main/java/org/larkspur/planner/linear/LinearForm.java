@@ -12,25 +12,25 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
-/** A row expression as a sum of terms, with a {@link Line} for each of its columns in each. */
-record LinearForm(Map<Term, Line[]> terms, int cols) {
+/** A row expression as a sum of terms, with a {@link LinearColumn} for each of its columns in each. */
+record LinearForm(Map<Term, LinearColumn[]> terms, int cols) {
     private static final double REMNANT = 0x1p-16;
 
     static LinearForm atom(RowExpr atom) {
-        return single(new Term(atom, List.of()), atom.cols(), Line::column);
+        return single(new Term(atom, List.of()), atom.cols(), LinearColumn::column);
     }
 
     static LinearForm constant(Matrix row) {
-        return single(Term.CONSTANT, row.cols(), col -> Line.constant(row.get(0, col)));
+        return single(Term.CONSTANT, row.cols(), col -> LinearColumn.constant(row.get(0, col)));
     }
 
     static LinearForm concat(List<LinearForm> parts) {
         int cols = parts.stream().mapToInt(LinearForm::cols).sum();
-        Map<Term, Line[]> terms = new LinkedHashMap<>();
+        Map<Term, LinearColumn[]> terms = new LinkedHashMap<>();
         int first = 0;
         for (LinearForm part : parts) {
-            for (Map.Entry<Term, Line[]> term : part.terms.entrySet()) {
-                Line[] lines = terms.computeIfAbsent(term.getKey(), _ -> lines(cols, _ -> Line.ZERO));
+            for (Map.Entry<Term, LinearColumn[]> term : part.terms.entrySet()) {
+                LinearColumn[] lines = terms.computeIfAbsent(term.getKey(), _ -> lines(cols, _ -> LinearColumn.ZERO));
                 System.arraycopy(term.getValue(), 0, lines, first, part.cols);
             }
             first += part.cols;
@@ -46,7 +46,7 @@ record LinearForm(Map<Term, Line[]> terms, int cols) {
     boolean isPlain() {
         return terms.size() == 1
                 && terms.keySet().stream().allMatch(term -> term.weights().isEmpty())
-                && terms.values().stream().flatMap(Arrays::stream).allMatch(Line::isUnscaled);
+                && terms.values().stream().flatMap(Arrays::stream).allMatch(LinearColumn::isUnscaled);
     }
 
     /** Whether some column of it is made of several columns of its atoms. */
@@ -73,19 +73,20 @@ record LinearForm(Map<Term, Line[]> terms, int cols) {
     /** Whether in some column next to nothing is left of the two forms that were added to give this one. */
     boolean isRemnantOf(LinearForm one, LinearForm other) {
         for (int col = 0; col < cols; col++) {
-            double slopes = one.total(col, Line::slopes) + other.total(col, Line::slopes);
-            double levels = Math.abs(one.total(col, Line::level)) + Math.abs(other.total(col, Line::level));
-            if (total(col, Line::slopes) < REMNANT * slopes
-                    || (slopes > 0 && Math.abs(total(col, Line::level)) < REMNANT * levels)) {
+            double slopes = one.total(col, LinearColumn::slopes) + other.total(col, LinearColumn::slopes);
+            double levels =
+                    Math.abs(one.total(col, LinearColumn::level)) + Math.abs(other.total(col, LinearColumn::level));
+            if (total(col, LinearColumn::slopes) < REMNANT * slopes
+                    || (slopes > 0 && Math.abs(total(col, LinearColumn::level)) < REMNANT * levels)) {
                 return true;
             }
         }
         return false;
     }
 
-    private double total(int col, ToDoubleFunction<Line> measure) {
+    private double total(int col, ToDoubleFunction<LinearColumn> measure) {
         double total = 0;
-        for (Line[] lines : terms.values()) {
+        for (LinearColumn[] lines : terms.values()) {
             total += measure.applyAsDouble(lines[col]);
         }
         return total;
@@ -93,8 +94,8 @@ record LinearForm(Map<Term, Line[]> terms, int cols) {
 
     long coefficients() {
         long count = 0;
-        for (Line[] lines : terms.values()) {
-            for (Line line : lines) {
+        for (LinearColumn[] lines : terms.values()) {
+            for (LinearColumn line : lines) {
                 count += line.coef().length + 1;
             }
         }
@@ -119,13 +120,13 @@ record LinearForm(Map<Term, Line[]> terms, int cols) {
     LinearForm times(Matrix factor) {
         return rebuilt(
                 factor.cols(),
-                (term, lines, col) ->
-                        Line.sum(lines, row -> factor.get(row, col), term.atom().cols()));
+                (term, lines, col) -> LinearColumn.sum(
+                        lines, row -> factor.get(row, col), term.atom().cols()));
     }
 
     /** Multiplies or divides by a constant form of the same width. */
     LinearForm scaled(BinaryOp function, LinearForm constant) {
-        Line[] by = constant.terms.get(Term.CONSTANT);
+        LinearColumn[] by = constant.terms.get(Term.CONSTANT);
         return rebuilt(cols, (_, lines, col) -> lines[col].scaled(function, by[col].offset()));
     }
 
@@ -134,33 +135,33 @@ record LinearForm(Map<Term, Line[]> terms, int cols) {
     }
 
     LinearForm weightedBy(List<RowExpr> weights) {
-        Map<Term, Line[]> weighted = new LinkedHashMap<>();
+        Map<Term, LinearColumn[]> weighted = new LinkedHashMap<>();
         terms.forEach((term, lines) -> weighted.put(term.weightedBy(weights), lines));
         return new LinearForm(weighted, cols);
     }
 
     LinearForm plus(LinearForm other) {
-        Map<Term, Line[]> sum = new LinkedHashMap<>(terms);
+        Map<Term, LinearColumn[]> sum = new LinkedHashMap<>(terms);
         other.terms.forEach((term, added) -> sum.merge(
                 term,
                 added,
                 (mine, theirs) -> lines(
                         cols,
-                        col -> Line.sum(
-                                new Line[] {mine[col], theirs[col]},
+                        col -> LinearColumn.sum(
+                                new LinearColumn[] {mine[col], theirs[col]},
                                 _ -> 1,
                                 term.atom().cols()))));
         return withConstantsAbsorbed(sum, cols);
     }
 
     /** A constant needs no table of its own where another term has the same weights. */
-    private static LinearForm withConstantsAbsorbed(Map<Term, Line[]> terms, int cols) {
+    private static LinearForm withConstantsAbsorbed(Map<Term, LinearColumn[]> terms, int cols) {
         for (Term constant : terms.keySet().stream().filter(Term::isConstant).toList()) {
             List<Term> hosts = terms.keySet().stream()
                     .filter(term -> !term.isConstant() && term.weights().equals(constant.weights()))
                     .toList();
             if (!hosts.isEmpty()) {
-                Line[] added = terms.remove(constant);
+                LinearColumn[] added = terms.remove(constant);
                 hosts.forEach(host -> terms.put(host, terms.get(host).clone()));
                 for (int col = 0; col < cols; col++) {
                     absorb(hosts.stream().map(terms::get).toList(), col, added[col].offset());
@@ -171,8 +172,8 @@ record LinearForm(Map<Term, Line[]> terms, int cols) {
     }
 
     /** The constant goes to the term that makes this column, where it may be that column's mean. */
-    private static void absorb(List<Line[]> hosts, int col, double value) {
-        Line[] host = hosts.stream()
+    private static void absorb(List<LinearColumn[]> hosts, int col, double value) {
+        LinearColumn[] host = hosts.stream()
                 .filter(lines -> lines[col].index().length > 0)
                 .findFirst()
                 .orElse(hosts.getFirst());
@@ -180,21 +181,21 @@ record LinearForm(Map<Term, Line[]> terms, int cols) {
     }
 
     private interface LineRule {
-        Line apply(Term term, Line[] lines, int col);
+        LinearColumn apply(Term term, LinearColumn[] lines, int col);
     }
 
     private LinearForm rebuilt(int width, LineRule rule) {
-        Map<Term, Line[]> result = new LinkedHashMap<>();
+        Map<Term, LinearColumn[]> result = new LinkedHashMap<>();
         terms.forEach((term, lines) -> result.put(term, lines(width, col -> rule.apply(term, lines, col))));
         return new LinearForm(result, width);
     }
 
-    private static LinearForm single(Term term, int cols, IntFunction<Line> line) {
+    private static LinearForm single(Term term, int cols, IntFunction<LinearColumn> line) {
         return new LinearForm(Map.of(term, lines(cols, line)), cols);
     }
 
-    private static Line[] lines(int count, IntFunction<Line> line) {
-        Line[] lines = new Line[count];
+    private static LinearColumn[] lines(int count, IntFunction<LinearColumn> line) {
+        LinearColumn[] lines = new LinearColumn[count];
         Arrays.setAll(lines, line);
         return lines;
     }

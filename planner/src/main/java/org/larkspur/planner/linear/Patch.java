@@ -22,7 +22,7 @@ public final class Patch {
     private final Optional<Matrix> afterwards;
     private final Fragment fragment;
 
-    Patch(int block, TableKey key, Line[] first, Line[] second) {
+    Patch(int block, TableKey key, LinearColumn[] first, LinearColumn[] second) {
         this.block = block;
         this.firstIsWide = first.length == second.length
                 ? first[0].index().length <= second[0].index().length
@@ -65,11 +65,11 @@ public final class Patch {
      *
      * @param shifts for each of the atom's columns
      */
-    private record Side(RowExpr columns, Line[] lines, int[] used, double[] shifts) {
-        static Side of(RowExpr atom, Line[] lines) {
+    private record Side(RowExpr columns, LinearColumn[] lines, int[] used, double[] shifts) {
+        static Side of(RowExpr atom, LinearColumn[] lines) {
             BitSet seen = new BitSet();
             double[] shifts = new double[atom.cols()];
-            for (Line line : lines) {
+            for (LinearColumn line : lines) {
                 for (int e = 0; e < line.index().length; e++) {
                     if (!seen.get(line.index()[e])) {
                         seen.set(line.index()[e]);
@@ -85,7 +85,7 @@ public final class Patch {
         Matrix factor() {
             double[] factor = new double[(used.length + 1) * lines.length];
             for (int j = 0; j < lines.length; j++) {
-                Line line = lines[j];
+                LinearColumn line = lines[j];
                 double offset = line.offset();
                 for (int e = 0; e < line.index().length; e++) {
                     factor[Arrays.binarySearch(used, line.index()[e]) * lines.length + j] += line.coef()[e];

@@ -32,14 +32,14 @@ public final class KeepCarried {
     private final Map<Cohort, Checkpoints> checkpoints = new HashMap<>();
     private final Map<Lineage, Integer> sightings = new HashMap<>();
     private final List<RowExpr> keptLast = new ArrayList<>();
-    private Residence residence;
+    private MaterializationPolicy residence;
 
-    public KeepCarried(Residence residence) {
+    public KeepCarried(MaterializationPolicy residence) {
         this.residence = residence;
     }
 
     /** What was held under another residence is let go, and its recipe sent again if it is still wanted. */
-    public void follow(Residence revised) {
+    public void follow(MaterializationPolicy revised) {
         if (revised != residence) {
             residence = revised;
             held.clear();
@@ -54,7 +54,7 @@ public final class KeepCarried {
      */
     public List<Fragment> apply(List<Fragment> fragments, Supplier<Collection<RowExpr>> live) {
         keptLast.clear();
-        if (residence == Residence.RECOMPUTE) {
+        if (residence == MaterializationPolicy.RECOMPUTE) {
             return fragments;
         }
         if (sightings.size() > SIGHTINGS_REMEMBERED) {
@@ -139,7 +139,7 @@ public final class KeepCarried {
     /** A value that the script names, as it appears in the fragments of a cohort. */
     private RowExpr asSent(Cohort cohort, RowExpr value) {
         RowExpr filtered = filters.within(cohort, value);
-        return residence == Residence.FUSE ? fusing.apply(filtered) : filtered;
+        return residence == MaterializationPolicy.FUSE ? fusing.apply(filtered) : filtered;
     }
 
     /** A held value is of use while some live value's recipe reaches it before any other held value. */
@@ -251,7 +251,7 @@ public final class KeepCarried {
             return value.dear.size() > 1
                     || value.recurring
                     || value.depth >= LONGEST_RECIPE
-                    || (residence == Residence.KEEP_ALL && !value.dear.isEmpty());
+                    || (residence == MaterializationPolicy.KEEP_ALL && !value.dear.isEmpty());
         }
 
         /**

@@ -12,10 +12,10 @@ public final class EncodedWork {
     public static final int MAX_FRAGMENTS = 16_384;
 
     private final ByteString tail;
-    private final List<Phrase> phrases;
+    private final List<DictionaryEntry> dictionaryEntries;
 
     /** @throws LarkspurException if no site would read it */
-    EncodedWork(Wire.Work work, List<Phrase> phrases) {
+    EncodedWork(Wire.Work work, List<DictionaryEntry> dictionaryEntries) {
         if (work.getSerializedSize() > MAX_BYTES || work.getFragmentsCount() > MAX_FRAGMENTS) {
             throw new LarkspurException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -27,15 +27,15 @@ public final class EncodedWork {
                 .setStep(Wire.Step.newBuilder().setWork(work.toByteString()))
                 .build()
                 .toByteString();
-        this.phrases = List.copyOf(phrases);
+        this.dictionaryEntries = List.copyOf(dictionaryEntries);
     }
 
     /**
      * The whole message for one link, which must be sent before the mirror is used again. A parser merges concatenated
      * messages, so the work's bytes are shared and not copied for each site.
      */
-    public ByteString message(Wire.Step.Builder head, PhrasebookMirror mirror) {
-        mirror.teach(phrases, head);
+    public ByteString message(Wire.Step.Builder head, DictionaryMirror mirror) {
+        mirror.teach(dictionaryEntries, head);
         return Wire.ToSite.newBuilder().setStep(head).build().toByteString().concat(tail);
     }
 }

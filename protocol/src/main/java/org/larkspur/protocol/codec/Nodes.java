@@ -94,7 +94,7 @@ final class Nodes {
                 new RowOp.Recall(
                         Identifiers.decode(node.getRecall().getKept()),
                         node.getRecall().getCols());
-            case PHRASE, OP_NOT_SET -> throw new IllegalArgumentException("a node without an operator");
+            case DICTIONARY_ENTRY, OP_NOT_SET -> throw new IllegalArgumentException("a node without an operator");
         };
     }
 }

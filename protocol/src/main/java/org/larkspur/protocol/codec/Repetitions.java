@@ -9,16 +9,16 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
-/** Notices which sub-expressions one attempt sends again in a later round trip, and makes phrases of them. */
+/** Notices which sub-expressions one attempt sends again in a later round trip, and makes dictionary entries of them. */
 final class Repetitions {
     private static final int MAX_WEIGHT = 1 << 20;
-    /** A chain that grows with every iteration is no phrase, and defining a phrase may recurse this far. */
+    /** A chain that grows with every iteration is no dictionary entry, and defining a dictionary entry may recurse this far. */
     private static final int MAX_DEPTH = 48;
 
     private static final class Sighting {
         final long round;
         final long weight;
-        Phrase phrase;
+        DictionaryEntry dictionaryEntry;
 
         Sighting(long round, long weight) {
             this.round = round;
@@ -39,9 +39,9 @@ final class Repetitions {
 
     /**
      * @param node has no Keep or Recall in it
-     * @param phrases of the nodes that have one, its inputs among them
+     * @param dictionaryEntries of the nodes that have one, its inputs among them
      */
-    Optional<Phrase> see(RowExpr node, Map<RowExpr, Phrase> phrases) {
+    Optional<DictionaryEntry> see(RowExpr node, Map<RowExpr, DictionaryEntry> dictionaryEntries) {
         Sighting sighting = recent.get(node.lineage());
         if (sighting == null) {
             sighting = new Sighting(round, weightOf(node));
@@ -49,13 +49,14 @@ final class Repetitions {
                 recent.put(node.lineage(), sighting);
                 weight += sighting.weight;
             }
-        } else if (sighting.phrase == null && sighting.round < round) {
-            List<Phrase> inputs = node.inputs().stream().map(phrases::get).toList();
+        } else if (sighting.dictionaryEntry == null && sighting.round < round) {
+            List<DictionaryEntry> inputs =
+                    node.inputs().stream().map(dictionaryEntries::get).toList();
             if (inputs.stream().allMatch(input -> input != null && input.depth() < MAX_DEPTH)) {
-                sighting.phrase = new Phrase(node.op(), inputs);
+                sighting.dictionaryEntry = new DictionaryEntry(node.op(), inputs);
             }
         }
-        return Optional.ofNullable(sighting.phrase);
+        return Optional.ofNullable(sighting.dictionaryEntry);
     }
 
     private static long weightOf(RowExpr node) {
@@ -65,6 +66,6 @@ final class Repetitions {
             case RowOp.Select(int[] columns) -> columns.length;
             default -> node.inputs().size();
         };
-        return Phrase.NODE_WEIGHT + words * Long.BYTES;
+        return DictionaryEntry.NODE_WEIGHT + words * Long.BYTES;
     }
 }

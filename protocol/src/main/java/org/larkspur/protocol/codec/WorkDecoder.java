@@ -15,12 +15,12 @@ import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.protocol.Wire;
 
-/** Rebuilds the work in one link's steps, and keeps that link's phrasebook. Not for several threads. */
+/** Rebuilds the work in one link's steps, and keeps that link's dictionary. Not for several threads. */
 public final class WorkDecoder {
-    private final Map<Long, RowExpr> phrasebook = new HashMap<>();
+    private final Map<Long, RowExpr> dictionary = new HashMap<>();
     private long weight;
 
-    /** Every step must pass through here, in order, even one that will not be served: later ones use its phrases. */
+    /** Every step must pass through here, in order, even one that will not be served: later ones use its dictionary entries. */
     public Work decode(Wire.Step step) {
         learn(step);
         require(step.getWork().size() <= EncodedWork.MAX_BYTES, "too large a work");
@@ -33,7 +33,10 @@ public final class WorkDecoder {
             return nodes.get((int) position);
         };
         for (Wire.Node node : work.getNodesList()) {
-            nodes.add(node.hasPhrase() ? phrase(node.getPhrase()) : Nodes.decode(node, earlier));
+            nodes.add(
+                    node.hasDictionaryEntry()
+                            ? dictionaryEntry(node.getDictionaryEntry())
+                            : Nodes.decode(node, earlier));
         }
         List<Fragment> fragments = new ArrayList<>(work.getFragmentsCount());
         work.getFragmentsList().forEach(fragment -> fragments.add(Fragments.decode(fragment, earlier)));
@@ -47,24 +50,25 @@ public final class WorkDecoder {
      * uses the bad one should be refused.
      */
     private void learn(Wire.Step step) {
-        if (step.getForgetPhrases()) {
-            phrasebook.clear();
+        if (step.getForgetDictionaryEntries()) {
+            dictionary.clear();
             weight = 0;
         }
         for (Wire.Definition definition : step.getDefinitionsList()) {
-            weight += Phrase.weightOf(definition);
-            require(weight <= Phrase.BOOK_WEIGHT, "more phrases than a book holds");
+            weight += DictionaryEntry.weightOf(definition);
+            require(weight <= DictionaryEntry.BOOK_WEIGHT, "more entries than the dictionary holds");
             try {
-                phrasebook.put(definition.getPhrase(), Nodes.decode(definition.getNode(), this::phrase));
+                dictionary.put(
+                        definition.getDictionaryEntry(), Nodes.decode(definition.getNode(), this::dictionaryEntry));
             } catch (IllegalArgumentException malformed) {
-                phrasebook.remove(definition.getPhrase());
+                dictionary.remove(definition.getDictionaryEntry());
             }
         }
     }
 
-    private RowExpr phrase(long number) {
-        RowExpr phrase = phrasebook.get(number);
-        require(phrase != null, "an unknown phrase");
-        return phrase;
+    private RowExpr dictionaryEntry(long number) {
+        RowExpr dictionaryEntry = dictionary.get(number);
+        require(dictionaryEntry != null, "an unknown dictionary entry");
+        return dictionaryEntry;
     }
 }

@@ -50,16 +50,16 @@ public final class WorkEncoder {
     private final class Listing {
         private final Wire.Work.Builder wire = Wire.Work.newBuilder();
         private final Set<RowExpr> plain = Collections.newSetFromMap(new IdentityHashMap<>());
-        private final Map<RowExpr, Phrase> phrases = new IdentityHashMap<>();
+        private final Map<RowExpr, DictionaryEntry> dictionaryEntries = new IdentityHashMap<>();
         private final Map<Lineage, Integer> plainPositions = new HashMap<>();
         private final Map<RowExpr, Integer> otherPositions = new IdentityHashMap<>();
-        private final List<Phrase> used = new ArrayList<>();
+        private final List<DictionaryEntry> used = new ArrayList<>();
 
         EncodedWork write(Work work) {
             List<RowExpr> roots = new ArrayList<>();
             work.fragments().forEach(fragment -> roots.addAll(fragment.roots()));
             RowExpr.inputsFirst(roots).forEach(this::classify);
-            RowExpr.inputsFirst(roots, phrases::containsKey).forEach(this::positionOf);
+            RowExpr.inputsFirst(roots, dictionaryEntries::containsKey).forEach(this::positionOf);
             work.fragments().forEach(fragment -> wire.addFragments(Fragments.encode(fragment, this::positionOf)));
             work.retained().stream().sorted().forEach(kept -> wire.addRetained(Identifiers.encode(kept)));
             return new EncodedWork(wire.build(), used);
@@ -69,11 +69,13 @@ public final class WorkEncoder {
             if (!(node.op() instanceof RowOp.Keep || node.op() instanceof RowOp.Recall)
                     && plain.containsAll(node.inputs())) {
                 plain.add(node);
-                repetitions.see(node, phrases).ifPresent(phrase -> phrases.put(node, phrase));
+                repetitions
+                        .see(node, dictionaryEntries)
+                        .ifPresent(dictionaryEntry -> dictionaryEntries.put(node, dictionaryEntry));
             }
         }
 
-        /** Lists the node if it is new. Its inputs are listed already, or are phrases. */
+        /** Lists the node if it is new. Its inputs are listed already, or are dictionary entries. */
         private long positionOf(RowExpr node) {
             boolean isPlain = plain.contains(node);
             Integer position = isPlain ? plainPositions.get(node.lineage()) : otherPositions.get(node);
@@ -90,10 +92,10 @@ public final class WorkEncoder {
         }
 
         private Wire.Node.Builder describe(RowExpr node) {
-            Phrase phrase = phrases.get(node);
-            if (phrase != null) {
-                used.add(phrase);
-                return Wire.Node.newBuilder().setPhrase(phrase.number());
+            DictionaryEntry dictionaryEntry = dictionaryEntries.get(node);
+            if (dictionaryEntry != null) {
+                used.add(dictionaryEntry);
+                return Wire.Node.newBuilder().setDictionaryEntry(dictionaryEntry.number());
             }
             Wire.Node.Builder described = Nodes.encode(node.op());
             node.inputs().forEach(input -> described.addInputs(positionOf(input)));

@@ -75,7 +75,7 @@ public final class Masks {
     }
 
     /** The dealer's term, t(R) S. It draws the masks block by block, as the two sites do. */
-    public static RingMatrix product(Shape shape, Masks callers, Masks hosts, Courtesy courtesy)
+    public static RingMatrix product(Shape shape, Masks callers, Masks hosts, CpuThrottle throttle)
             throws InterruptedException {
         RingMatrix left = shape.newBlock(shape.callerCols());
         RingMatrix right = shape.newBlock(shape.hostCols());
@@ -83,7 +83,7 @@ public final class Masks {
         for (long first = 0; first < shape.rows(); first += left.rows()) {
             left.reshape(shape.blockRowsFrom(first));
             right.reshape(left.rows());
-            courtesy.work(() -> {
+            throttle.work(() -> {
                 callers.fill(left);
                 hosts.fill(right);
                 RingProduct.addCross(left, right, sum);

@@ -75,12 +75,16 @@ class HostileWorkTest {
     }
 
     @Test
-    void thePhrasebookHasALimit() {
+    void theDictionaryHasALimit() {
         Wire.Step.Builder step = Wire.Step.newBuilder();
-        for (int phrase = 0; phrase <= Phrase.BOOK_WEIGHT / Phrase.NODE_WEIGHT; phrase++) {
-            step.addDefinitions(Wire.Definition.newBuilder().setPhrase(phrase).setNode(SOURCE));
+        for (int dictionaryEntry = 0;
+                dictionaryEntry <= DictionaryEntry.BOOK_WEIGHT / DictionaryEntry.NODE_WEIGHT;
+                dictionaryEntry++) {
+            step.addDefinitions(Wire.Definition.newBuilder()
+                    .setDictionaryEntry(dictionaryEntry)
+                    .setNode(SOURCE));
         }
-        assertThatThrownBy(() -> new WorkDecoder().decode(step.build())).hasMessageContaining("more phrases");
+        assertThatThrownBy(() -> new WorkDecoder().decode(step.build())).hasMessageContaining("more entries");
     }
 
     private static void assertMalformed(Wire.Work.Builder work, String fault) {

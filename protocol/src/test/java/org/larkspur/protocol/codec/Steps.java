@@ -25,7 +25,7 @@ final class Steps {
     static final RowExpr X = RowExpr.source(LOANS, 400);
     static final Cohort ALL = Cohort.allOf(LOANS);
 
-    private final PhrasebookMirror mirror = new PhrasebookMirror();
+    private final DictionaryMirror mirror = new DictionaryMirror();
     private final WorkDecoder decoder = new WorkDecoder();
     private Wire.Step last;
 

@@ -53,24 +53,24 @@ class WorkCodecTest {
     }
 
     @Test
-    void aNewLinkIsTaughtThePhrasesAgain() {
+    void aNewLinkIsTaughtTheDictionaryEntriesAgain() {
         link.carry(encoder, Steps.iteration(1, 0));
         link.carry(encoder, Steps.iteration(1, 1));
         assertThat(new Steps().carry(encoder, Steps.iteration(1, 2))).isEqualTo(Steps.iteration(1, 2));
     }
 
     @Test
-    void aFullPhrasebookStartsAgainAtBothEnds() {
+    void aFullDictionaryStartsAgainAtBothEnds() {
         int resets = 0;
         for (int job = 2; job < 2500; job++) {
             WorkEncoder another = new WorkEncoder();
             for (int iteration = 0; iteration < 2; iteration++) {
                 assertThat(link.carry(another, Steps.iteration(job, iteration)))
                         .isEqualTo(Steps.iteration(job, iteration));
-                resets += link.last().getForgetPhrases() ? 1 : 0;
+                resets += link.last().getForgetDictionaryEntries() ? 1 : 0;
             }
             assertThat(link.carry(encoder, Steps.iteration(1, job))).isEqualTo(Steps.iteration(1, job));
-            resets += link.last().getForgetPhrases() ? 1 : 0;
+            resets += link.last().getForgetDictionaryEntries() ? 1 : 0;
         }
         assertThat(resets).isEqualTo(1);
     }

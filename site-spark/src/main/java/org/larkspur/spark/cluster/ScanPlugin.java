@@ -10,30 +10,30 @@ import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.api.plugin.SparkPlugin;
 import org.larkspur.site.WorkersConfig;
-import org.larkspur.site.warmup.WarmUp;
-import org.larkspur.spark.wire.Desk;
-import org.larkspur.spark.wire.Post;
-import org.larkspur.spark.worker.Station;
+import org.larkspur.site.warmup.SiteWarmUp;
+import org.larkspur.spark.wire.GatewayEndpoint;
+import org.larkspur.spark.wire.WorkerIncarnation;
+import org.larkspur.spark.worker.ShardScanner;
 
 /**
- * Gives each executor a long-lived {@link Station}, and a line to the gateway over Spark's own encrypted link. Spark makes
+ * Gives each executor a long-lived {@link ShardScanner}, and a line to the gateway over Spark's own encrypted link. Spark makes
  * plugins and tasks by itself, so both ends are found through a field of this class.
  */
 public final class ScanPlugin implements SparkPlugin {
-    private static final CompletableFuture<Station> STATION = new CompletableFuture<>();
-    private static volatile Desk desk;
+    private static final CompletableFuture<ShardScanner> STATION = new CompletableFuture<>();
+    private static volatile GatewayEndpoint desk;
 
-    static void answerWith(Desk current) {
+    static void answerWith(GatewayEndpoint current) {
         desk = current;
     }
 
-    static Station station() {
+    static ShardScanner station() {
         return STATION.join();
     }
 
     @Override
     public DriverPlugin driverPlugin() {
-        Desk answering = desk;
+        GatewayEndpoint answering = desk;
         return new DriverPlugin() {
             @Override
             public Object receive(Object call) throws IOException {
@@ -56,16 +56,16 @@ public final class ScanPlugin implements SparkPlugin {
         };
     }
 
-    private static Station open(PluginContext context) throws IOException {
+    private static ShardScanner open(PluginContext context) throws IOException {
         WorkersConfig config = WorkersConfig.read(Path.of(System.getenv(WorkersConfig.FILE_VARIABLE)));
         WorkersConfig.Worker worker = config.worker(System.getenv(WorkersConfig.NAME_VARIABLE));
-        Station station = new Station(
-                new Post(worker.name(), context.executorID(), worker.host()),
+        ShardScanner station = new ShardScanner(
+                new WorkerIncarnation(worker.name(), context.executorID(), worker.host()),
                 worker.stateDir(),
                 config.workerThreads(),
                 config.workerMemoryBytes(),
                 call -> ask(context, call));
-        station.warmUp(busy -> WarmUp.run(config.scratchDir().resolve("warm-up-" + worker.name()), busy));
+        station.warmUp(busy -> SiteWarmUp.run(config.scratchDir().resolve("warm-up-" + worker.name()), busy));
         station.keepInTouch();
         return station;
     }

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
 import org.larkspur.spark.gateway.Cluster;
-import org.larkspur.spark.wire.Post;
-import org.larkspur.spark.worker.Station;
+import org.larkspur.spark.wire.WorkerIncarnation;
+import org.larkspur.spark.worker.ShardScanner;
 import scala.collection.Iterator;
 import scala.runtime.AbstractFunction1;
 
@@ -25,7 +25,7 @@ final class ShardTask extends AbstractFunction1<Iterator<byte[]>, byte[]> implem
     ShardTask(List<Cluster.Seat> seats) {
         meantFor = seats.stream()
                 .map(seat -> Stream.concat(Stream.of(seat.first()), seat.second().stream())
-                        .map(Post::worker)
+                        .map(WorkerIncarnation::worker)
                         .toList())
                 .toList();
     }
@@ -38,7 +38,7 @@ final class ShardTask extends AbstractFunction1<Iterator<byte[]>, byte[]> implem
     @Override
     public byte[] apply(Iterator<byte[]> batch) {
         TaskContext task = TaskContext.get();
-        Station station = ScanPlugin.station();
+        ShardScanner station = ScanPlugin.station();
         if (!mayRun(station.name(), task.partitionId(), task.attemptNumber())) {
             throw new IllegalStateException("another worker holds this shard");
         }

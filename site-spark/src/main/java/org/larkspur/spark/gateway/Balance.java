@@ -10,17 +10,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A lap ends with its slowest shard, so the shards are sized by how long they have lately taken. It need not know why: a
+ * A pass ends with its slowest shard, so the shards are sized by how long they have lately taken. It need not know why: a
  * slower machine, busier rows and a worker that stands in for its neighbour all look alike ({@code journal/0167}).
  */
 final class Balance {
-    /** The least time over which laps are watched. After a new cut the workers must find each cohort's rows again. */
+    /** The least time over which passes are watched. After a new cut the workers must find each cohort's rows again. */
     static final Duration WATCH = Duration.ofSeconds(2);
 
-    /** Shorter laps show little but the jitter of the workers' threads. */
-    private static final Duration SHORTEST_LAP = Duration.ofMillis(30);
+    /** Shorter passes show little but the jitter of the workers' threads. */
+    private static final Duration SHORTEST_PASS = Duration.ofMillis(30);
 
-    /** A worker that lags has more riders aboard at once, and so seems slower than it is. */
+    /** A worker that lags has more consumers aboard at once, and so seems slower than it is. */
     private static final double DAMPING = 0.7;
 
     /** So that one pause does not move a bound all the way. */
@@ -34,7 +34,7 @@ final class Balance {
     private final Predicate<Cut> alone;
     private final double[] spent;
     private volatile Cut cut;
-    private int laps;
+    private int passes;
     private long watchingSince;
 
     /** @param alone whether no attempt holds on to an earlier cut than that. Each cut in use takes passes of its own */
@@ -49,20 +49,20 @@ final class Balance {
         return cut;
     }
 
-    /** @param lapNanos how long one rider took on each shard */
-    synchronized void timed(Cut taken, long[] lapNanos) {
-        long longest = Arrays.stream(lapNanos).max().orElseThrow();
-        if (!taken.equals(cut) || longest < SHORTEST_LAP.toNanos()) {
+    /** @param passNanos how long one consumer took on each shard */
+    synchronized void timed(Cut taken, long[] passNanos) {
+        long longest = Arrays.stream(passNanos).max().orElseThrow();
+        if (!taken.equals(cut) || longest < SHORTEST_PASS.toNanos()) {
             return;
         }
-        if (laps++ == 0) {
+        if (passes++ == 0) {
             watchingSince = nanos.getAsLong();
         }
-        Arrays.setAll(spent, shard -> spent[shard] + lapNanos[shard]);
+        Arrays.setAll(spent, shard -> spent[shard] + passNanos[shard]);
         if (nanos.getAsLong() - watchingSince >= WATCH.toNanos()) {
             reconsider();
             Arrays.fill(spent, 0);
-            laps = 0;
+            passes = 0;
         }
     }
 

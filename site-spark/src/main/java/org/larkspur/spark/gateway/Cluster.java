@@ -3,12 +3,12 @@ package org.larkspur.spark.gateway;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.larkspur.spark.wire.Post;
+import org.larkspur.spark.wire.WorkerIncarnation;
 
 /** What runs a batch on every shard: Spark, with its retries and its speculation. */
 public interface Cluster extends AutoCloseable {
     /** Where a shard's task should run, and where if not there. */
-    record Seat(Post first, Optional<Post> second) {}
+    record Seat(WorkerIncarnation first, Optional<WorkerIncarnation> second) {}
 
     boolean isUp();
 

@@ -12,23 +12,23 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.scan.Divisible;
-import org.larkspur.site.scan.Lap;
+import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
-import org.larkspur.site.scan.Rider;
 import org.larkspur.site.scan.Scan;
+import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.scan.ScanGauges;
-import org.larkspur.site.scan.Workforce;
+import org.larkspur.site.scan.WorkerGauges;
 import org.larkspur.site.store.SiteStore;
-import org.larkspur.spark.wire.Desk;
+import org.larkspur.spark.wire.CancellableWait;
+import org.larkspur.spark.wire.GatewayEndpoint;
+import org.larkspur.spark.wire.ObjectCodec;
 import org.larkspur.spark.wire.Outcome;
-import org.larkspur.spark.wire.Parcels;
-import org.larkspur.spark.wire.Ticket;
-import org.larkspur.spark.wire.Vigil;
+import org.larkspur.spark.wire.PassRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A site's scan on its workers. A lap is one task for each shard, and its rider absorbs exactly one report from each, so
+ * A site's scan on its workers. A pass is one task for each shard, and its consumer absorbs exactly one report from each, so
  * no block counts twice however often a task was run. Whatever the workers cannot do, the gateway's own scan does: that
  * costs time, and never an answer.
  */
@@ -37,23 +37,24 @@ public final class DividedScan implements Scan {
     private static final int MOST_JOBS_PER_BATCH = 3;
 
     private static final long LIGHT_FLOPS_PER_ROW = 1 << 14;
-    private static final int MOST_RIDERS_IN_BATCH = 512;
+    private static final int MOST_CONSUMERS_IN_BATCH = 512;
     private static final Duration FIRST_GAP = Duration.ofMillis(3);
     private static final long BYTES_PER_SHARD = 32L << 20;
 
     private final Scan own;
-    private final Roster roster;
-    private final Guests guests = new Guests();
+    private final WorkerRegistry registry;
+    private final RemoteAttempts guests = new RemoteAttempts();
     private final Balance balance;
-    private final Depot depot;
+    private final BlockServer blockServer;
     private final Cluster cluster;
 
-    /** A job ends with its last rider. So one that may wait to board, or may leave early, has a job to itself. */
-    private final Departures together = new Departures(MOST_RIDERS_IN_BATCH, FIRST_GAP, BYTES_PER_SHARD, this::travel);
+    /** A job ends with its last consumer. So one that may wait to board, or may leave early, has a job to itself. */
+    private final BatchDispatcher together =
+            new BatchDispatcher(MOST_CONSUMERS_IN_BATCH, FIRST_GAP, BYTES_PER_SHARD, this::travel);
 
-    private final Departures alone = new Departures(1, Duration.ZERO, BYTES_PER_SHARD, this::travel);
-    private final AtomicLong lapsAtWorkers = new AtomicLong();
-    private final AtomicLong lapsInGateway = new AtomicLong();
+    private final BatchDispatcher alone = new BatchDispatcher(1, Duration.ZERO, BYTES_PER_SHARD, this::travel);
+    private final AtomicLong passesAtWorkers = new AtomicLong();
+    private final AtomicLong passesInGateway = new AtomicLong();
     private volatile boolean closed;
 
     /**
@@ -61,24 +62,28 @@ public final class DividedScan implements Scan {
      * @param cluster given what answers the workers' calls
      */
     public DividedScan(
-            SiteStore store, Scan own, List<String> workers, Function<Desk, Cluster> cluster, LongSupplier nanos) {
+            SiteStore store,
+            Scan own,
+            List<String> workers,
+            Function<GatewayEndpoint, Cluster> cluster,
+            LongSupplier nanos) {
         this.own = own;
-        this.roster = new Roster(workers, nanos);
+        this.registry = new WorkerRegistry(workers, nanos);
         this.balance = new Balance(workers.size(), nanos, guests::keepOnlyIn);
-        this.depot = new Depot(store, roster, guests);
-        this.cluster = cluster.apply(depot);
+        this.blockServer = new BlockServer(store, registry, guests);
+        this.cluster = cluster.apply(blockServer);
     }
 
     @Override
-    public CompletableFuture<Lap> ride(Request request, Cohort cohort, Rider rider) {
-        if (!(rider instanceof Divisible<?> divisible)) {
-            return rideInGateway(request, cohort, rider);
+    public CompletableFuture<PassResult> ride(Request request, Cohort cohort, ScanConsumer consumer) {
+        if (!(consumer instanceof Divisible<?> divisible)) {
+            return rideInGateway(request, cohort, consumer);
         }
-        CompletableFuture<Lap> done = new CompletableFuture<>();
+        CompletableFuture<PassResult> done = new CompletableFuture<>();
         try {
-            boolean light = !divisible.brief() && rider.flopsPerRow() <= LIGHT_FLOPS_PER_ROW;
-            Guests.Guest guest = guests.admit(request.kept(), balance.cut());
-            (light ? together : alone).add(new Passenger<>(guest, request, cohort, divisible, done));
+            boolean light = !divisible.brief() && consumer.flopsPerRow() <= LIGHT_FLOPS_PER_ROW;
+            RemoteAttempts.Guest guest = guests.admit(request.kept(), balance.cut());
+            (light ? together : alone).add(new WaitingConsumer<>(guest, request, cohort, divisible, done));
         } catch (RuntimeException e) {
             done.completeExceptionally(e);
         }
@@ -92,17 +97,20 @@ public final class DividedScan implements Scan {
 
     @Override
     public ScanGauges including(ScanGauges gauges) {
-        return roster.including(gauges, together.riders() + alone.riders());
+        return registry.including(gauges, together.consumers() + alone.consumers());
     }
 
     @Override
-    public Workforce workforce() {
-        return new Workforce(
-                cluster.isUp() ? roster.ready() : 0, lapsAtWorkers.get(), lapsInGateway.get(), depot.fetchedBytes());
+    public WorkerGauges workforce() {
+        return new WorkerGauges(
+                cluster.isUp() ? registry.ready() : 0,
+                passesAtWorkers.get(),
+                passesInGateway.get(),
+                blockServer.fetchedBytes());
     }
 
     /** The workers stand idle from their last block to their next, so what lies between is spread over the cores. */
-    private void travel(List<Passenger<?>> batch) {
+    private void travel(List<WaitingConsumer<?>> batch) {
         List<Outcome.Report> reports = reportsOrNone(batch);
         IntStream.range(0, batch.size())
                 .parallel()
@@ -111,30 +119,31 @@ public final class DividedScan implements Scan {
                         reports.stream().map(report -> report.outcomes().get(i)).toList()));
     }
 
-    private void land(Passenger<?> passenger, List<Outcome> outcomes) {
-        if (closed || passenger.request().cancelled()) {
-            passenger.done().completeExceptionally(new CancellationException());
+    private void land(WaitingConsumer<?> waitingConsumer, List<Outcome> outcomes) {
+        if (closed || waitingConsumer.request().cancelled()) {
+            waitingConsumer.done().completeExceptionally(new CancellationException());
         } else if (outcomes.isEmpty() || outcomes.contains(new Outcome.Unfinished())) {
-            passenger.follow(rideInGateway(passenger.request(), passenger.cohort(), passenger.rider()));
+            waitingConsumer.follow(
+                    rideInGateway(waitingConsumer.request(), waitingConsumer.cohort(), waitingConsumer.consumer()));
         } else {
-            lapsAtWorkers.incrementAndGet();
-            time(passenger, outcomes);
-            passenger.arrive(outcomes);
+            passesAtWorkers.incrementAndGet();
+            time(waitingConsumer, outcomes);
+            waitingConsumer.arrive(outcomes);
         }
     }
 
-    private void time(Passenger<?> passenger, List<Outcome> outcomes) {
+    private void time(WaitingConsumer<?> waitingConsumer, List<Outcome> outcomes) {
         long[] nanos = outcomes.stream()
                 .filter(Outcome.Found.class::isInstance)
                 .mapToLong(outcome -> ((Outcome.Found) outcome).nanos())
                 .toArray();
-        if (nanos.length == outcomes.size() && !passenger.rider().brief()) {
-            balance.timed(passenger.guest().cut(), nanos);
+        if (nanos.length == outcomes.size() && !waitingConsumer.consumer().brief()) {
+            balance.timed(waitingConsumer.guest().cut(), nanos);
         }
     }
 
     /** Only the type and the place of a failure are logged, since its message might hold a value. */
-    private List<Outcome.Report> reportsOrNone(List<Passenger<?>> batch) {
+    private List<Outcome.Report> reportsOrNone(List<WaitingConsumer<?>> batch) {
         try {
             return reportsOn(batch);
         } catch (RuntimeException | OutOfMemoryError e) {
@@ -145,11 +154,11 @@ public final class DividedScan implements Scan {
     }
 
     /** One report for each shard, or none. */
-    private List<Outcome.Report> reportsOn(List<Passenger<?>> batch) {
-        byte[] parcel = Parcels.packTight(new Ticket.Batch(
-                Panel.LANES, batch.parallelStream().map(Passenger::ticket).toList()));
+    private List<Outcome.Report> reportsOn(List<WaitingConsumer<?>> batch) {
+        byte[] parcel = ObjectCodec.packTight(new PassRequest.Batch(
+                Panel.LANES, batch.parallelStream().map(WaitingConsumer::ticket).toList()));
         for (int jobs = 0; jobs < MOST_JOBS_PER_BATCH && isWanted(batch) && cluster.isUp(); jobs++) {
-            List<Cluster.Seat> seats = roster.seats();
+            List<Cluster.Seat> seats = registry.seats();
             Optional<List<byte[]>> results =
                     seats.isEmpty() ? Optional.empty() : await(cluster.run(parcel, seats), batch, seats);
             if (results.isPresent()) {
@@ -160,8 +169,8 @@ public final class DividedScan implements Scan {
     }
 
     private Optional<List<byte[]>> await(
-            CompletableFuture<List<byte[]>> job, List<Passenger<?>> batch, List<Cluster.Seat> seats) {
-        if (!Vigil.keep(job, () -> isWanted(batch) && cluster.isUp() && !roster.lostAny(seats))) {
+            CompletableFuture<List<byte[]>> job, List<WaitingConsumer<?>> batch, List<Cluster.Seat> seats) {
+        if (!CancellableWait.keep(job, () -> isWanted(batch) && cluster.isUp() && !registry.lostAny(seats))) {
             job.cancel(false);
             return Optional.empty();
         } else if (job.isCompletedExceptionally()) {
@@ -175,23 +184,24 @@ public final class DividedScan implements Scan {
 
     private List<Outcome.Report> read(List<byte[]> results) {
         List<Outcome.Report> reports = results.parallelStream()
-                .map(bytes -> Parcels.unpackTight(bytes, Outcome.Report.class))
+                .map(bytes -> ObjectCodec.unpackTight(bytes, Outcome.Report.class))
                 .toList();
-        List<Integer> expected = IntStream.range(0, roster.shards()).boxed().toList();
+        List<Integer> expected = IntStream.range(0, registry.shards()).boxed().toList();
         if (!reports.stream().map(Outcome.Report::shard).toList().equals(expected)) {
             throw new IllegalStateException("the reports are not one for each shard");
         }
         return reports;
     }
 
-    private boolean isWanted(List<Passenger<?>> batch) {
+    private boolean isWanted(List<WaitingConsumer<?>> batch) {
         return !closed
-                && batch.stream().anyMatch(passenger -> !passenger.request().cancelled());
+                && batch.stream()
+                        .anyMatch(waitingConsumer -> !waitingConsumer.request().cancelled());
     }
 
-    private CompletableFuture<Lap> rideInGateway(Request request, Cohort cohort, Rider rider) {
-        lapsInGateway.incrementAndGet();
-        return own.ride(request, cohort, rider);
+    private CompletableFuture<PassResult> rideInGateway(Request request, Cohort cohort, ScanConsumer consumer) {
+        passesInGateway.incrementAndGet();
+        return own.ride(request, cohort, consumer);
     }
 
     @Override

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.larkspur.site.memory.Shard;
 
 /**
- * How a site's tables are divided for a lap. A bound between two shards may lie some way to either side of its even
+ * How a site's tables are divided for a pass. A bound between two shards may lie some way to either side of its even
  * place. The workers hold all that it could give them, so moving it moves no block.
  *
  * @param bounds one more than there are shards, in steps of which an even shard has {@link #STEPS}

@@ -26,18 +26,18 @@ import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.DirectReader;
 import org.larkspur.site.store.Mapped;
-import org.larkspur.site.store.Residence;
+import org.larkspur.site.store.PageCachePolicy;
 import org.larkspur.site.store.Table;
-import org.larkspur.spark.wire.Call;
-import org.larkspur.spark.wire.Desk;
-import org.larkspur.spark.wire.Parcels;
-import org.larkspur.spark.wire.TableCard;
+import org.larkspur.spark.wire.GatewayCall;
+import org.larkspur.spark.wire.GatewayEndpoint;
+import org.larkspur.spark.wire.ObjectCodec;
+import org.larkspur.spark.wire.TableMetadata;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Some blocks of a table, each at its own place in a sparse file that is named by the table's digest. Nothing records which
- * are there, and nothing is synced. A block is checked whenever it is read, so a hole, a torn write and rot are all the
+ * are there, and nothing is synced. A block is checked whenever it is read, so a hole, a torn write and corruption are all the
  * same miss, and are fetched again.
  *
  * <p>Each reader checks a copy of its own. A check after a scan in place is cheaper, but does not see the bytes that the scan saw.
@@ -48,17 +48,17 @@ final class BlockFile implements AutoCloseable {
     /** One fetch at a time leaves the link idle while a block is encrypted, checked and written. */
     private static final int AT_ONCE = 4;
 
-    private final TableCard card;
+    private final TableMetadata card;
     private final Path file;
-    private final Desk gateway;
+    private final GatewayEndpoint gateway;
     private final boolean foundOnDisk;
     private final MemorySegment cells;
     private final Object fileKey;
     private final DirectReader disk;
     private final BitSet stocked = new BitSet();
-    private volatile Residence residence = Residence.ALL;
+    private volatile PageCachePolicy residence = PageCachePolicy.ALL;
 
-    BlockFile(TableCard card, Path file, Desk gateway) throws IOException {
+    BlockFile(TableMetadata card, Path file, GatewayEndpoint gateway) throws IOException {
         this.card = card;
         this.file = file;
         this.gateway = gateway;
@@ -83,8 +83,8 @@ final class BlockFile implements AutoCloseable {
     }
 
     /** Leaves the page cache as much of a shard as it can keep. */
-    void expectLapsOf(Shard shard) {
-        residence = Residence.of(shard.rows(rows()), rowBytes());
+    void expectPassesOf(Shard shard) {
+        residence = PageCachePolicy.of(shard.rows(rows()), rowBytes());
     }
 
     /** False once the file has been removed, replaced or cut short. */
@@ -97,7 +97,7 @@ final class BlockFile implements AutoCloseable {
         }
     }
 
-    /** Fetches what is missing of a shard ahead of a lap, so that the scan's threads do not wait for the network. */
+    /** Fetches what is missing of a shard ahead of a pass, so that the scan's threads do not wait for the network. */
     void stock(Shard shard, BooleanSupplier abandoned) throws IOException {
         int end = shard.endBlock(rows());
         for (int first = firstMissing(shard.firstBlock(rows()));
@@ -138,7 +138,7 @@ final class BlockFile implements AutoCloseable {
     /** Returns the block's bytes, which have passed their check. */
     private byte[] fetch(int block) {
         try {
-            byte[] bytes = gateway.answer(Parcels.pack(new Call.Fetch(card.digest(), block)));
+            byte[] bytes = gateway.answer(ObjectCodec.pack(new GatewayCall.Fetch(card.digest(), block)));
             write(block, ByteBuffer.wrap(bytes));
             return bytes;
         } catch (IOException e) {

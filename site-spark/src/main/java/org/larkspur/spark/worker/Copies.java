@@ -12,21 +12,21 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.site.memory.Shard;
-import org.larkspur.spark.wire.Call;
-import org.larkspur.spark.wire.Desk;
-import org.larkspur.spark.wire.Parcels;
-import org.larkspur.spark.wire.TableCard;
+import org.larkspur.spark.wire.GatewayCall;
+import org.larkspur.spark.wire.GatewayEndpoint;
+import org.larkspur.spark.wire.ObjectCodec;
+import org.larkspur.spark.wire.TableMetadata;
 
 /** A worker's disk. Versions that hold the same table share its copy. */
 final class Copies implements AutoCloseable {
     private static final String SUFFIX = ".blocks";
 
     private final Path folder;
-    private final Desk gateway;
+    private final GatewayEndpoint gateway;
     private final Map<String, BlockFile> files = new HashMap<>();
     private final Map<DataVersion, List<TableCopy>> versions = new HashMap<>();
 
-    Copies(Path folder, Desk gateway) {
+    Copies(Path folder, GatewayEndpoint gateway) {
         this.folder = folder;
         this.gateway = gateway;
     }
@@ -40,7 +40,7 @@ final class Copies implements AutoCloseable {
         return tables;
     }
 
-    /** A lap that still reads a deleted table keeps its mapping. */
+    /** A pass that still reads a deleted table keeps its mapping. */
     synchronized void keepOnly(Set<String> digests) throws IOException {
         for (String digest : List.copyOf(files.keySet())) {
             if (!digests.contains(digest)) {
@@ -65,8 +65,8 @@ final class Copies implements AutoCloseable {
             return known;
         }
         List<TableCopy> copies = new ArrayList<>();
-        for (TableCard card :
-                Parcels.unpack(gateway.answer(Parcels.pack(new Call.Describe(version))), TableCard[].class)) {
+        for (TableMetadata card : ObjectCodec.unpack(
+                gateway.answer(ObjectCodec.pack(new GatewayCall.Describe(version))), TableMetadata[].class)) {
             copies.add(new TableCopy(card, fileFor(card)));
         }
         versions.put(version, copies);
@@ -77,7 +77,7 @@ final class Copies implements AutoCloseable {
         return files.containsValue(table.file()) && table.file().isOnDisk();
     }
 
-    private BlockFile fileFor(TableCard card) throws IOException {
+    private BlockFile fileFor(TableMetadata card) throws IOException {
         BlockFile known = files.get(card.digest());
         if (known != null && known.isOnDisk()) {
             return known;

@@ -6,10 +6,10 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Table;
-import org.larkspur.spark.wire.TableCard;
+import org.larkspur.spark.wire.TableMetadata;
 
 /** A worker's blocks under a dataset's name. Two datasets with the same content share the file. */
-record TableCopy(TableCard card, BlockFile file) implements Table {
+record TableCopy(TableMetadata card, BlockFile file) implements Table {
     private static final int CACHE_LINE = 64;
 
     @Override

@@ -16,13 +16,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.site.WorkersConfig;
 import org.larkspur.spark.gateway.Cluster.Seat;
-import org.larkspur.spark.wire.Post;
+import org.larkspur.spark.wire.WorkerIncarnation;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** A task that strays still gives the right answer, but fetches a whole shard first ({@code journal/0114}). */
 class PlacementTest {
-    private static final List<Post> RING = IntStream.range(0, 8)
-            .mapToObj(i -> new Post("worker-" + i, String.valueOf(10 + i), "host-" + i))
+    private static final List<WorkerIncarnation> RING = IntStream.range(0, 8)
+            .mapToObj(i -> new WorkerIncarnation("worker-" + i, String.valueOf(10 + i), "host-" + i))
             .toList();
     private static final List<Seat> SEATS = IntStream.range(0, RING.size())
             .mapToObj(i -> new Seat(RING.get(i), Optional.of(RING.get((i + 1) % RING.size()))))
@@ -30,7 +30,7 @@ class PlacementTest {
 
     @Test
     void sparkReadsASeatAsItsExecutorAndThenItsStandbysHost() {
-        assertThat(CollectionConverters.asJava(Driver.locations(SEATS.get(7))))
+        assertThat(CollectionConverters.asJava(SparkDriver.locations(SEATS.get(7))))
                 .map(location -> TaskLocation.apply(location))
                 .containsExactly(new ExecutorCacheTaskLocation("host-7", "17"), new HostTaskLocation("host-0"));
     }
@@ -59,7 +59,7 @@ class PlacementTest {
                 .isEqualTo(RING);
     }
 
-    private static List<Post> takers(int shard, int attempt) {
+    private static List<WorkerIncarnation> takers(int shard, int attempt) {
         ShardTask task = new ShardTask(SEATS);
         return RING.stream()
                 .filter(post -> task.mayRun(post.worker(), shard, attempt))

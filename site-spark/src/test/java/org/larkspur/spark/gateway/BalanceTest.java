@@ -16,18 +16,18 @@ class BalanceTest {
     private final Balance balance = new Balance(8, () -> now, _ -> alone);
 
     @Test
-    void unevenMachinesEndTheirLapsTogether() {
+    void unevenMachinesEndTheirPassesTogether() {
         double[] speeds = {1, 1.3, 0.8, 1, 0.7, 1.2, 1.1, 0.9};
-        assertThat(longestLap(speeds)).isGreaterThan(1.4);
+        assertThat(longestPass(speeds)).isGreaterThan(1.4);
         ride(speeds);
-        assertThat(longestLap(speeds)).isLessThan(1.08);
+        assertThat(longestPass(speeds)).isLessThan(1.08);
     }
 
     @Test
     void aWorkerThatStandsInForItsNeighbourIsRelievedByTheOthers() {
         double[] speeds = {1, 1, 1, 0.5, 0.5, 1, 1, 1};
         ride(speeds);
-        assertThat(longestLap(speeds)).isLessThan(1.4);
+        assertThat(longestPass(speeds)).isLessThan(1.4);
     }
 
     @Test
@@ -64,7 +64,7 @@ class BalanceTest {
     }
 
     private void ride(double[] speeds) {
-        for (int lap = 0; lap < 20; lap++) {
+        for (int pass = 0; pass < 20; pass++) {
             now += Balance.WATCH.toNanos();
             balance.timed(
                     balance.cut(),
@@ -74,7 +74,7 @@ class BalanceTest {
         }
     }
 
-    private double longestLap(double[] speeds) {
+    private double longestPass(double[] speeds) {
         return Arrays.stream(seconds(speeds)).max().orElseThrow();
     }
 

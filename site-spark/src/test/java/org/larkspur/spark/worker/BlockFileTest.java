@@ -21,9 +21,9 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.BlockBuffer;
-import org.larkspur.spark.wire.TableCard;
+import org.larkspur.spark.wire.TableMetadata;
 
-/** Cells that rot while they are being scanned must never count ({@code journal/0133}). */
+/** Cells that corruption while they are being scanned must never count ({@code journal/0133}). */
 class BlockFileTest {
     private static final int ROWS = 100;
 
@@ -41,7 +41,7 @@ class BlockFileTest {
                 new Holding(new SiteId("bank"), new DatasetName("loans"), List.of("x"), ROWS, 0, KeyDigest.EMPTY);
         path = folder.resolve("loans.blocks");
         file = new BlockFile(
-                new TableCard("loans", holding, List.of(), new int[] {(int) crc.getValue()}), path, _ -> cells);
+                new TableMetadata("loans", holding, List.of(), new int[] {(int) crc.getValue()}), path, _ -> cells);
         file.stock(Shard.WHOLE, () -> false);
     }
 
@@ -52,16 +52,16 @@ class BlockFileTest {
     }
 
     @Test
-    void aBlockThatIsBeingScannedDoesNotRotWithTheDisk() throws IOException {
+    void aBlockThatIsBeingScannedDoesNotCorruptionWithTheDisk() throws IOException {
         MemorySegment scanned = file.read(0, buffer);
-        rot();
+        corruption();
 
         assertThat(scanned.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
         assertThat(file.read(0, buffer).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
         assertThat(Files.readAllBytes(path)).as("the mended file").isEqualTo(cells);
     }
 
-    private void rot() throws IOException {
+    private void corruption() throws IOException {
         Files.write(path, new byte[cells.length], StandardOpenOption.WRITE);
     }
 }

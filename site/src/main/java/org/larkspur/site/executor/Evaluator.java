@@ -35,14 +35,14 @@ import org.larkspur.site.scan.RowCursor;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanGauges;
 import org.larkspur.site.scan.SharedScan;
-import org.larkspur.site.scan.Workforce;
+import org.larkspur.site.scan.WorkerGauges;
 import org.larkspur.site.store.Snapshot;
 
 /** A site's executor: it runs the steps of all attempts in one shared scan, and returns only what the gate has judged. */
 public final class Evaluator implements AutoCloseable {
     private final RowMemory memory;
     private final SharedScan scan;
-    private final Scan laps;
+    private final Scan passes;
     private final PlainAggregates plain;
     private final MomentService moments;
     private final Map<AttemptId, KeptValues> attempts = new ConcurrentHashMap<>();
@@ -57,13 +57,13 @@ public final class Evaluator implements AutoCloseable {
         this(threads, memory, own -> own);
     }
 
-    /** @param workers given this process's own scan, the one that takes the laps */
+    /** @param workers given this process's own scan, the one that takes the passes */
     public Evaluator(int threads, RowMemory memory, UnaryOperator<Scan> workers) {
         this.memory = memory;
         scan = new SharedScan(threads, memory);
-        laps = workers.apply(scan);
-        plain = new PlainAggregates(laps);
-        moments = new MomentService(laps, plain, memory.work());
+        passes = workers.apply(scan);
+        plain = new PlainAggregates(passes);
+        moments = new MomentService(passes, plain, memory.work());
     }
 
     /**
@@ -95,9 +95,9 @@ public final class Evaluator implements AutoCloseable {
         });
     }
 
-    /** A hint that so many steps are about to come, and had better share a lap. */
+    /** A hint that so many steps are about to come, and had better share a pass. */
     public void expect(int steps) {
-        laps.expect(steps);
+        passes.expect(steps);
     }
 
     /** Sends each fragment on its way. The plain aggregates of one cohort go together. */
@@ -154,8 +154,8 @@ public final class Evaluator implements AutoCloseable {
         return scan.cursor(request, base, roots, firstRow, rows);
     }
 
-    public Workforce workforce() {
-        return laps.workforce();
+    public WorkerGauges workforce() {
+        return passes.workforce();
     }
 
     /** Also for what the gateway and masked products hold. */
@@ -165,17 +165,17 @@ public final class Evaluator implements AutoCloseable {
 
     /** The bytes that all kept values together may take. Workers keep theirs on their own disks. */
     public long roomForValues() {
-        return laps.divides() ? Long.MAX_VALUE : memory.roomForValues();
+        return passes.divides() ? Long.MAX_VALUE : memory.roomForValues();
     }
 
     public ScanGauges gauges() {
-        return laps.including(scan.gauges(memory));
+        return passes.including(scan.gauges(memory));
     }
 
     @Override
     public void close() {
         closed = true;
         attempts.keySet().forEach(this::discard);
-        laps.close();
+        passes.close();
     }
 }

@@ -5,7 +5,7 @@ import static org.larkspur.kernels.gram.Panel.LANES;
 import java.util.stream.IntStream;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.kernels.gram.StripTally;
-import org.larkspur.kernels.gram.Tally;
+import org.larkspur.kernels.gram.TermSummary;
 
 /**
  * The doubtful cells of one left column. Their terms are tallied a strip at a time, on the rows where that column is off its
@@ -69,7 +69,7 @@ final class CellAudit {
         for (int lanes = doubtfulLanes[strip]; lanes != 0; lanes &= lanes - 1) {
             int lane = Integer.numberOfTrailingZeros(lanes);
             int other = strip * LANES + lane;
-            Tally seen = strips[strip].tally(lane);
+            TermSummary seen = strips[strip].tally(lane);
             double peak = sums.peak(col, pivot, other, rightPivots[other]);
             double leastMass = Math.abs(sums.about(col, pivot, other, rightPivots[other]));
             if (rules.surelyVaries(seen, rowsSeen) && TallyRules.surelySpread(seen, 2 * peak, leastMass)) {

@@ -1,7 +1,7 @@
 package org.larkspur.site.gate;
 
 import org.larkspur.kernels.gram.Panel;
-import org.larkspur.kernels.gram.Tally;
+import org.larkspur.kernels.gram.TermSummary;
 import org.larkspur.kernels.gram.TermTally;
 
 /**
@@ -54,7 +54,7 @@ final class ColumnAudit {
 
     /** Every row has been added. */
     void close() {
-        Tally all = squares.tally();
+        TermSummary all = squares.tally();
         failed = !rules.varies(values.tally(), rowsSeen) || Rules.dominated(all.twoLargest(), all.mass());
         open = false;
     }

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.kernels.gram.Panel;
-import org.larkspur.kernels.gram.Tally;
+import org.larkspur.kernels.gram.TermSummary;
 
 /**
  * Judges every cell of a table of moments in a second look at the rows: by its raw terms, and by those about the pivots
@@ -76,7 +76,7 @@ public final class MomentAudit {
     private void doubtCellsOf(int i, double leftPivot, double[] rightPivots, double[] noPivots) {
         long weighted = sums.left().rows();
         boolean levelPasses = rules.passes(
-                new Tally(weighted, weighted, Math.min(weighted, 2), 0),
+                new TermSummary(weighted, weighted, Math.min(weighted, 2), 0),
                 sums.weights().rows());
         CellAudit raw = new CellAudit(rules, sums, i, 0, noPivots);
         CellAudit pivoted = new CellAudit(rules, sums, i, leftPivot, rightPivots);

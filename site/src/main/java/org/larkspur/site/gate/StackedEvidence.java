@@ -11,7 +11,7 @@ import org.larkspur.kernels.scan.UnequalPairs;
  */
 public final class StackedEvidence {
     /** Shorter batches bound the mass more tightly, and longer ones cost less. */
-    private static final int BATCHES_PER_LAP = 128;
+    private static final int BATCHES_PER_PASS = 128;
 
     /** The most rows that are added up plainly, give or take a tile. */
     private static final int LONGEST_BATCH = 2048;
@@ -32,14 +32,14 @@ public final class StackedEvidence {
     public StackedEvidence(Rules rules, PanelColumns columns, long expectedRows) {
         this.rules = rules;
         this.columns = columns;
-        batchLength = Math.min(expectedRows / BATCHES_PER_LAP, LONGEST_BATCH);
+        batchLength = Math.min(expectedRows / BATCHES_PER_PASS, LONGEST_BATCH);
         sums = new RunningSums(columns.shifts(), columns.rawShifts());
         weights = new CellEvidence(rules.threshold());
         pairs = new double[columns.shifts().length];
     }
 
     /**
-     * One thread's rows. It holds only the open batch: a lap has a share for each job and thread, and whatever they hold
+     * One thread's rows. It holds only the open batch: a pass has a share for each job and thread, and whatever they hold
      * the collector must copy while the whole site stands still.
      */
     public final class Share {
@@ -105,7 +105,7 @@ public final class StackedEvidence {
         return true;
     }
 
-    /** Adds the evidence of a lap over other rows. */
+    /** Adds the evidence of a pass over other rows. */
     public void merge(StackedEvidence other) {
         sums.merge(other.sums);
         weights.merge(other.weights);

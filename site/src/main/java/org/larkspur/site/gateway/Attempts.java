@@ -59,7 +59,7 @@ final class Attempts {
     record Fenced<T>() implements Outcome<T> {}
 
     private final Fence fence;
-    private final SpoiledAttempts spoiled;
+    private final TaintedAttempts spoiled;
     private final SiteStore store;
     private final PolicyFile policy;
     private final Evaluator evaluator;
@@ -70,7 +70,7 @@ final class Attempts {
 
     Attempts(
             Fence fence,
-            SpoiledAttempts spoiled,
+            TaintedAttempts spoiled,
             SiteStore store,
             PolicyFile policy,
             Evaluator evaluator,
@@ -139,7 +139,7 @@ final class Attempts {
         return leads(term) && isSpoiled(purpose.stamp().attempt()) ? new Spoiled<>() : build(term, purpose, request);
     }
 
-    /** A step that rests on no earlier answer, as a masked product's, and that rot therefore cannot have spoiled. */
+    /** A step that rests on no earlier answer, as a masked product's, and that corruption therefore cannot have spoiled. */
     synchronized Outcome<CompletableFuture<List<Verdict>>> build(long term, Purpose purpose, DecodedWork request) {
         if (!leads(term)) {
             return new Fenced<>();
@@ -235,7 +235,7 @@ final class Attempts {
     }
 
     /** If a block has rotted, there is no telling since when, nor who has read it. */
-    synchronized void spoilIfRotten() {
+    synchronized void spoilIfCorrupt() {
         if (store.hasRotted()) {
             spoiled.addAll(leases.keySet().stream()
                     .filter(attempt -> leases.get(attempt).hasUnverifiedAnswers())

@@ -19,7 +19,7 @@ import org.larkspur.site.store.Table;
  * A step's work as the site rebuilt it, with what the site has worked out about it for itself.
  *
  * @param lineages one for each fragment
- * @param bytes the heap that it takes until its verdicts are there, apart from its riders and builds
+ * @param bytes the heap that it takes until its verdicts are there, apart from its consumers and builds
  * @param keptColumns of all the values that it keeps
  * @param recalls whether it goes on from kept values
  */
@@ -39,7 +39,7 @@ record DecodedWork(
     /** A product's factor is held as it came, as a matrix, and packed for the kernel. */
     private static final int COPIES_OF_THE_WIRE = 3;
 
-    /** The evidence, which outlives the lap, and then the cell in the verdict and in the reply. */
+    /** The evidence, which outlives the pass, and then the cell in the verdict and in the reply. */
     private static final int BYTES_OF_A_CELL = 96;
 
     static DecodedWork of(Work work, int wireBytes) {

@@ -41,9 +41,9 @@ final class Dispatch {
         this.releases = releases;
     }
 
-    static Dispatch announcement(String to, Prospectus prospectus, LogHead head) {
+    static Dispatch announcement(String to, CatalogAnnouncement announcement, LogHead head) {
         Wire.FromSite message = Wire.FromSite.newBuilder()
-                .setAnnouncement(prospectus.announced(head).encode())
+                .setAnnouncement(announcement.announced(head).encode())
                 .build();
         return control(Release.control(to, "announcement", message.toByteArray()));
     }
@@ -57,7 +57,7 @@ final class Dispatch {
                 .setFlopsPerSecond(gauges.flopsPerSecond())
                 .setMemoryBytes(gauges.rowMemoryBudgetBytes())
                 .setMemoryUsedBytes(coarseMemoryUse(gauges))
-                .setRiders(gauges.riders());
+                .setConsumers(gauges.consumers());
         Wire.FromSite message =
                 Wire.FromSite.newBuilder().setHeartbeat(heartbeat).build();
         return control(Release.control(to, "heartbeat", message.toByteArray()));
@@ -69,10 +69,10 @@ final class Dispatch {
     }
 
     /** @param unannounced that of the pinned version, unless it is the one that the coordinator last heard of */
-    static Dispatch opened(String to, Purpose purpose, Optional<Prospectus> unannounced, LogHead head) {
+    static Dispatch opened(String to, Purpose purpose, Optional<CatalogAnnouncement> unannounced, LogHead head) {
         Wire.Opened.Builder opened = Wire.Opened.newBuilder();
         unannounced.ifPresent(
-                prospectus -> opened.setPinned(prospectus.announced(head).encode()));
+                announcement -> opened.setPinned(announcement.announced(head).encode()));
         return control(
                 to,
                 "opened",

@@ -7,10 +7,10 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.DictionaryMirror;
 import org.larkspur.protocol.codec.EncodedWork;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Messages;
-import org.larkspur.protocol.codec.PhrasebookMirror;
 import org.larkspur.protocol.codec.WorkDecoder;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.executor.Evaluator;
@@ -26,7 +26,7 @@ public final class DryLink {
     private static final String NOBODY = "nobody";
 
     private final Evaluator evaluator;
-    private final PhrasebookMirror mirror = new PhrasebookMirror();
+    private final DictionaryMirror mirror = new DictionaryMirror();
     private final WorkDecoder decoder = new WorkDecoder();
     private final SentTables sent = new SentTables();
 

@@ -42,14 +42,14 @@ final class Session {
     private final Outbox outbox;
     private final MaskedSteps masked;
     private final Steps steps;
-    private final Excuses excuses;
+    private final Refusals refusals;
     private final List<Ear> ears = new ArrayList<>();
-    private Optional<Prospectus> announced = Optional.empty();
+    private Optional<CatalogAnnouncement> announced = Optional.empty();
 
     Session(String coordinator, Attempts attempts, Condition site, MaskedJoins joins, Outbox outbox, AwakeClock clock) {
         this.masked = new MaskedSteps(coordinator, joins, site, outbox);
         this.steps = new Steps(coordinator, attempts, site, masked, outbox);
-        this.excuses = new Excuses(coordinator, outbox);
+        this.refusals = new Refusals(coordinator, outbox);
         this.coordinator = coordinator;
         this.attempts = attempts;
         this.site = site;
@@ -82,7 +82,7 @@ final class Session {
             case BEAT -> beat(message.getBeat());
             case OPEN -> open(message.getOpen());
             case STEP -> steps.take(message.getStep());
-            case CONVOY -> attempts.expect(message.getConvoy().getSteps());
+            case BATCH -> attempts.expect(message.getBatch().getSteps());
             case CLOSE ->
                 attempts.close(
                         message.getClose().getTerm(),
@@ -110,7 +110,7 @@ final class Session {
     }
 
     private synchronized void announce() {
-        Prospectus current = prospectusOf(site.current());
+        CatalogAnnouncement current = announcementOf(site.current());
         if (announced.isEmpty()) {
             LOG.info("Connected to {}", coordinator);
         }
@@ -120,8 +120,8 @@ final class Session {
         }
     }
 
-    private Prospectus prospectusOf(Snapshot snapshot) {
-        return Prospectus.of(snapshot, attempts.policy(), masked.terms());
+    private CatalogAnnouncement announcementOf(Snapshot snapshot) {
+        return CatalogAnnouncement.of(snapshot, attempts.policy(), masked.terms());
     }
 
     private void open(Wire.Open open) {
@@ -136,7 +136,7 @@ final class Session {
             outbox.post(Dispatch.unreadable(coordinator, stamp));
             return;
         }
-        excuses.granted(
+        refusals.granted(
                         attempts.open(open.getTerm(), stamp.attempt(), purpose.analyst(), subjectOf(open), datasets),
                         purpose)
                 .ifPresent(grant -> opened(
@@ -158,7 +158,8 @@ final class Session {
     }
 
     private synchronized void opened(Purpose purpose, Snapshot pinned) {
-        Optional<Prospectus> news = Optional.of(prospectusOf(pinned)).filter(it -> !announced.equals(Optional.of(it)));
+        Optional<CatalogAnnouncement> news =
+                Optional.of(announcementOf(pinned)).filter(it -> !announced.equals(Optional.of(it)));
         outbox.post(Dispatch.opened(coordinator, purpose, news, site.logHead()));
     }
 

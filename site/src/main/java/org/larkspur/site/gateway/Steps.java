@@ -32,7 +32,7 @@ final class Steps {
     private final Condition site;
     private final MaskedSteps masked;
     private final Outbox outbox;
-    private final Excuses excuses;
+    private final Refusals refusals;
     private final WorkDecoder decoder = new WorkDecoder();
     private final SentTables sentTables = new SentTables();
 
@@ -42,7 +42,7 @@ final class Steps {
         this.site = site;
         this.masked = masked;
         this.outbox = outbox;
-        this.excuses = new Excuses(coordinator, outbox);
+        this.refusals = new Refusals(coordinator, outbox);
     }
 
     void take(Wire.Step step) {
@@ -56,15 +56,15 @@ final class Steps {
             return;
         }
         if (decoded.isEmpty()) {
-            excuses.refuse(purpose, Refusal.MALFORMED);
+            refusals.refuse(purpose, Refusal.MALFORMED);
             return;
         }
         Work work = decoded.get().work();
         Optional<Refusal> objection = masked.objectionTo(step, purpose, work);
         if (objection.isPresent()) {
-            excuses.refuse(purpose, objection.get());
+            refusals.refuse(purpose, objection.get());
         } else if (step.hasDeal()) {
-            excuses.granted(attempts.build(step.getTerm(), purpose, decoded.get()), purpose)
+            refusals.granted(attempts.build(step.getTerm(), purpose, decoded.get()), purpose)
                     .ifPresent(grant ->
                             masked.start(Assignment.of(purpose, step.getDeal(), work), grant.lease(), grant.value()));
         } else {
@@ -76,7 +76,7 @@ final class Steps {
         List<Lineage> fragments = work.lineages();
         boolean inFull = step.getInFull();
         List<Wire.Reuse> reuses = step.getReusesList();
-        excuses.granted(attempts.step(step.getTerm(), purpose, work), purpose)
+        refusals.granted(attempts.step(step.getTerm(), purpose, work), purpose)
                 .ifPresent(grant -> verifiedIfAsked(step, purpose, fragments, grant)
                         .thenAccept(verdicts -> {
                             if (!grant.lease().hasEnded()) {
@@ -128,7 +128,7 @@ final class Steps {
         } else if (!outbox.isClosed()) {
             for (Verdict verdict : verdicts) {
                 if (verdict instanceof Verdict.Refused(Refusal refusal)) {
-                    Excuses.note(purpose, refusal);
+                    Refusals.note(purpose, refusal);
                     break;
                 }
             }
@@ -148,7 +148,7 @@ final class Steps {
                     purpose.stamp().step(),
                     failure.getClass().getName(),
                     List.of(failure.getStackTrace()));
-            excuses.refuse(purpose, Refusal.MALFORMED);
+            refusals.refuse(purpose, Refusal.MALFORMED);
         }
     }
 }

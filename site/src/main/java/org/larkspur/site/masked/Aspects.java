@@ -28,7 +28,7 @@ import org.larkspur.site.scan.InnerFilter;
 final class Aspects {
     private static final int MOST_FACTORS = 8192;
 
-    private final Operand operand;
+    private final MaskedOperand operand;
     private final List<RowExpr> extras;
     private final int factors;
     private final int[] raw;
@@ -36,7 +36,7 @@ final class Aspects {
     /** For each raw cell, the position of its value, counted from the first plain column. */
     private final int[] origins;
 
-    Aspects(Operand operand) {
+    Aspects(MaskedOperand operand) {
         this.operand = operand;
         this.extras = new ArrayList<>(InnerFilter.vectorsIn(
                 List.of(operand.side().left(), operand.side().weight())));
@@ -86,7 +86,7 @@ final class Aspects {
 
     /** One pass, for one thread. */
     final class Reader implements AutoCloseable {
-        private final Operand.Reader rows = operand.read(extras);
+        private final MaskedOperand.Reader rows = operand.read(extras);
         private final double[] row = new double[cells() + columns() + extraCols()];
 
         /** The next call overwrites it. */

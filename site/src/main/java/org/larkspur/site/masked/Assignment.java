@@ -9,10 +9,10 @@ import org.larkspur.algebra.id.Stamp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.masked.DealerRandomness;
 import org.larkspur.protocol.masked.Masks;
 import org.larkspur.protocol.masked.Order;
 import org.larkspur.protocol.masked.Shape;
-import org.larkspur.protocol.masked.Supplies;
 import org.larkspur.site.boundary.Purpose;
 
 /**
@@ -32,7 +32,7 @@ public record Assignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment.
                 || deal.getSeed().size() != Masks.SEED_BYTES
                 || deal.getFirstRow() < 0
                 || deal.getRows() < 0
-                || (deal.hasSupplies() && !Supplies.wellFormed(deal))
+                || (deal.hasSupplies() && !DealerRandomness.wellFormed(deal))
                 || !Shape.fits(side.resultRows(), deal.getPeerCols())) {
             throw new IllegalArgumentException("not one side of a masked product");
         }

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.RingProduct;
-import org.larkspur.protocol.masked.Courtesy;
+import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.Masks;
 import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.boundary.Logged;
@@ -41,18 +41,18 @@ final class BlockStream {
     private final int peerCols;
     private final Supplier<Source> rows;
     private final Supplier<Masks> masks;
-    private final Conversation peer;
-    private final Courtesy courtesy;
+    private final PeerSession peer;
+    private final CpuThrottle throttle;
 
     /** @param masks starts the site's stream of masks from its beginning */
-    BlockStream(Shape shape, Supplier<Source> rows, Supplier<Masks> masks, Conversation peer, Courtesy courtesy) {
+    BlockStream(Shape shape, Supplier<Source> rows, Supplier<Masks> masks, PeerSession peer, CpuThrottle throttle) {
         this.shape = shape;
         this.cols = peer.calls() ? shape.callerCols() : shape.hostCols();
         this.peerCols = peer.calls() ? shape.hostCols() : shape.callerCols();
         this.rows = rows;
         this.masks = masks;
         this.peer = peer;
-        this.courtesy = courtesy;
+        this.throttle = throttle;
     }
 
     /**
@@ -97,7 +97,7 @@ final class BlockStream {
             for (long first = 0; first < shape.rows(); first += block.rows()) {
                 block.reshape(shape.blockRowsFrom(first));
                 mask.reshape(block.rows());
-                courtesy.work(() -> {
+                throttle.work(() -> {
                     source.next().accept(block);
                     stream.fill(mask);
                     block.add(mask);
@@ -135,7 +135,7 @@ final class BlockStream {
             own.reshape(shape.blockRowsFrom(first));
             theirs.reshape(own.rows());
             peer.hear(bytes, theirs.bytes());
-            courtesy.work(() -> {
+            throttle.work(() -> {
                 theirs.read(bytes);
                 factor.accept(own);
                 RingProduct.addCross(peer.calls() ? own : theirs, peer.calls() ? theirs : own, sum);

@@ -13,15 +13,15 @@ import org.larkspur.site.scan.Declined;
 
 /**
  * Settles with the peer, before a row is masked, all that the two sites' own statistics can show of the rules. Both come
- * to the same {@link Doubts} about the rest.
+ * to the same {@link UncertainOverlaps} about the rest.
  */
 final class Certification {
     private final Survey survey;
     private final Shape shape;
     private final Rules rules;
-    private final Conversation peer;
+    private final PeerSession peer;
 
-    Certification(Survey survey, Shape shape, Rules rules, Conversation peer) {
+    Certification(Survey survey, Shape shape, Rules rules, PeerSession peer) {
         this.survey = survey;
         this.shape = shape;
         this.rules = rules;
@@ -29,7 +29,7 @@ final class Certification {
     }
 
     /** @throws Declined if there is a cell that no count could save */
-    Doubts agree(OptionalLong minRows) throws IOException, InterruptedException {
+    UncertainOverlaps agree(OptionalLong minRows) throws IOException, InterruptedException {
         Outline own = survey.outline();
         Outline theirs = peer.swap(own, minRows);
         require(theirs.getColumnsCount() == 2 * (peer.calls() ? shape.hostCols() : shape.callerCols())
@@ -37,15 +37,15 @@ final class Certification {
         Outline callers = peer.calls() ? own : theirs;
         Outline hosts = peer.calls() ? theirs : own;
         byte[] conditions = lowestConditions(theirs);
-        Doubts doubts = new Doubts();
+        UncertainOverlaps doubts = new UncertainOverlaps();
         for (int cell = 0; cell < conditions.length; cell++) {
-            if (conditions[cell] == Proviso.HOPELESS) {
+            if (conditions[cell] == CellCondition.HOPELESS) {
                 throw Declined.because(Refusal.UNCERTIFIED_CELL);
-            } else if (conditions[cell] != Proviso.NONE) {
+            } else if (conditions[cell] != CellCondition.NONE) {
                 doubts.add(
                         callers.getColumns(callerColumn(cell)).getSupport(),
                         hosts.getColumns(hostColumn(cell)).getSupport(),
-                        Proviso.leastShared(conditions[cell], rules, shape.rows()));
+                        CellCondition.leastShared(conditions[cell], rules, shape.rows()));
             }
         }
         doubtFilters(callers.getSetsList(), hosts.getSetsList(), doubts);
@@ -53,10 +53,10 @@ final class Certification {
     }
 
     private byte[] lowestConditions(Outline theirs) throws IOException, InterruptedException {
-        List<Staircase> own = survey.staircases();
+        List<MagnitudeBound> own = survey.staircases();
         byte[] conditions = new byte[2 * shape.callerCols() * shape.hostCols()];
         for (int cell = 0; cell < conditions.length; cell++) {
-            conditions[cell] = Proviso.of(
+            conditions[cell] = CellCondition.of(
                     own.get(peer.calls() ? callerColumn(cell) : hostColumn(cell)),
                     theirs.getColumns(peer.calls() ? hostColumn(cell) : callerColumn(cell)),
                     rules,
@@ -75,7 +75,7 @@ final class Certification {
     }
 
     /** Rule 5 across the split. Sets of a and b rows out of n share at least a + b - n. */
-    private void doubtFilters(List<Outline.RowSet> callers, List<Outline.RowSet> hosts, Doubts doubts) {
+    private void doubtFilters(List<Outline.RowSet> callers, List<Outline.RowSet> hosts, UncertainOverlaps doubts) {
         for (int i = 0; i < callers.size(); i++) {
             for (int j = 0; j < hosts.size(); j++) {
                 Outline.RowSet one = callers.get(i);
@@ -112,7 +112,7 @@ final class Certification {
     }
 
     private boolean plausible(Outline.Column column, Outline whole) {
-        return column.getRowsCount() == Staircase.OUTLINE_STEPS
+        return column.getRowsCount() == MagnitudeBound.OUTLINE_STEPS
                 && column.getSupport() < whole.getSetsCount()
                 && column.getMostRows() <= shape.rows()
                 && column.getRowsList().stream().allMatch(count -> count >= 0 && count <= column.getMostRows());

@@ -69,21 +69,21 @@ final class ColumnSurvey {
     }
 
     /** In units of the peak. It never leaves the site. */
-    Staircase fine() {
+    MagnitudeBound fine() {
         double[] heights = new double[BINS + 1];
         for (int bin = 0; bin < BINS && nonZero > 0; bin++) {
             heights[bin] = floorOf(bin) / peak;
         }
         long[] rows = bins.clone();
         Arrays.parallelPrefix(rows, Long::sum);
-        return new Staircase(heights, rows);
+        return new MagnitudeBound(heights, rows);
     }
 
     /** In units of the least power of two that no row exceeds. The unit itself is not told. */
-    Staircase coarse() {
+    MagnitudeBound coarse() {
         double unit = Math.scalb(1.0, Math.getExponent(Math.nextDown(peak)) + 1);
-        Staircase outline = Staircase.outline(new long[Staircase.OUTLINE_STEPS]);
-        for (int step = 0; step < Staircase.OUTLINE_STEPS; step++) {
+        MagnitudeBound outline = MagnitudeBound.outline(new long[MagnitudeBound.OUTLINE_STEPS]);
+        for (int step = 0; step < MagnitudeBound.OUTLINE_STEPS; step++) {
             for (int bin = 0; bin <= BINS && floorOf(bin) >= unit * outline.heights()[step]; bin++) {
                 outline.rows()[step] += bins[bin];
             }
@@ -96,7 +96,7 @@ final class ColumnSurvey {
      * magnitude is told, since it follows from sums that may leave.
      */
     PeerWire.Outline.Column.Builder outline(Rules rules, long all) {
-        Staircase blurred = coarse().blurred(rules, all);
+        MagnitudeBound blurred = coarse().blurred(rules, all);
         boolean exact = atPeak == nonZero && blurred.nonZero() == nonZero;
         return PeerWire.Outline.Column.newBuilder()
                 .addAllRows(Arrays.stream(blurred.rows()).boxed().toList())

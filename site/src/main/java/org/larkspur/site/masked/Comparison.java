@@ -19,7 +19,7 @@ import org.larkspur.protocol.masked.Triples;
  * dealer's triple for each AND (Beaver, 1991). All the counts go through it side by side, at one round trip a bit.
  */
 final class Comparison {
-    private final Conversation peer;
+    private final PeerSession peer;
     private final int valueBits;
     private final Bits a;
     private final Bits b;
@@ -31,7 +31,7 @@ final class Comparison {
      * @param secret a stream that the two sites share and the dealer lacks
      * @throws Declined if the dealer has cheated
      */
-    Comparison(Conversation peer, Order order, Triples triples, Masks secret) throws IOException, InterruptedException {
+    Comparison(PeerSession peer, Order order, Triples triples, Masks secret) throws IOException, InterruptedException {
         this.peer = peer;
         this.valueBits = order.valueBits();
         this.a = triples.a().getFirst();

@@ -43,15 +43,15 @@ final class Exchange {
     /** The peer is silent while it surveys its rows, and may be yielding to other jobs as it does. */
     private static final double SURVEY_SECONDS_PER_CELL = 5e-7;
 
-    private final Premises here;
+    private final ExchangeContext here;
     private final Assignment assignment;
     private final Snapshot snapshot;
     private final Shape shape;
     private final Rules ownRules;
-    private volatile Optional<PeerLine> line = Optional.empty();
+    private volatile Optional<PeerConnection> line = Optional.empty();
     private volatile Duration patience;
 
-    Exchange(Premises here, Assignment assignment, Snapshot snapshot) {
+    Exchange(ExchangeContext here, Assignment assignment, Snapshot snapshot) {
         this.here = here;
         this.assignment = assignment;
         this.snapshot = snapshot;
@@ -79,7 +79,7 @@ final class Exchange {
     }
 
     void hangUp() {
-        line.ifPresent(PeerLine::close);
+        line.ifPresent(PeerConnection::close);
     }
 
     private Share call(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
@@ -87,7 +87,7 @@ final class Exchange {
         if (assignment.deal().getFirstRow() != 0 || shape.rows() != own.rows()) {
             throw Declined.because(Refusal.MALFORMED);
         }
-        Conversation peer = converse(here.switchboard().dial(assignment.peer()));
+        PeerSession peer = converse(here.connector().dial(assignment.peer()));
         peer.tell(
                 Release.OWN_OPT_IN,
                 optIn().setKeysHigh(own.keys().high())
@@ -98,8 +98,8 @@ final class Exchange {
 
     /** Equal digests mean equal sets of keys. Both sites hold their rows in key order, so row meets row. */
     private Share host(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
-        Switchboard.Call call = here.switchboard().await(assignment.peer(), optIn().getStamp());
-        Conversation peer = converse(call.line());
+        PeerConnector.Call call = here.connector().await(assignment.peer(), optIn().getStamp());
+        PeerSession peer = converse(call.line());
         long first = assignment.deal().getFirstRow();
         KeyDigest theirs =
                 new KeyDigest(call.optIn().getKeysHigh(), call.optIn().getKeysLow());
@@ -116,20 +116,20 @@ final class Exchange {
         return multiply(peer, call.optIn(), gate);
     }
 
-    private Share multiply(Conversation peer, PeerWire.OptIn theirs, CompletableFuture<Verdict> gate)
+    private Share multiply(PeerSession peer, PeerWire.OptIn theirs, CompletableFuture<Verdict> gate)
             throws IOException, InterruptedException {
         Rules rules = agreedRules(theirs);
         Masks pad = agreePad(peer);
         MomentTable sums = sumsOf(gate);
-        Operand operand =
-                new Operand(this::range, assignment.side(), sums.leftPivot().values());
+        MaskedOperand operand = new MaskedOperand(
+                this::range, assignment.side(), sums.leftPivot().values());
         Aspects aspects = new Aspects(operand);
-        Survey survey = new Survey(aspects, shape, rules, here.courtesy());
+        Survey survey = new Survey(aspects, shape, rules, here.throttle());
         if (Arrays.stream(sums.cells().values()).anyMatch(Double::isNaN)) {
             throw Declined.because(Refusal.UNCERTIFIED_CELL);
         }
         OptionalLong minRows = shape.rows() == 0 ? OptionalLong.empty() : OptionalLong.of(rules.threshold());
-        Doubts doubts = new Certification(survey, shape, rules, peer).agree(minRows);
+        UncertainOverlaps doubts = new Certification(survey, shape, rules, peer).agree(minRows);
         patience = PATIENCE;
         if (!doubts.isEmpty()) {
             SecretCount count = new SecretCount(here, peer, doubts, assignment.deal());
@@ -141,7 +141,7 @@ final class Exchange {
         }
         int[] exponents = survey.exponents();
         RingMatrix term =
-                new BlockStream(shape, () -> operand.encoded(exponents), this::masks, peer, here.courtesy()).run();
+                new BlockStream(shape, () -> operand.encoded(exponents), this::masks, peer, here.throttle()).run();
         peer.tell("finished", Wire.Nothing.getDefaultInstance());
         peer.hear(Wire.Nothing.getDefaultInstance());
         Wire.Share.Builder share = Wire.Share.newBuilder().setCells(padded(term, pad));
@@ -161,7 +161,7 @@ final class Exchange {
         return new Rules(Math.max(ownRules.threshold(), theirs.getThreshold()));
     }
 
-    private Masks agreePad(Conversation peer) throws IOException, InterruptedException {
+    private Masks agreePad(PeerSession peer) throws IOException, InterruptedException {
         ByteString mine = Masks.freshSeed();
         peer.tell(
                 Release.PEERS_OPT_IN,
@@ -193,9 +193,9 @@ final class Exchange {
         }
     }
 
-    private Conversation converse(PeerLine opened) {
+    private PeerSession converse(PeerConnection opened) {
         line = Optional.of(opened);
-        return new Conversation(opened, here.log(), here.policy(), assignment);
+        return new PeerSession(opened, here.log(), here.policy(), assignment);
     }
 
     private PeerWire.OptIn.Builder optIn() {

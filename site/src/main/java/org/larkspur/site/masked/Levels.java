@@ -36,8 +36,8 @@ final class Levels {
     }
 
     /** For each value, the rows that lack it. None if the values were too many. */
-    Stream<RowSet> sets(Aspects aspects) {
+    Stream<RowSubset> sets(Aspects aspects) {
         DoubleStream known = count > values.length ? DoubleStream.empty() : Arrays.stream(values, 0, count);
-        return known.mapToObj(value -> RowSet.differing(aspects, aspect, value));
+        return known.mapToObj(value -> RowSubset.differing(aspects, aspect, value));
     }
 }

@@ -16,7 +16,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Credentials;
-import org.larkspur.protocol.masked.Courtesy;
+import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.executor.Evaluator;
@@ -45,7 +45,7 @@ public final class MaskedJoins implements AutoCloseable {
     /** A count's triples are twice their correction, and as much again is on its way while they are checked. */
     private static final int SUPPLIES_HELD = 6;
 
-    private final Premises here;
+    private final ExchangeContext here;
     private final Quota buffers;
     private volatile boolean closed;
 
@@ -63,14 +63,15 @@ public final class MaskedJoins implements AutoCloseable {
             int cores)
             throws IOException {
         SiteId site = new SiteId(credentials.identity().name());
-        Switchboard switchboard = new Switchboard(
+        PeerConnector connector = new PeerConnector(
                 site,
                 credentials.sslContext(),
                 partners,
                 peer -> policy.current().exchangesWith(peer));
-        Courtesy courtesy = new Courtesy(cores, () -> evaluator.gauges().riders() > 0);
+        CpuThrottle throttle = new CpuThrottle(cores, () -> evaluator.gauges().consumers() > 0);
         this.buffers = evaluator.workMemory().maskedProducts;
-        this.here = new Premises(site, store, evaluator, policy, log, switchboard, courtesy, new Tickets(), new Cuts());
+        this.here = new ExchangeContext(
+                site, store, evaluator, policy, log, connector, throttle, new DealerOrders(), new ServedRanges());
     }
 
     /** What the site announces. Empty unless its policy opts in. */
@@ -79,7 +80,7 @@ public final class MaskedJoins implements AutoCloseable {
         return policy.maskedJoinsWith().isEmpty()
                 ? Optional.empty()
                 : Optional.of(new MaskedTerms(
-                        policy.maskedJoinsWith(), here.switchboard().listens(), policy.threshold()));
+                        policy.maskedJoinsWith(), here.connector().listens(), policy.threshold()));
     }
 
     public boolean exchangesWith(SiteId peer) {
@@ -142,7 +143,7 @@ public final class MaskedJoins implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        here.switchboard().close();
+        here.connector().close();
     }
 
     private Share run(Assignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted)

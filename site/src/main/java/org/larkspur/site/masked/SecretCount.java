@@ -12,9 +12,9 @@ import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.Bits;
+import org.larkspur.protocol.masked.DealerRandomness;
 import org.larkspur.protocol.masked.Masks;
 import org.larkspur.protocol.masked.Order;
-import org.larkspur.protocol.masked.Supplies;
 import org.larkspur.site.scan.Declined;
 
 /**
@@ -28,16 +28,16 @@ final class SecretCount {
 
     private static final BigInteger MODULUS = BigInteger.ONE.shiftLeft(RingMatrix.CELL_BYTES * Byte.SIZE);
 
-    private final Premises here;
-    private final Conversation peer;
-    private final Doubts doubts;
-    private final Supplies supplies;
+    private final ExchangeContext here;
+    private final PeerSession peer;
+    private final UncertainOverlaps doubts;
+    private final DealerRandomness supplies;
 
-    SecretCount(Premises here, Conversation peer, Doubts doubts, Wire.Deal deal) {
+    SecretCount(ExchangeContext here, PeerSession peer, UncertainOverlaps doubts, Wire.Deal deal) {
         this.here = here;
         this.peer = peer;
         this.doubts = doubts;
-        this.supplies = new Supplies(doubts.order(deal.getRows()), deal.getSupplies());
+        this.supplies = new DealerRandomness(doubts.order(deal.getRows()), deal.getSupplies());
     }
 
     /** What this site must ask of the dealer, unless both have been sent what they last asked for. */
@@ -56,19 +56,19 @@ final class SecretCount {
      * @param secret a stream that the two sites share and the dealer lacks
      * @throws Declined if two sets share a few rows, or the dealer has cheated
      */
-    void settle(Aspects aspects, List<RowSet> sets, Masks secret) throws IOException, InterruptedException {
+    void settle(Aspects aspects, List<RowSubset> sets, Masks secret) throws IOException, InterruptedException {
         Order order = supplies.order();
         Bits random = secret.bits(order.callerSets());
         long[] coefficients = new long[order.callerSets()];
         Arrays.setAll(coefficients, row -> random.word(row) >>> (Long.SIZE - COEFFICIENT_BITS));
-        List<RowSet> own = (peer.calls() ? doubts.callerSets() : doubts.hostSets())
+        List<RowSubset> own = (peer.calls() ? doubts.callerSets() : doubts.hostSets())
                 .stream().map(sets::get).toList();
         RingMatrix overlaps = new BlockStream(
                         order.shape(),
                         () -> indicators(aspects, own, coefficients),
                         supplies::masks,
                         peer,
-                        here.courtesy())
+                        here.throttle())
                 .run();
         overlaps.add(supplies.productShare());
         peer.confirm(residueOf(overlaps, coefficients), Refusal.MALFORMED);
@@ -80,7 +80,7 @@ final class SecretCount {
     }
 
     /** The caller has one more column: the sum of its others, each times a coefficient that the dealer does not know. */
-    private BlockStream.Source indicators(Aspects aspects, List<RowSet> sets, long[] coefficients) {
+    private BlockStream.Source indicators(Aspects aspects, List<RowSubset> sets, long[] coefficients) {
         Aspects.Reader reader = aspects.read();
         Consumer<RingMatrix> next = block -> {
             for (int index = 0; index < block.rows(); index++) {

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.protocol.PeerWire;
-import org.larkspur.protocol.masked.Courtesy;
+import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.scan.Declined;
@@ -22,10 +22,10 @@ final class Survey {
     private final Shape shape;
     private final Rules rules;
     private final List<ColumnSurvey> columns;
-    private final RowSets sets;
+    private final RowSubsets sets;
 
     /** @throws Declined if a column or a filter is unlawful on these rows, whatever it is multiplied with */
-    Survey(Aspects aspects, Shape shape, Rules rules, Courtesy courtesy) throws InterruptedException {
+    Survey(Aspects aspects, Shape shape, Rules rules, CpuThrottle throttle) throws InterruptedException {
         this.aspects = aspects;
         this.shape = shape;
         this.rules = rules;
@@ -36,9 +36,9 @@ final class Survey {
                         aspects.plainColumns().mapToObj(column -> new Levels(column, MOST_CODES)),
                         aspects.factors().mapToObj(factor -> new Levels(factor, 2)))
                 .toList();
-        pass(courtesy, row -> glance(row, levels));
-        this.sets = new RowSets(aspects, levels);
-        pass(courtesy, this::measure);
+        pass(throttle, row -> glance(row, levels));
+        this.sets = new RowSubsets(aspects, levels);
+        pass(throttle, this::measure);
         columns.forEach(column -> column.refusal(rules).ifPresent(Survey::decline));
         if (rules.narrow(columns.get(aspects.columns()).nonZero(), shape.rows())) {
             decline(Refusal.NARROW_FILTER);
@@ -52,7 +52,7 @@ final class Survey {
                 .toArray();
     }
 
-    List<RowSet> sets() {
+    List<RowSubset> sets() {
         return sets.distinct();
     }
 
@@ -67,15 +67,15 @@ final class Survey {
     }
 
     /** The outline's columns as this site alone sees them. */
-    List<Staircase> staircases() {
+    List<MagnitudeBound> staircases() {
         return aspects.judged().mapToObj(cell -> columns.get(cell).fine()).toList();
     }
 
-    private void pass(Courtesy courtesy, Consumer<double[]> look) throws InterruptedException {
+    private void pass(CpuThrottle throttle, Consumer<double[]> look) throws InterruptedException {
         try (Aspects.Reader reader = aspects.read()) {
             for (long first = 0; first < shape.rows(); first += shape.blockRowsFrom(first)) {
                 int rows = shape.blockRowsFrom(first);
-                courtesy.work(() -> {
+                throttle.work(() -> {
                     for (int row = 0; row < rows; row++) {
                         look.accept(reader.next());
                     }

@@ -28,34 +28,35 @@ public final class Admission {
 
     private final Waitlist smallSteps;
     private final Waitlist largeSteps;
-    private final Berths berths;
+    private final MemoryReservations reservations;
     private final Map<AttemptId, Long> turnedAwayAt = new HashMap<>();
 
     /** @param roomForValues the bytes that all kept values together may take at present */
     public Admission(WorkMemory memory, LongSupplier roomForValues) {
         smallSteps = new Waitlist(memory.steps);
         largeSteps = new Waitlist(memory.largeSteps);
-        berths = new Berths(roomForValues);
+        reservations = new MemoryReservations(roomForValues);
     }
 
     /** If it says no, the attempt has a place in line for as long as it keeps asking. */
     public synchronized boolean tryEnter(AttemptId attempt, Need need, long nanos) {
         if (need.valueBytes() == 0) {
-            berths.leave(attempt);
+            reservations.leave(attempt);
         }
         Waitlist line = lineFor(need);
         if (turnedAwayAt.remove(attempt) != null) {
             (line == smallSteps ? largeSteps : smallSteps).leave(attempt);
         }
-        boolean enters = (need.valueBytes() == 0 || berths.tryTake(attempt, need.valueBytes(), need.recalls(), nanos))
-                && line.tryTake(attempt, need.workBytes());
+        boolean enters =
+                (need.valueBytes() == 0 || reservations.tryTake(attempt, need.valueBytes(), need.recalls(), nanos))
+                        && line.tryTake(attempt, need.workBytes());
         if (!enters) {
             turnedAwayAt.put(attempt, nanos);
         }
         return enters;
     }
 
-    /** The step has its verdicts. Its attempt keeps its berth. */
+    /** The step has its verdicts. Its attempt keeps its reservation. */
     public void finish(Need need) {
         lineFor(need).giveBack(need.workBytes());
     }
@@ -63,7 +64,7 @@ public final class Admission {
     /** The attempt's values are gone, and it waits for nothing. */
     public synchronized void leave(AttemptId attempt) {
         turnedAwayAt.remove(attempt);
-        berths.leave(attempt);
+        reservations.leave(attempt);
         smallSteps.leave(attempt);
         largeSteps.leave(attempt);
     }

@@ -119,7 +119,7 @@ public final class KeptValues {
             return abandoned;
         }
 
-        /** Ends a lap on a worker: the drafts are held if it was whole, until {@link #follow} says otherwise. */
+        /** Ends a pass on a worker: the drafts are held if it was whole, until {@link #follow} says otherwise. */
         public synchronized void handOver(boolean whole) {
             settled = true;
             keep(written, whole ? written.keySet() : Set.of(), _ -> true);

@@ -14,8 +14,8 @@ public final class WorkMemory {
 
     public static final long BYTES = 540 * MIB;
 
-    public static final long LARGEST_LIGHT_RIDER = 16 * MIB;
-    public static final long LARGEST_RIDER = 128 * MIB;
+    public static final long LARGEST_LIGHT_CONSUMER = 16 * MIB;
+    public static final long LARGEST_CONSUMER = 128 * MIB;
     public static final long LARGEST_BUILD = 112 * MIB;
 
     /** These two fit even while the caches are full. */
@@ -30,7 +30,7 @@ public final class WorkMemory {
     private static final long LAST_VERDICTS_FLOOR = 8 * MIB;
 
     private static final long FLOORS =
-            LAST_VERDICTS_FLOOR + STEPS_FLOOR + LARGEST_LIGHT_RIDER + LARGEST_RIDER + LARGEST_BUILD;
+            LAST_VERDICTS_FLOOR + STEPS_FLOOR + LARGEST_LIGHT_CONSUMER + LARGEST_CONSUMER + LARGEST_BUILD;
 
     private final Allowance common = new Allowance(BYTES - FLOORS);
 
@@ -42,10 +42,10 @@ public final class WorkMemory {
     /** Replies that wait for the boundary log or the link. */
     public final Quota unsent = new Quota(0, 96 * MIB, common, 0);
 
-    public final Quota lightRiders = new Quota(LARGEST_LIGHT_RIDER, 128 * MIB, common, 8 * MIB);
-    public final Quota heavyRiders = new Quota(LARGEST_RIDER, 256 * MIB, common, 64 * MIB);
+    public final Quota lightConsumers = new Quota(LARGEST_LIGHT_CONSUMER, 128 * MIB, common, 8 * MIB);
+    public final Quota heavyConsumers = new Quota(LARGEST_CONSUMER, 256 * MIB, common, 64 * MIB);
 
-    /** Tables of moments that are being built, apart from their riders. */
+    /** Tables of moments that are being built, apart from their consumers. */
     public final Quota builds = new Quota(LARGEST_BUILD, 160 * MIB, common, 64 * MIB);
 
     public final Quota maskedProducts = new Quota(0, 256 * MIB, common, 32 * MIB);
@@ -60,8 +60,8 @@ public final class WorkMemory {
                         steps,
                         largeSteps,
                         unsent,
-                        lightRiders,
-                        heavyRiders,
+                        lightConsumers,
+                        heavyConsumers,
                         builds,
                         maskedProducts,
                         tables,

@@ -12,8 +12,8 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.gate.Cleared;
 import org.larkspur.site.gate.Rules;
+import org.larkspur.site.gate.SampleAudit;
 import org.larkspur.site.gate.WeightProfile;
-import org.larkspur.site.gate.WitnessAudit;
 import org.larkspur.site.scan.ColumnView;
 import org.larkspur.site.store.Table;
 
@@ -29,13 +29,13 @@ final class KeptProduct {
     private record Probe(int col, double shift) {}
 
     private final KeptTable.Whole whole;
-    private final Witnesses witnesses;
+    private final AuditSample witnesses;
     private final Table rows;
     private final ColumnView left;
     private final int[] leftCols;
     private final Probe[] probes;
 
-    KeptProduct(KeptTable.Whole whole, Witnesses witnesses, Table rows, ColumnView left) {
+    KeptProduct(KeptTable.Whole whole, AuditSample witnesses, Table rows, ColumnView left) {
         this.whole = whole;
         this.witnesses = witnesses;
         this.rows = rows;
@@ -60,9 +60,9 @@ final class KeptProduct {
             return Optional.empty();
         }
         double[] product = new double[left.cols() * factor.cols()];
-        List<WitnessAudit> audits = new ArrayList<>();
+        List<SampleAudit> audits = new ArrayList<>();
         for (int c = 0; c < factor.cols(); c++) {
-            LinearForm form = new LinearForm(whole.table(), right, factor, c);
+            ProductCoefficients form = new ProductCoefficients(whole.table(), right, factor, c);
             double squares = 0;
             double magnitudes = 0;
             for (int k = 0; k < leftCols.length; k++) {
@@ -77,11 +77,11 @@ final class KeptProduct {
             }
             audits.add(audit(form, rules));
         }
-        return WitnessAudit.clear(new Matrix(left.cols(), factor.cols(), product), audits);
+        return SampleAudit.clear(new Matrix(left.cols(), factor.cols(), product), audits);
     }
 
-    private WitnessAudit audit(LinearForm form, Rules rules) {
-        WitnessAudit audit = new WitnessAudit(
+    private SampleAudit audit(ProductCoefficients form, Rules rules) {
+        SampleAudit audit = new SampleAudit(
                 rules,
                 unseenTwoLargest(form),
                 Arrays.stream(probes)
@@ -114,7 +114,7 @@ final class KeptProduct {
     }
 
     /** Two rows' weighted values of the form are bounded by the radius, and also by the sum of all their squares. */
-    private double[] unseenTwoLargest(LinearForm form) {
+    private double[] unseenTwoLargest(ProductCoefficients form) {
         WeightProfile weights = whole.weights();
         double byRadius = 2 * weights.peak() * form.reach(witnesses);
         double twoValues =

@@ -17,7 +17,7 @@ import org.larkspur.site.scan.Tile;
 import org.larkspur.site.store.Table;
 
 /**
- * The operands of a table of moments, row by row, for one lap. A whole dataset is read straight from the store, and all
+ * The operands of a table of moments, row by row, for one pass. A whole dataset is read straight from the store, and all
  * else is computed a tile at a time.
  */
 final class MomentRows {
@@ -53,7 +53,7 @@ final class MomentRows {
                 + (long) Double.BYTES * Panel.ROWS * (moments.resultRows() + moments.resultCols());
     }
 
-    /** What the gate says of the row filters inside the operands, once a whole lap is over. */
+    /** What the gate says of the row filters inside the operands, once a whole pass is over. */
     Optional<Refusal> refusal() {
         return program.refusal(judged);
     }

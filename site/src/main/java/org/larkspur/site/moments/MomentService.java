@@ -28,7 +28,7 @@ import org.larkspur.site.store.Table;
 
 /**
  * Answers the fragments that rest on a table of moments. Each request that has to wait gets a virtual thread, so a build
- * reads as the sequence of laps that it is.
+ * reads as the sequence of passes that it is.
  */
 public final class MomentService {
     /** A build of so many fits in {@link WorkMemory#LARGEST_BUILD}. */
@@ -47,14 +47,14 @@ public final class MomentService {
     private final PlainAggregates plain;
     private final BuildQueue queue;
     private final SharedBuilds<Key, KeptTable> tables;
-    private final SharedBuilds<Key, Witnesses> witnesses;
+    private final SharedBuilds<Key, AuditSample> witnesses;
 
     public MomentService(Scan scan, PlainAggregates plain, WorkMemory memory) {
         this.scan = scan;
         this.plain = plain;
         this.queue = new BuildQueue(memory.builds);
         this.tables = new SharedBuilds<>(memory.tables, KeptTable::bytes);
-        this.witnesses = new SharedBuilds<>(memory.witnesses, Witnesses::bytes);
+        this.witnesses = new SharedBuilds<>(memory.witnesses, AuditSample::bytes);
     }
 
     /** The future stays open for as long as a build reads the request's snapshot, even if the attempt is discarded. */
@@ -125,7 +125,7 @@ public final class MomentService {
             if (unshifted.orElse(null) instanceof Refusal refusal) {
                 return KeptTable.refused(refusal);
             }
-            TableBuilder builder = new TableBuilder(scan, riderOf(request, key), moments);
+            TableBuilder builder = new TableBuilder(scan, consumerOf(request, key), moments);
             return queue.run(
                     request.analyst(),
                     builder.bytes(),
@@ -134,13 +134,13 @@ public final class MomentService {
         });
     }
 
-    private Witnesses witnesses(Request request, Fragment.Moments moments, KeptTable.Whole whole) {
+    private AuditSample witnesses(Request request, Fragment.Moments moments, KeptTable.Whole whole) {
         Key key = keyOf(request, moments);
         return witnesses.get(key, request::cancelled, _ -> {
-            Request rider = riderOf(request, key);
-            WitnessRider lap = new WitnessRider(new MomentRows(rider, moments), whole.side());
-            scan.ride(rider, moments.cohort(), lap).join();
-            return lap.witnesses();
+            Request consumer = consumerOf(request, key);
+            AuditSampler pass = new AuditSampler(new MomentRows(consumer, moments), whole.side());
+            scan.ride(consumer, moments.cohort(), pass).join();
+            return pass.witnesses();
         });
     }
 
@@ -163,7 +163,7 @@ public final class MomentService {
     }
 
     /** A build that other attempts may be waiting for must outlive the one that began it. */
-    private static Request riderOf(Request request, Key key) {
+    private static Request consumerOf(Request request, Key key) {
         return key.owner().isPresent() ? request : request.shared();
     }
 

@@ -8,14 +8,14 @@ import org.larkspur.site.gate.Cleared;
 import org.larkspur.site.gate.MomentAudit;
 import org.larkspur.site.gate.MomentGate;
 import org.larkspur.site.gate.MomentSums;
-import org.larkspur.site.scan.Lap;
+import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
-import org.larkspur.site.scan.Rider;
 import org.larkspur.site.scan.Scan;
+import org.larkspur.site.scan.ScanConsumer;
 
-/** Takes one table of moments through its laps and the gate. It blocks while it rides. */
+/** Takes one table of moments through its passes and the gate. It blocks while it rides. */
 record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
-    /** One more lap puts a pivot within 1e-8 of the last one's distance from the mean, so two are plenty. */
+    /** One more pass puts a pivot within 1e-8 of the last one's distance from the mean, so two are plenty. */
     private static final int MOST_REPEATS = 2;
 
     /** At the worst moment: the sums as the pass left them, and the audit's tallies. */
@@ -29,7 +29,7 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
     /** @param unshifted see {@link MomentGate#release} */
     KeptTable build(Optional<MomentTable> unshifted) {
         MomentRows rows = new MomentRows(request, moments);
-        TableRider first = new TableRider(rows, scan.divides() ? scout() : Optional.empty());
+        TableConsumer first = new TableConsumer(rows, scan.divides() ? scout() : Optional.empty());
         Optional<Refusal> refusal = ride(first).refusal().or(rows::refusal);
         if (refusal.isPresent()) {
             return KeptTable.refused(refusal.get());
@@ -41,15 +41,15 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
         MomentTable table = Pivots.refit(sums);
         MomentAudit audit = new MomentAudit(request.rules(), sums, table);
         if (!audit.settled()) {
-            ride(new AuditRider(new MomentRows(request, moments), audit));
+            ride(new AuditConsumer(new MomentRows(request, moments), audit));
         }
         Cleared release = MomentGate.release(audit, unshifted);
         return new KeptTable(
                 release, Optional.of(new KeptTable.Whole(table, sums.left(), sums.weights(), audit.faultyColumns())));
     }
 
-    private Optional<TableRider.Origin> scout() {
-        OriginScout scout = new OriginScout(request, moments);
+    private Optional<TableConsumer.Origin> scout() {
+        PivotSampler scout = new PivotSampler(request, moments);
         ride(scout);
         return scout.findings();
     }
@@ -59,13 +59,13 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
     }
 
     private MomentSums sumAgain(MomentSums sums) {
-        var origin = new TableRider.Origin(Pivots.fitted(sums.left()), Pivots.fitted(sums.right()));
-        TableRider rider = new TableRider(new MomentRows(request, moments), Optional.of(origin));
-        ride(rider);
-        return rider.sums();
+        var origin = new TableConsumer.Origin(Pivots.fitted(sums.left()), Pivots.fitted(sums.right()));
+        TableConsumer consumer = new TableConsumer(new MomentRows(request, moments), Optional.of(origin));
+        ride(consumer);
+        return consumer.sums();
     }
 
-    private Lap ride(Rider rider) {
-        return scan.ride(request, moments.cohort(), rider).join();
+    private PassResult ride(ScanConsumer consumer) {
+        return scan.ride(request, moments.cohort(), consumer).join();
     }
 }

@@ -1,5 +1,5 @@
 /**
- * Tables of moments: built in the shared scan, once however many jobs ask, and kept. A first lap sums the table, and a
+ * Tables of moments: built in the shared scan, once however many jobs ask, and kept. A first pass sums the table, and a
  * second, which mostly ends after a few blocks, gives the gate its evidence. Products with a table that may not leave
  * are answered from it without a pass.
  */

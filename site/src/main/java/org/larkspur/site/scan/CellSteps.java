@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowFold;
-import org.larkspur.kernels.scan.Elementwise;
+import org.larkspur.kernels.scan.VectorFunctions;
 import org.larkspur.site.store.Table;
 
 /** The steps that read, move and fold cells one by one. */
@@ -26,7 +26,7 @@ final class CellSteps {
         int col = view.columns()[0];
         double shift = view.shifts()[0];
         double scale = view.scales()[0];
-        return tile -> Elementwise.standardize(tile.column(table, col), shift, scale, out, tile.count());
+        return tile -> VectorFunctions.standardize(tile.column(table, col), shift, scale, out, tile.count());
     }
 
     static void gatherColumn(Tile tile, Table table, ColumnView view, int col, double[] out) {
@@ -34,7 +34,7 @@ final class CellSteps {
         if (view.columns()[col] == ColumnView.CONSTANT) {
             Arrays.fill(out, 0, tile.count(), scale);
         } else {
-            Elementwise.standardize(
+            VectorFunctions.standardize(
                     tile.column(table, view.columns()[col]), view.shifts()[col], scale, out, tile.count());
         }
     }
@@ -44,11 +44,11 @@ final class CellSteps {
     }
 
     static Step zip(BinaryOp function, double[] left, double[] right, double[] out, int cols) {
-        return tile -> Elementwise.zip(function, left, right, out, tile.count() * cols);
+        return tile -> VectorFunctions.zip(function, left, right, out, tile.count() * cols);
     }
 
     static Step choose(double[] condition, double[] ifTrue, double[] ifFalse, double[] out, int cols) {
-        return tile -> Elementwise.choose(condition, ifTrue, ifFalse, out, tile.count() * cols);
+        return tile -> VectorFunctions.choose(condition, ifTrue, ifFalse, out, tile.count() * cols);
     }
 
     static Step select(double[] in, int inCols, int[] columns, double[] out) {

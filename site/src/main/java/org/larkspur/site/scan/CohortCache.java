@@ -23,7 +23,7 @@ final class CohortCache {
     static final class Entry {
         private final Key key;
         private final long[] bits;
-        private Lap lap;
+        private PassResult pass;
         private int users = 1;
 
         private Entry(Key key, long[] bits) {
@@ -35,8 +35,8 @@ final class CohortCache {
             return bits;
         }
 
-        Lap lap() {
-            return lap;
+        PassResult pass() {
+            return pass;
         }
     }
 
@@ -47,7 +47,7 @@ final class CohortCache {
     /** A cohort that has been surveyed in full. */
     synchronized Optional<Entry> use(CohortName cohort, Rules rules) {
         Entry entry = entries.get(new Key(cohort, rules));
-        if (entry == null || entry.lap == null) {
+        if (entry == null || entry.pass == null) {
             return Optional.empty();
         }
         entry.users++;
@@ -65,12 +65,12 @@ final class CohortCache {
         return Optional.of(entry);
     }
 
-    synchronized void complete(Entry entry, Lap lap) {
-        entry.lap = lap;
+    synchronized void complete(Entry entry, PassResult pass) {
+        entry.pass = pass;
     }
 
     synchronized void release(Entry entry) {
-        if (--entry.users == 0 && entry.lap == null) {
+        if (--entry.users == 0 && entry.pass == null) {
             entries.remove(entry.key);
             giveBack(entry);
         }

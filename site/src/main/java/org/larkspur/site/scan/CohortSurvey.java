@@ -7,7 +7,7 @@ import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.memory.Shard;
 
-/** Finds a cohort's rows in the same lap that uses them, and counts what rule 5 asks about its filters. */
+/** Finds a cohort's rows in the same pass that uses them, and counts what rule 5 asks about its filters. */
 final class CohortSurvey {
     private final Rules rules;
     private final Shard shard;
@@ -17,7 +17,7 @@ final class CohortSurvey {
     private final long[] taken;
     private long members;
 
-    /** @param bitmap where to record the rows for later laps */
+    /** @param bitmap where to record the rows for later passes */
     CohortSurvey(Request request, Cohort cohort, Optional<long[]> bitmap) {
         this.rules = request.rules();
         this.shard = request.shard();
@@ -32,8 +32,9 @@ final class CohortSurvey {
     }
 
     /** Call it once every lane has finished. */
-    Lap lap() {
-        return new Census(rows, members, Arrays.stream(taken).boxed().toList(), program.tallies()).lap(rules, shard);
+    PassResult pass() {
+        return new FilterCounts(rows, members, Arrays.stream(taken).boxed().toList(), program.tallies())
+                .pass(rules, shard);
     }
 
     /** One thread's share of the survey. */

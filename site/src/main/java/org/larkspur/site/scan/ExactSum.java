@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.kernels.scan.Elementwise;
+import org.larkspur.kernels.scan.VectorFunctions;
 import org.larkspur.site.gate.CellEvidence;
 import org.larkspur.site.gate.ReleaseGate;
 import org.larkspur.site.gate.Rules;
@@ -80,7 +80,7 @@ final class ExactSum implements Summation {
     }
 
     @Override
-    public Rider.Lane newLane(RowProgram.Frame frame) {
+    public ScanConsumer.Lane newLane(RowProgram.Frame frame) {
         return new Lane(wide.bindColumns(frame), narrow.bindColumns(frame));
     }
 
@@ -114,7 +114,7 @@ final class ExactSum implements Summation {
         return List.of();
     }
 
-    private final class Lane implements Rider.Visitor {
+    private final class Lane implements ScanConsumer.Visitor {
         private final Operand.Columns wideColumns;
         private final Operand.Columns narrowColumns;
         private final Evidence evidence = newEvidence();
@@ -136,7 +136,8 @@ final class ExactSum implements Summation {
                     left = wideColumns.on(tile, cells[i] / width);
                 }
                 if (!plain) {
-                    Elementwise.zip(BinaryOp.MULTIPLY, left, narrowColumns.on(tile, cells[i] % width), terms, count);
+                    VectorFunctions.zip(
+                            BinaryOp.MULTIPLY, left, narrowColumns.on(tile, cells[i] % width), terms, count);
                 }
                 evidence.ofCells[i].add(plain ? left : terms, count);
             }

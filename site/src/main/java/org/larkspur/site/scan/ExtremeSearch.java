@@ -44,10 +44,10 @@ final class ExtremeSearch implements Summation {
     }
 
     @Override
-    public Rider.Lane newLane(RowProgram.Frame frame) {
+    public ScanConsumer.Lane newLane(RowProgram.Frame frame) {
         double[] values = frame.values(fragment.input());
         ExtremeEvidence[] columns = newEvidence();
-        return new Rider.Visitor() {
+        return new ScanConsumer.Visitor() {
             @Override
             public void visit(Tile tile) {
                 for (int col = 0; col < columns.length; col++) {

@@ -4,7 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.stream.IntStream;
-import org.larkspur.kernels.scan.Elementwise;
+import org.larkspur.kernels.scan.VectorFunctions;
 import org.larkspur.site.store.Table;
 
 /** Builds a view's rows in a register. Runs of neighbouring columns are copied whole, and then shifted and scaled. */
@@ -39,7 +39,7 @@ final class GatherStep implements Step {
         long rowBytes = (long) table.cols() * Double.BYTES;
         for (int i = 0; i < tile.count(); i++) {
             copyRow(cells, tile.rows()[i] * rowBytes, i * view.cols());
-            Elementwise.standardize(out, i * view.cols(), view.shifts(), view.scales());
+            VectorFunctions.standardize(out, i * view.cols(), view.shifts(), view.scales());
         }
     }
 

@@ -7,30 +7,30 @@ import java.util.List;
 import java.util.Map;
 import org.larkspur.site.store.Table;
 
-/** The riders of one cohort, on one thread. A rider's failure ends its own ride only. */
+/** The consumers of one cohort, on one thread. A consumer's failure ends its own ride only. */
 final class Group {
     private final Tile tile;
     private final Step[] steps;
-    private final Ride[] owners;
-    private final List<Ride.Seat> surveying;
+    private final ScanTask[] owners;
+    private final List<ScanTask.Seat> surveying;
 
-    /** Null if every rider still has to find the cohort's rows. */
+    /** Null if every consumer still has to find the cohort's rows. */
     private final Membership known;
 
     private final long[] bits = new long[Tile.WORDS];
     private final long flopsPerRow;
     private int rowsSoFar;
 
-    Group(List<Ride.Seat> seats, Tile tile, Map<Table, TableStacks> stacks) {
+    Group(List<ScanTask.Seat> seats, Tile tile, Map<Table, TableStacks> stacks) {
         this.tile = tile;
-        Routine routine = new Routine(tile, stacks);
-        List<Ride> ownerOfStep = new ArrayList<>();
-        for (Ride.Seat seat : seats) {
+        TileSchedule routine = new TileSchedule(tile, stacks);
+        List<ScanTask> ownerOfStep = new ArrayList<>();
+        for (ScanTask.Seat seat : seats) {
             seat.lane().join(routine);
             ownerOfStep.addAll(Collections.nCopies(routine.steps().size() - ownerOfStep.size(), seat.ride()));
         }
         steps = routine.steps().toArray(Step[]::new);
-        owners = ownerOfStep.toArray(Ride[]::new);
+        owners = ownerOfStep.toArray(ScanTask[]::new);
         surveying = seats.stream().filter(seat -> seat.surveyor() != null).toList();
         known = seats.stream()
                 .filter(seat -> seat.surveyor() == null)
@@ -63,7 +63,7 @@ final class Group {
     }
 
     /** A survey sets the bits only once nothing can fail any more. */
-    private void survey(Ride.Seat seat, Tile allRows, int firstWord) {
+    private void survey(ScanTask.Seat seat, Tile allRows, int firstWord) {
         try {
             if (!seat.ride().failed()) {
                 allRows.selectAll();
@@ -88,7 +88,7 @@ final class Group {
     }
 
     /** Its products and sums go on until the block ends, in arrays that nobody will read. */
-    private void drop(Ride ride, Throwable cause) {
+    private void drop(ScanTask ride, Throwable cause) {
         ride.fail(cause);
         for (int i = 0; i < steps.length; i++) {
             if (owners[i] == ride) {

@@ -12,10 +12,13 @@ final class Membership {
     private final CohortCache cache;
     private final Optional<CohortCache.Entry> entry;
     private final Optional<CohortSurvey> survey;
-    private final Optional<Lap> known;
+    private final Optional<PassResult> known;
 
     private Membership(
-            CohortCache cache, Optional<CohortCache.Entry> entry, Optional<CohortSurvey> survey, Optional<Lap> known) {
+            CohortCache cache,
+            Optional<CohortCache.Entry> entry,
+            Optional<CohortSurvey> survey,
+            Optional<PassResult> known) {
         this.cache = cache;
         this.entry = entry;
         this.survey = survey;
@@ -24,13 +27,14 @@ final class Membership {
 
     static Membership of(Request request, Cohort cohort, CohortName name, CohortCache cache) {
         if (cohort.filters().isEmpty()) {
-            Lap lap = Census.unfiltered(name.shard().rows(name.rows())).lap(request.rules(), name.shard());
-            return new Membership(cache, Optional.empty(), Optional.empty(), Optional.of(lap));
+            PassResult pass =
+                    FilterCounts.unfiltered(name.shard().rows(name.rows())).pass(request.rules(), name.shard());
+            return new Membership(cache, Optional.empty(), Optional.empty(), Optional.of(pass));
         }
         Optional<CohortCache.Entry> cached = keeps(cohort) ? Optional.empty() : cache.use(name, request.rules());
         if (cached.isPresent()) {
             return new Membership(
-                    cache, cached, Optional.empty(), Optional.of(cached.get().lap()));
+                    cache, cached, Optional.empty(), Optional.of(cached.get().pass()));
         }
         Optional<CohortCache.Entry> fresh = cache.start(name, request.rules());
         try {
@@ -56,8 +60,8 @@ final class Membership {
         return survey;
     }
 
-    /** What an earlier lap showed. */
-    Optional<Lap> known() {
+    /** What an earlier pass showed. */
+    Optional<PassResult> known() {
         return known;
     }
 
@@ -68,16 +72,16 @@ final class Membership {
         }
     }
 
-    /** What this lap showed, once every lane has finished. Only a whole lap is remembered. */
-    Lap conclude(boolean whole) {
+    /** What this pass showed, once every lane has finished. Only a whole pass is remembered. */
+    PassResult conclude(boolean whole) {
         if (known.isPresent()) {
             return known.get();
         }
-        Lap lap = survey.orElseThrow().lap();
+        PassResult pass = survey.orElseThrow().pass();
         if (whole) {
-            entry.ifPresent(filled -> cache.complete(filled, lap));
+            entry.ifPresent(filled -> cache.complete(filled, pass));
         }
-        return lap;
+        return pass;
     }
 
     void release() {

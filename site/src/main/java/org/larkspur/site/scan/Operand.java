@@ -10,7 +10,7 @@ import org.larkspur.site.store.Table;
 sealed interface Operand {
     int cols();
 
-    /** What the lap's program must compute for it. */
+    /** What the pass's program must compute for it. */
     List<RowExpr> roots();
 
     /** Gives one lane the values on a tile, row-major, once its frame has run. */

@@ -13,46 +13,46 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.gate.ReleaseGate;
 import org.larkspur.site.gate.Verdict;
 
-/** Evaluates sums, cross products and extremes: one lap, and more only for cells that the first left in doubt. */
+/** Evaluates sums, cross products and extremes: one pass, and more only for cells that the first left in doubt. */
 public final class PlainAggregates {
-    private static final long DOUBT_BYTES_PER_LAP = 32L << 20;
+    private static final long DOUBT_BYTES_PER_PASS = 32L << 20;
 
     private final Scan scan;
-    private final Hindsight hindsight = new Hindsight();
+    private final ScanStatistics statistics = new ScanStatistics();
 
     public PlainAggregates(Scan scan) {
         this.scan = scan;
     }
 
-    /** A fragment between its laps. */
+    /** A fragment between its passes. */
     private record Pending(ReleaseGate gate, List<Summation> doubts) {}
 
     /** One verdict for each fragment, all of which are over the cohort. The future does not fail. */
     public CompletableFuture<List<Verdict>> evaluate(Request request, Cohort cohort, List<Fragment> fragments) {
         CompletableFuture<List<Verdict>> verdicts;
         try {
-            verdicts =
-                    firstLap(request, cohort, fragments).thenCompose(pending -> furtherLaps(request, cohort, pending));
+            verdicts = firstPass(request, cohort, fragments)
+                    .thenCompose(pending -> furtherPasses(request, cohort, pending));
         } catch (RuntimeException e) {
             verdicts = CompletableFuture.failedFuture(e);
         }
         return verdicts.exceptionally(failure -> Collections.nCopies(fragments.size(), Declined.verdictOf(failure)));
     }
 
-    private CompletableFuture<List<Pending>> firstLap(Request request, Cohort cohort, List<Fragment> fragments) {
+    private CompletableFuture<List<Pending>> firstPass(Request request, Cohort cohort, List<Fragment> fragments) {
         List<RowExpr> operands = new ArrayList<>();
         fragments.forEach(fragment -> operands.addAll(fragment.operands()));
         Map<RowExpr, ColumnView> views = ViewFinder.among(RowExpr.inputsFirst(operands));
-        SummationPlanner planner = new SummationPlanner(request, request.nameOf(cohort), hindsight, views);
+        SummationPlanner planner = new SummationPlanner(request, request.nameOf(cohort), statistics, views);
         List<List<Summation>> plans = fragments.stream().map(planner::plan).toList();
-        Party party =
-                new Party(request, cohort, plans.stream().flatMap(List::stream).toList(), operands);
-        return scan.ride(request, cohort, party).thenApply(lap -> {
+        FusedConsumer party = new FusedConsumer(
+                request, cohort, plans.stream().flatMap(List::stream).toList(), operands);
+        return scan.ride(request, cohort, party).thenApply(pass -> {
             List<Pending> pending = new ArrayList<>();
             for (int i = 0; i < fragments.size(); i++) {
                 Fragment fragment = fragments.get(i);
                 Optional<Refusal> filters =
-                        lap.refusal().or(() -> party.program().refusal(fragment.operands()));
+                        pass.refusal().or(() -> party.program().refusal(fragment.operands()));
                 ReleaseGate gate =
                         new ReleaseGate(request.rules(), fragment.resultRows(), fragment.resultCols(), filters);
                 pending.add(new Pending(gate, present(plans.get(i), gate)));
@@ -61,15 +61,15 @@ public final class PlainAggregates {
         });
     }
 
-    /** Counts the doubtful cells, as many in a lap as memory allows, and then gives the verdicts. */
-    private CompletableFuture<List<Verdict>> furtherLaps(Request request, Cohort cohort, List<Pending> pending) {
+    /** Counts the doubtful cells, as many in a pass as memory allows, and then gives the verdicts. */
+    private CompletableFuture<List<Verdict>> furtherPasses(Request request, Cohort cohort, List<Pending> pending) {
         List<Pending> now = new ArrayList<>();
         List<Pending> later = new ArrayList<>();
         long bytes = 0;
         for (Pending one : pending) {
             List<Summation> doubts = one.gate().refused() ? List.of() : one.doubts();
             int taken = 0;
-            for (; taken < doubts.size() && bytes < DOUBT_BYTES_PER_LAP; taken++) {
+            for (; taken < doubts.size() && bytes < DOUBT_BYTES_PER_PASS; taken++) {
                 bytes += doubts.get(taken).bytesPerLane();
             }
             now.add(new Pending(one.gate(), doubts.subList(0, taken)));
@@ -81,10 +81,10 @@ public final class PlainAggregates {
             return CompletableFuture.completedFuture(
                     pending.stream().map(one -> one.gate().verdict()).toList());
         }
-        return scan.ride(request, cohort, new Party(request, cohort, sums, List.of()))
+        return scan.ride(request, cohort, new FusedConsumer(request, cohort, sums, List.of()))
                 .thenCompose(_ -> {
                     now.forEach(one -> present(one.doubts(), one.gate()));
-                    return furtherLaps(request, cohort, later);
+                    return furtherPasses(request, cohort, later);
                 });
     }
 

@@ -2,12 +2,12 @@ package org.larkspur.site.scan;
 
 import java.util.Arrays;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.kernels.scan.Elementwise;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.RowProducts;
+import org.larkspur.kernels.scan.VectorFunctions;
 import org.larkspur.kernels.scan.VectorStack;
 
-/** A product with some rows of a broadcast factor: stacked with other riders' for a folded view, and alone otherwise. */
+/** A product with some rows of a broadcast factor: stacked with other consumers' for a folded view, and alone otherwise. */
 final class ProductStep implements Step {
     private static final int FEWEST_COLUMNS_FOR_PANEL = 8;
 
@@ -65,7 +65,7 @@ final class ProductStep implements Step {
     }
 
     @Override
-    public void join(Routine routine) {
+    public void join(TileSchedule routine) {
         if (!(source instanceof Stacked(FoldedView view))) {
             routine.add(this);
             return;
@@ -78,7 +78,7 @@ final class ProductStep implements Step {
         if (columns.length > 1) {
             routine.add(tile -> assemble(tile.count()));
         } else if (offset != 0) {
-            routine.add(tile -> Elementwise.shift(scores, offset, scores, tile.count()));
+            routine.add(tile -> VectorFunctions.shift(scores, offset, scores, tile.count()));
         }
     }
 
@@ -104,7 +104,7 @@ final class ProductStep implements Step {
     /** Lays the product's columns side by side in the register. */
     private void assemble(int count) {
         if (columns.length == 1 && !factor.adds) {
-            Elementwise.shift(columns[0], factor.offsets[0], out, count);
+            VectorFunctions.shift(columns[0], factor.offsets[0], out, count);
             return;
         }
         for (int col = 0; col < columns.length; col++) {

@@ -44,7 +44,7 @@ public record Request(
         return new Request(attempt, analyst, snapshot, rules, kept, drafts, false, shard);
     }
 
-    /** The same request, for a lap that recalls values but writes none. */
+    /** The same request, for a pass that recalls values but writes none. */
     public Request keepingNothing() {
         return new Request(attempt, analyst, snapshot, rules, kept, kept.noDrafts(), cancellable, shard);
     }

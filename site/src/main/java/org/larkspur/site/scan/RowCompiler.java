@@ -101,7 +101,7 @@ final class RowCompiler {
         releaseIfDone(value);
     }
 
-    /** Such a step may write over its inputs. All the riders' registers must fit in the cache beside the tile. */
+    /** Such a step may write over its inputs. All the consumers' registers must fit in the cache beside the tile. */
     private boolean cellByCell(Value value) {
         RowOp op = value.node.op();
         return (op instanceof RowOp.Unary || op instanceof RowOp.Binary || op instanceof RowOp.Choose)
@@ -258,6 +258,6 @@ final class RowCompiler {
     private void charge(long moreFlops, long moreBytes) {
         flops += moreFlops;
         bufferBytes += moreBytes;
-        Boarding.checkLimits(flops, bytes());
+        ScanAdmission.checkLimits(flops, bytes());
     }
 }

@@ -107,12 +107,12 @@ final class RowGraph {
         return order;
     }
 
-    /** The filters anywhere inside some of the graph's expressions, but for their {@link Seams}. */
+    /** The filters anywhere inside some of the graph's expressions, but for their {@link ContinuityAnalysis}. */
     List<InnerFilter> filtersIn(List<RowExpr> exprs) {
-        Set<RowExpr> seams = Seams.in(exprs);
+        Set<RowExpr> continuity = ContinuityAnalysis.in(exprs);
         return RowExpr.inputsFirst(exprs).stream()
                 .flatMap(node -> InnerFilter.of(node, views, request).stream())
-                .filter(filter -> !seams.contains(filter.vector()))
+                .filter(filter -> !continuity.contains(filter.vector()))
                 .toList();
     }
 }

@@ -11,11 +11,11 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.kernels.scan.Elementwise;
+import org.larkspur.kernels.scan.VectorFunctions;
 import org.larkspur.site.gate.FilterEvidence;
 import org.larkspur.site.gate.Rules;
 
-/** Evaluates some expressions on each tile of one lap, and counts the rows of the filters inside them. */
+/** Evaluates some expressions on each tile of one pass, and counts the rows of the filters inside them. */
 public final class RowProgram {
     private final Rules rules;
     private final RowGraph graph;
@@ -55,14 +55,14 @@ public final class RowProgram {
     /** @param alongside expressions whose values are not wanted, but whose keeps and filters are */
     public static RowProgram compile(Request request, Cohort cohort, List<RowExpr> roots, List<RowExpr> alongside) {
         return new RowCompiler(
-                        request, request.nameOf(cohort), new RowGraph(request, roots, alongside), Elementwise::map)
+                        request, request.nameOf(cohort), new RowGraph(request, roots, alongside), VectorFunctions::map)
                 .compile(roots);
     }
 
-    /** For all the rows of a dataset. It is slower, but unless it has a product, every lap gives the same bits. */
+    /** For all the rows of a dataset. It is slower, but unless it has a product, every pass gives the same bits. */
     static RowProgram repeatable(Request request, DatasetName base, List<RowExpr> roots) {
         RowGraph graph = new RowGraph(request, roots, List.of());
-        return new RowCompiler(request, request.nameOf(Cohort.allOf(base)), graph, Elementwise::mapByDefinition)
+        return new RowCompiler(request, request.nameOf(Cohort.allOf(base)), graph, VectorFunctions::mapByDefinition)
                 .compile(roots);
     }
 
@@ -107,8 +107,8 @@ public final class RowProgram {
             Arrays.setAll(steps, i -> code.steps().get(i).bind(registers));
         }
 
-        /** Has the frame run on every tile, with its products stacked with other riders'. */
-        void join(Routine routine) {
+        /** Has the frame run on every tile, with its products stacked with other consumers'. */
+        void join(TileSchedule routine) {
             for (Step step : steps) {
                 step.join(routine);
             }

@@ -3,18 +3,18 @@ package org.larkspur.site.scan;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.rows.Cohort;
 
-/** Where riders take their laps: in this process's {@link SharedScan}, or shard by shard on a site's workers. */
+/** Where consumers take their passes: in this process's {@link SharedScan}, or shard by shard on a site's workers. */
 public interface Scan extends AutoCloseable {
     /**
-     * Shows the rider every row of the cohort once, unless the cohort is already known to be empty or unlawful. The
-     * future is completed when no thread reads for the rider any more; {@link Declined#verdictOf} reads its failures.
+     * Shows the consumer every row of the cohort once, unless the cohort is already known to be empty or unlawful. The
+     * future is completed when no thread reads for the consumer any more; {@link Declined#verdictOf} reads its failures.
      */
-    CompletableFuture<Lap> ride(Request request, Cohort cohort, Rider rider);
+    CompletableFuture<PassResult> ride(Request request, Cohort cohort, ScanConsumer consumer);
 
-    /** A hint that so many riders are about to come. It may hold others back for a moment, and changes no answer. */
-    default void expect(int riders) {}
+    /** A hint that so many consumers are about to come. It may hold others back for a moment, and changes no answer. */
+    default void expect(int consumers) {}
 
-    /** Whether a rider may be divided among processes, whose lanes then cannot agree on anything during a lap. */
+    /** Whether a consumer may be divided among processes, whose lanes then cannot agree on anything during a pass. */
     default boolean divides() {
         return false;
     }
@@ -24,8 +24,8 @@ public interface Scan extends AutoCloseable {
         return own;
     }
 
-    default Workforce workforce() {
-        return Workforce.NONE;
+    default WorkerGauges workforce() {
+        return WorkerGauges.NONE;
     }
 
     /** Cancels every ride, and returns once no thread reads a table. */

@@ -3,8 +3,8 @@ package org.larkspur.site.scan;
 /**
  * The state of a site's scan, for its metrics and for the planner's cost model.
  *
- * @param passes the blocks read, in laps of their tables
- * @param riders on board, or waiting to board
+ * @param passes the blocks read, in passes of their tables
+ * @param consumers on board, or waiting to board
  */
 public record ScanGauges(
         long rowMemoryBytes,
@@ -14,6 +14,6 @@ public record ScanGauges(
         long intermediates,
         long scannedBytes,
         double passes,
-        int riders,
+        int consumers,
         double scanBytesPerSecond,
         double flopsPerSecond) {}

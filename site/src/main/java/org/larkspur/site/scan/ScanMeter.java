@@ -42,8 +42,8 @@ final class ScanMeter {
         copying.add((double) copiedBytes, (double) copyNanos);
     }
 
-    synchronized void swept(int blocksInLap, long flops, long nanos) {
-        passes += 1.0 / blocksInLap;
+    synchronized void swept(int blocksInPass, long flops, long nanos) {
+        passes += 1.0 / blocksInPass;
         if (flops >= FLOPS_OF_A_DENSE_BLOCK) {
             arithmetic.add((double) flops, (double) nanos);
         }

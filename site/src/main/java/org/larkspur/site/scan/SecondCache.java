@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The size of a core's second-level cache, in which a tile must stay while every rider goes over it. */
+/** The size of a core's second-level cache, in which a tile must stay while every consumer goes over it. */
 final class SecondCache {
     private static final Path DESCRIPTION = Path.of("/sys/devices/system/cpu/cpu0/cache/index2");
     private static final long ASSUMED_BYTES = 1 << 20;

@@ -16,29 +16,29 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.RowMemory;
-import org.larkspur.site.scan.Circle.Leg;
+import org.larkspur.site.scan.CircularScan.Leg;
 
 /**
  * Reads blocks in a circle for as long as anyone rides. A thread takes the next block together with everyone on board,
- * so a rider boards at any block and has seen them all one lap later. Tables with different keys or versions are
+ * so a consumer boards at any block and has seen them all one pass later. Tables with different keys or versions are
  * separate circles, which take turns.
  */
 public final class SharedScan implements Scan {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
-    private final Boarding boarding;
-    private final Map<CohortName, Circle> circles = new HashMap<>();
-    private final Deque<Circle> turns = new ArrayDeque<>();
-    private final Deque<Ride> ended = new ArrayDeque<>();
-    private final Muster muster = new Muster();
+    private final ScanAdmission admission;
+    private final Map<CohortName, CircularScan> circles = new HashMap<>();
+    private final Deque<CircularScan> turns = new ArrayDeque<>();
+    private final Deque<ScanTask> ended = new ArrayDeque<>();
+    private final BatchBarrier barrier = new BatchBarrier();
     private final ScanMeter meter = new ScanMeter();
     private final CohortCache cohorts;
     private final List<Thread> threads;
     private boolean closed;
 
-    /** @param memory pays for the riders and the cohorts' bitmaps */
+    /** @param memory pays for the consumers and the cohorts' bitmaps */
     public SharedScan(int threadCount, RowMemory memory) {
-        boarding = new Boarding(memory.work());
+        admission = new ScanAdmission(memory.work());
         cohorts = new CohortCache(memory.budget());
         threads = IntStream.range(0, threadCount)
                 .mapToObj(index ->
@@ -48,15 +48,15 @@ public final class SharedScan implements Scan {
     }
 
     @Override
-    public CompletableFuture<Lap> ride(Request request, Cohort cohort, Rider rider) {
+    public CompletableFuture<PassResult> ride(Request request, Cohort cohort, ScanConsumer consumer) {
         Membership membership = null;
         try {
             CohortName name = request.nameOf(cohort);
             membership = Membership.of(request, cohort, name, cohorts);
-            Ride ride = new Ride(request, name, membership, rider, threads.size());
+            ScanTask ride = new ScanTask(request, name, membership, consumer, threads.size());
             boolean pointless = membership
                     .known()
-                    .filter(lap -> lap.rows() == 0 || lap.refusal().isPresent())
+                    .filter(pass -> pass.rows() == 0 || pass.refusal().isPresent())
                     .isPresent();
             if (pointless || ride.blocks() == 0) {
                 excuse();
@@ -74,13 +74,13 @@ public final class SharedScan implements Scan {
     }
 
     @Override
-    public void expect(int riders) {
+    public void expect(int consumers) {
         lock.lock();
         try {
             long now = System.nanoTime();
-            // Otherwise notices in a row could keep a rider from ever boarding.
+            // Otherwise notices in a row could keep a consumer from ever admission.
             admit(now);
-            muster.expect(riders, now);
+            barrier.expect(consumers, now);
             changed.signal();
         } finally {
             lock.unlock();
@@ -97,15 +97,15 @@ public final class SharedScan implements Scan {
                 memory.intermediates(),
                 meter.bytes(),
                 meter.passes(),
-                riders(),
+                consumers(),
                 meter.bytesPerSecond() * threads.size(),
                 meter.flopsPerSecond() * threads.size());
     }
 
-    int riders() {
+    int consumers() {
         lock.lock();
         try {
-            return boarding.riders();
+            return admission.consumers();
         } finally {
             lock.unlock();
         }
@@ -115,30 +115,30 @@ public final class SharedScan implements Scan {
         return meter;
     }
 
-    /** A reader that takes no part in the laps, though what it reads is counted with them. */
+    /** A reader that takes no part in the passes, though what it reads is counted with them. */
     public RowCursor cursor(Request request, DatasetName base, List<RowExpr> roots, long firstRow, long rows) {
         return new RowCursor(request, base, roots, firstRow, rows, meter);
     }
 
-    /** A job whose cohort has no rows here would otherwise keep its convoy waiting in every iteration. */
+    /** A job whose cohort has no rows here would otherwise keep its batch waiting in every iteration. */
     private void excuse() {
         lock.lock();
         try {
-            muster.arrive();
+            barrier.arrive();
             changed.signal();
         } finally {
             lock.unlock();
         }
     }
 
-    private void enqueue(Ride ride) {
+    private void enqueue(ScanTask ride) {
         lock.lock();
         try {
             if (closed) {
                 throw new CancellationException();
             }
-            boarding.enqueue(ride);
-            muster.arrive();
+            admission.enqueue(ride);
+            barrier.arrive();
             changed.signal();
         } finally {
             lock.unlock();
@@ -146,23 +146,23 @@ public final class SharedScan implements Scan {
     }
 
     private void work(int thread) {
-        try (Sweeper sweeper = new Sweeper(meter)) {
-            while (doNext(sweeper, thread)) {}
+        try (BlockWorker blockWorker = new BlockWorker(meter)) {
+            while (doNext(blockWorker, thread)) {}
         }
     }
 
-    /** A method of its own, so that a thread that waits does not hold its last riders, whose memory is given back. */
-    private boolean doNext(Sweeper sweeper, int thread) {
-        Optional<Runnable> chore = take(sweeper, thread);
+    /** A method of its own, so that a thread that waits does not hold its last consumers, whose memory is given back. */
+    private boolean doNext(BlockWorker blockWorker, int thread) {
+        Optional<Runnable> chore = take(blockWorker, thread);
         chore.ifPresent(Runnable::run);
         return chore.isPresent();
     }
 
     /**
-     * Waits for a ride to finish or a block to sweep. A convoy's rides all end on one block, and it cannot leave until each
-     * has been through the gate, so every thread helps with that first. Empty once the scan is closed and has no riders.
+     * Waits for a ride to finish or a block to sweep. A batch's rides all end on one block, and it cannot leave until each
+     * has been through the gate, so every thread helps with that first. Empty once the scan is closed and has no consumers.
      */
-    private Optional<Runnable> take(Sweeper sweeper, int thread) {
+    private Optional<Runnable> take(BlockWorker blockWorker, int thread) {
         lock.lock();
         try {
             while (true) {
@@ -170,17 +170,17 @@ public final class SharedScan implements Scan {
                 if (!ended.isEmpty()) {
                     return Optional.of(ended.remove()::finish);
                 }
-                for (Circle circle : turns) {
+                for (CircularScan circle : turns) {
                     if (circle.hasFreeSeats()) {
                         Leg leg = nextLeg(circle, thread);
-                        return Optional.of(() -> sweep(sweeper, leg));
+                        return Optional.of(() -> sweep(blockWorker, leg));
                     }
                 }
-                if (closed && boarding.riders() == 0) {
+                if (closed && admission.consumers() == 0) {
                     changed.signalAll();
                     return Optional.empty();
                 }
-                sweeper.rest();
+                blockWorker.rest();
                 await(mustering);
             }
         } finally {
@@ -188,11 +188,11 @@ public final class SharedScan implements Scan {
         }
     }
 
-    /** Returns how much longer those who wait must wait for their convoy, or zero. */
+    /** Returns how much longer those who wait must wait for their batch, or zero. */
     private long admit(long now) {
-        long mustering = muster.nanosLeft(now);
+        long mustering = barrier.nanosLeft(now);
         if (mustering == 0) {
-            boarding.admit(this::board);
+            admission.admit(this::board);
         }
         return mustering;
     }
@@ -207,15 +207,16 @@ public final class SharedScan implements Scan {
         }
     }
 
-    private void board(Ride ride) {
-        Circle circle = circles.computeIfAbsent(ride.cohort.unfiltered(), rows -> new Circle(rows, ride.blocks()));
+    private void board(ScanTask ride) {
+        CircularScan circle =
+                circles.computeIfAbsent(ride.cohort.unfiltered(), rows -> new CircularScan(rows, ride.blocks()));
         if (circle.isEmpty()) {
             turns.add(circle);
         }
         circle.add(ride, System.nanoTime());
     }
 
-    private Leg nextLeg(Circle circle, int thread) {
+    private Leg nextLeg(CircularScan circle, int thread) {
         if (closed) {
             circle.cancel();
         }
@@ -232,13 +233,13 @@ public final class SharedScan implements Scan {
         return leg;
     }
 
-    private void sweep(Sweeper sweeper, Leg leg) {
-        sweeper.sweep(leg.block(), leg.seats());
+    private void sweep(BlockWorker blockWorker, Leg leg) {
+        blockWorker.sweep(leg.block(), leg.seats());
         lock.lock();
         try {
-            for (Ride.Seat seat : leg.seats()) {
+            for (ScanTask.Seat seat : leg.seats()) {
                 if (seat.ride().rise(seat)) {
-                    boarding.leave(seat.ride());
+                    admission.leave(seat.ride());
                     ended.add(seat.ride());
                     changed.signal();
                 }

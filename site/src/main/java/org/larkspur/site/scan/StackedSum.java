@@ -32,13 +32,13 @@ final class StackedSum implements Summation {
     private static final int MOST_EXACT_AT_ONCE = 1 << 13;
 
     private final Rules rules;
-    private final transient Hindsight hindsight;
+    private final transient ScanStatistics statistics;
     private final WideSide wide;
     private final Operand narrow;
     private final Placement placement;
-    private final Hindsight.Habit habit;
+    private final ScanStatistics.Habit habit;
     private final transient BitSet watched;
-    private final transient Optional<Hindsight.Side> sideName;
+    private final transient Optional<ScanStatistics.Side> sideName;
     private final transient Optional<SideEvidence> knownSide;
     private final boolean gathersSide;
     private final long expectedRows;
@@ -50,21 +50,23 @@ final class StackedSum implements Summation {
     StackedSum(
             Request request,
             CohortName cohort,
-            Hindsight hindsight,
+            ScanStatistics statistics,
             WideSide wide,
             Operand narrow,
             Placement placement) {
         this.rules = request.rules();
-        this.hindsight = hindsight;
+        this.statistics = statistics;
         this.wide = wide;
         this.narrow = narrow;
         this.placement = placement;
-        habit = new Hindsight.Habit(request.attempt(), cohort, wideCols(), narrow.cols(), placement.released());
-        watched = hindsight.watched(habit);
+        habit = new ScanStatistics.Habit(request.attempt(), cohort, wideCols(), narrow.cols(), placement.released());
+        watched = statistics.watched(habit);
         sideName = wide instanceof WideSide.Folded(FoldedView view)
-                ? view.view().dataset().map(dataset -> new Hindsight.Side(cohort, dataset, wide.panelCols(), rules))
+                ? view.view()
+                        .dataset()
+                        .map(dataset -> new ScanStatistics.Side(cohort, dataset, wide.panelCols(), rules))
                 : Optional.empty();
-        knownSide = sideName.flatMap(hindsight::evidence);
+        knownSide = sideName.flatMap(statistics::evidence);
         gathersSide = knownSide.isEmpty();
         expectedRows = knownSide.map(SideEvidence::rows).orElse(cohort.rows() / SMALL_COHORT);
     }
@@ -110,7 +112,7 @@ final class StackedSum implements Summation {
     }
 
     @Override
-    public Rider.Lane newLane(RowProgram.Frame frame) {
+    public ScanConsumer.Lane newLane(RowProgram.Frame frame) {
         start();
         return new Lane(frame);
     }
@@ -136,7 +138,7 @@ final class StackedSum implements Summation {
         start();
         SideEvidence side = knownSide.orElse(gathered);
         if (gathersSide) {
-            sideName.ifPresent(name -> hindsight.remember(name, side));
+            sideName.ifPresent(name -> statistics.remember(name, side));
         }
         for (int col : wide.columns().positions()) {
             if (col != ColumnView.CONSTANT) {
@@ -156,7 +158,7 @@ final class StackedSum implements Summation {
                 doubtful.set(cell, !watched.get(cell) && !proved(gate, certificate, column, k));
             }
         }
-        hindsight.watch(habit, hard.cardinality() <= MOST_EXACT_AT_ONCE ? hard : new BitSet());
+        statistics.watch(habit, hard.cardinality() <= MOST_EXACT_AT_ONCE ? hard : new BitSet());
         return exactly(doubtful);
     }
 
@@ -166,7 +168,7 @@ final class StackedSum implements Summation {
                 : gate.implied(certificate, column);
     }
 
-    /** Nothing is allocated until the rider has boarded, and so has been granted the memory. */
+    /** Nothing is allocated until the consumer has boarded, and so has been granted the memory. */
     private synchronized void start() {
         if (totals == null) {
             gathered = gathersSide ? new SideEvidence(rules, wide.panelCols()) : null;
@@ -175,7 +177,7 @@ final class StackedSum implements Summation {
         }
     }
 
-    private final class Lane implements Rider.Lane {
+    private final class Lane implements ScanConsumer.Lane {
         private final Function<Tile, double[]> narrowValues;
         private final Function<Tile, double[]> wideValues;
         private final SideEvidence seen = gathersSide ? new SideEvidence(rules, wide.panelCols()) : null;
@@ -196,7 +198,7 @@ final class StackedSum implements Summation {
         }
 
         @Override
-        public void join(Routine routine) {
+        public void join(TileSchedule routine) {
             if (!inPlace) {
                 routine.add(tile -> turn(narrowValues.apply(tile), tile.count()));
             }
@@ -206,7 +208,7 @@ final class StackedSum implements Summation {
             }
         }
 
-        private void joinStack(Routine routine, FoldedView view) {
+        private void joinStack(TileSchedule routine, FoldedView view) {
             Table table = view.table();
             if (seen != null) {
                 // The side's evidence will serve other jobs, so it is of all the table's columns.

@@ -4,12 +4,12 @@ package org.larkspur.site.scan;
 interface Step {
     void run(Tile tile);
 
-    /** Has the step run on every tile, sharing with other riders what it can. */
-    default void join(Routine routine) {
+    /** Has the step run on every tile, sharing with other consumers what it can. */
+    default void join(TileSchedule routine) {
         routine.add(this);
     }
 
-    /** The lap is over. Lanes finish one after another. */
+    /** The pass is over. Lanes finish one after another. */
     default void finish() {}
 
     /** A step before it has registers. */

@@ -4,9 +4,9 @@ import java.util.List;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.gate.ReleaseGate;
 
-/** Some cells of one aggregate, taken over one lap together with their evidence. */
+/** Some cells of one aggregate, taken over one pass together with their evidence. */
 interface Summation {
-    /** What the lap's program must compute for it. */
+    /** What the pass's program must compute for it. */
     List<RowExpr> roots();
 
     long flopsPerRow();
@@ -14,7 +14,7 @@ interface Summation {
     long bytesPerLane();
 
     /** The lane's steps run after the frame's. */
-    Rider.Lane newLane(RowProgram.Frame frame);
+    ScanConsumer.Lane newLane(RowProgram.Frame frame);
 
     /** A copy of a summation may ride elsewhere, as {@link Divisible} says. This is what it found there. */
     Findings findings();
@@ -25,6 +25,6 @@ interface Summation {
     /** Each kind of summation has its own. */
     interface Findings {}
 
-    /** Hands the cells to the gate after the lap. Returns the summations for another lap, if any cell is in doubt. */
+    /** Hands the cells to the gate after the pass. Returns the summations for another pass, if any cell is in doubt. */
     List<Summation> present(ReleaseGate gate);
 }

@@ -17,14 +17,14 @@ final class SummationPlanner {
 
     private final Request request;
     private final CohortName cohort;
-    private final Hindsight hindsight;
+    private final ScanStatistics statistics;
     private final Map<RowExpr, ColumnView> views;
 
     /** @param views the views among the fragments' nodes */
-    SummationPlanner(Request request, CohortName cohort, Hindsight hindsight, Map<RowExpr, ColumnView> views) {
+    SummationPlanner(Request request, CohortName cohort, ScanStatistics statistics, Map<RowExpr, ColumnView> views) {
         this.request = request;
         this.cohort = cohort;
-        this.hindsight = hindsight;
+        this.statistics = statistics;
         this.views = views;
     }
 
@@ -93,6 +93,6 @@ final class SummationPlanner {
     }
 
     private List<Summation> stacked(WideSide wide, Operand narrow, Placement placement) {
-        return new StackedSum(request, cohort, hindsight, wide, narrow, placement).withWatch();
+        return new StackedSum(request, cohort, statistics, wide, narrow, placement).withWatch();
     }
 }

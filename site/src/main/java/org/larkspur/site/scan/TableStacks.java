@@ -4,19 +4,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import org.larkspur.kernels.scan.Carpool;
+import org.larkspur.kernels.scan.MergedStack;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.VectorStack;
 import org.larkspur.site.store.Table;
 
-/** The products and sums that the riders on one thread want of one table: a stack of each for each cohort. */
+/** The products and sums that the consumers on one thread want of one table: a stack of each for each cohort. */
 final class TableStacks {
     private final Table table;
     private final List<VectorStack> products = new ArrayList<>();
     private final List<VectorStack> sums = new ArrayList<>();
     private final long[] wanted = new long[Tile.WORDS];
-    private List<Carpool> productPools;
-    private List<Carpool> sumPools;
+    private List<MergedStack> productPools;
+    private List<MergedStack> sumPools;
     private VectorStack[] all;
     private int firstCol;
     private int endCol;
@@ -52,20 +52,20 @@ final class TableStacks {
             stack.rows().addTo(wanted);
         }
         panel = cache.panel(table, wanted, firstCol, endCol);
-        for (Carpool pool : productPools) {
+        for (MergedStack pool : productPools) {
             pool.multiply(panel);
         }
     }
 
     void accumulate() {
-        for (Carpool pool : sumPools) {
+        for (MergedStack pool : sumPools) {
             pool.accumulate(panel);
         }
     }
 
     private void arrange() {
-        productPools = Carpool.of(products);
-        sumPools = Carpool.of(sums);
+        productPools = MergedStack.of(products);
+        sumPools = MergedStack.of(sums);
         all = Stream.concat(products.stream(), sums.stream()).toArray(VectorStack[]::new);
         firstCol = table.cols();
         for (VectorStack stack : all) {

@@ -79,7 +79,7 @@ public final class Tile {
         return cache.cells(table);
     }
 
-    /** One column's cells on these rows, until another is asked for. The riders of a cohort often have one label. */
+    /** One column's cells on these rows, until another is asked for. The consumers of a cohort often have one label. */
     double[] column(Table table, int col) {
         MemorySegment block = cells(table);
         if (block != columnBlock || col != columnIndex) {
@@ -104,7 +104,7 @@ public final class Tile {
         return cache.panel(table, members.bits(), firstCol, endCol);
     }
 
-    /** The ranges of all the table's columns on these rows, found once for the riders that all start together. */
+    /** The ranges of all the table's columns on these rows, found once for the consumers that all start together. */
     ColumnRanges ranges(Table table) {
         if (ranged != table) {
             ranges = ColumnRanges.of(panel(table, 0, table.cols()), members.list(), count);

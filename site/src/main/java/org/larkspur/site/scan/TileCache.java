@@ -11,7 +11,7 @@ import org.larkspur.site.store.Table;
 
 /** One thread's panels for the stretch of rows that it is on. A row is copied in when a cohort first needs it. */
 final class TileCache implements AutoCloseable {
-    /** A larger scratch panel is paid for by the rider that needs it, and so must not outlast the block. */
+    /** A larger scratch panel is paid for by the consumer that needs it, and so must not outlast the block. */
     private static final long SCRATCH_BYTES_KEPT = 2L << 20;
 
     /** Asking for more columns means copying the tile again, so the range grows in steps. */

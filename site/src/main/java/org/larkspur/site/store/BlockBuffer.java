@@ -11,7 +11,7 @@ public final class BlockBuffer implements AutoCloseable {
     private Arena arena;
     private MemorySegment room = MemorySegment.NULL;
 
-    /** Whether these cells are the copy, which cannot rot with the disk. */
+    /** Whether these cells are the copy, which cannot corruption with the disk. */
     public boolean holds(MemorySegment cells) {
         return cells.address() == room.address();
     }

@@ -28,7 +28,7 @@ public final class DamageMark {
     }
 
     /**
-     * Rot comes without a write, so it may be as old as the file's last change. What a program did to the file after
+     * Corruption comes without a write, so it may be as old as the file's last change. What a program did to the file after
      * that moment cannot have been read by then.
      */
     public boolean mayBeOlderThan(Instant moment) {

@@ -29,9 +29,9 @@ public final class SiteStore implements AutoCloseable {
 
     private final StoreSettings settings;
     private final DamageMark damage;
-    private final Shelf shelf;
-    private final Archive archive;
-    private final Intake intake;
+    private final TableDirectory shelf;
+    private final VersionArchive archive;
+    private final TableImporter intake;
     private final Versions versions = new Versions();
     private final Verifier verifier = new Verifier();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -42,7 +42,7 @@ public final class SiteStore implements AutoCloseable {
     private boolean closed;
 
     private interface Delivery {
-        List<Part> to(Intake intake) throws IOException, ImportException;
+        List<Part> to(TableImporter intake) throws IOException, ImportException;
     }
 
     /** Comes back with what was last published, whatever the state disk holds. The first time, publishes the folder. */
@@ -75,9 +75,9 @@ public final class SiteStore implements AutoCloseable {
     private SiteStore(StoreSettings settings) throws IOException {
         this.settings = settings;
         this.damage = new DamageMark(settings.archiveFolder());
-        this.shelf = new Shelf(settings.folder(), settings.keyDigestSecret());
-        this.archive = new Archive(settings.archiveFolder());
-        this.intake = new Intake(shelf, archive, settings.keyDigestSecret());
+        this.shelf = new TableDirectory(settings.folder(), settings.keyDigestSecret());
+        this.archive = new VersionArchive(settings.archiveFolder());
+        this.intake = new TableImporter(shelf, archive, settings.keyDigestSecret());
     }
 
     /** For what it announces. To read its blocks, pin it. */

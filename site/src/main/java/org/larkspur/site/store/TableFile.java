@@ -24,10 +24,10 @@ final class TableFile implements AutoCloseable {
     private final Arena arena;
     private final MemorySegment bytes;
     private final Footer footer;
-    private final Residence residence;
+    private final PageCachePolicy residence;
     private final DirectReader disk;
     private int nextToScrub;
-    private volatile boolean rotten;
+    private volatile boolean corrupt;
 
     private TableFile(Path path, Optional<Edition> edition, Arena arena, MemorySegment bytes, Footer footer) {
         this.path = path;
@@ -35,7 +35,7 @@ final class TableFile implements AutoCloseable {
         this.arena = arena;
         this.bytes = bytes;
         this.footer = footer;
-        this.residence = Residence.of(footer.rows(), footer.rowBytes());
+        this.residence = PageCachePolicy.of(footer.rows(), footer.rowBytes());
         this.disk = new DirectReader(path, bytes.asSlice(0, footer.rows() * footer.rowBytes()), footer.rowBytes());
     }
 
@@ -94,8 +94,8 @@ final class TableFile implements AutoCloseable {
     }
 
     /** Whether a block has ever failed its checksum. */
-    boolean rotten() {
-        return rotten;
+    boolean corrupt() {
+        return corrupt;
     }
 
     /** On several threads, since jobs are waiting. */
@@ -109,7 +109,7 @@ final class TableFile implements AutoCloseable {
 
     private void check(MemorySegment cells, int index) {
         if (Checksum.of(cells.asByteBuffer()) != footer.checksums()[index]) {
-            rotten = true;
+            corrupt = true;
         }
     }
 

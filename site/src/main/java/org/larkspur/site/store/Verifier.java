@@ -20,7 +20,7 @@ final class Verifier implements AutoCloseable {
     private final Map<TableFile, CompletableFuture<Void>> notBegun = new HashMap<>();
     private final DutyCycle cycle = new DutyCycle(System.nanoTime());
 
-    /** When it is done, {@link TableFile#rotten} has the finding. */
+    /** When it is done, {@link TableFile#corrupt} has the finding. */
     synchronized CompletableFuture<Void> verify(TableFile file) {
         if (thread.isShutdown()) {
             return CompletableFuture.failedFuture(new CancellationException());

@@ -16,11 +16,11 @@ import org.larkspur.site.source.ImportException;
  * hide nothing from such an aggregate, so they are looked through.
  */
 final class VersionRule {
-    private final Archive archive;
-    private final Shelf shelf;
+    private final VersionArchive archive;
+    private final TableDirectory shelf;
     private final int threshold;
 
-    VersionRule(Archive archive, Shelf shelf, int threshold) {
+    VersionRule(VersionArchive archive, TableDirectory shelf, int threshold) {
         this.archive = archive;
         this.shelf = shelf;
         this.threshold = threshold;

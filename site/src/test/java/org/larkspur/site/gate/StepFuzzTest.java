@@ -17,8 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.DictionaryMirror;
 import org.larkspur.protocol.codec.Messages;
-import org.larkspur.protocol.codec.PhrasebookMirror;
 import org.larkspur.protocol.codec.WorkDecoder;
 import org.larkspur.protocol.codec.WorkEncoder;
 
@@ -54,7 +54,7 @@ public class StepFuzzTest {
         return new WorkEncoder()
                 .encode(Map.of(SITE, work))
                 .get(SITE)
-                .message(Wire.Step.newBuilder(), new PhrasebookMirror())
+                .message(Wire.Step.newBuilder(), new DictionaryMirror())
                 .toByteArray();
     }
 

@@ -210,7 +210,7 @@ class ExchangeTest {
             }
             assertThat(begin(FIRST_ROW, seed(1), seed(2)).lenders).succeedsWithin(Duration.ofMinutes(1));
         } finally {
-            strangers.forEach(Switchboard::hangUp);
+            strangers.forEach(PeerConnector::hangUp);
         }
     }
 

@@ -35,12 +35,12 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Authority;
-import org.larkspur.protocol.masked.Courtesy;
+import org.larkspur.protocol.masked.CpuThrottle;
+import org.larkspur.protocol.masked.DealerRandomness;
 import org.larkspur.protocol.masked.FixedPoint;
 import org.larkspur.protocol.masked.Masks;
 import org.larkspur.protocol.masked.Order;
 import org.larkspur.protocol.masked.Shape;
-import org.larkspur.protocol.masked.Supplies;
 import org.larkspur.protocol.masked.Triples;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
@@ -55,7 +55,7 @@ class SecretCountTest {
     /** More than the outlines and the other messages that come before the first block. */
     private static final int PLAIN_BYTES = 4096;
 
-    private static final Courtesy COURTESY = new Courtesy(2, () -> false);
+    private static final CpuThrottle THROTTLE = new CpuThrottle(2, () -> false);
 
     /** Both sites have the row's number and a dense column, then amounts in the first 1,000 rows, and in those from 990. */
     private static final RowExpr NUMBER = RowExpr.source(Party.DATA, 4).select(0);
@@ -333,10 +333,11 @@ class SecretCountTest {
     }
 
     private static Dealt supply(Try ordered) throws InterruptedException {
-        Wire.Supplies toLender = Supplies.seeded(((Wire.Share) ordered.lenders).getOrder());
-        Wire.Supplies toPartner = Supplies.seeded(((Wire.Share) ordered.partners).getOrder());
+        Wire.Supplies toLender = DealerRandomness.seeded(((Wire.Share) ordered.lenders).getOrder());
+        Wire.Supplies toPartner = DealerRandomness.seeded(((Wire.Share) ordered.partners).getOrder());
         return new Dealt(
-                toLender, Supplies.corrected(Order.of(ROWS, toLender.getOrder()), toLender, toPartner, COURTESY));
+                toLender,
+                DealerRandomness.corrected(Order.of(ROWS, toLender.getOrder()), toLender, toPartner, THROTTLE));
     }
 
     private static Try attempt(Optional<Dealt> supplies) {
@@ -374,7 +375,7 @@ class SecretCountTest {
         Wire.Share right = (Wire.Share) built.partners;
         Shape shape = new Shape(ROWS, lender.side.resultRows(), partner.side.resultRows());
         RingMatrix sum =
-                Masks.product(shape, masksOf(lender, built.toLender), masksOf(partner, built.toPartner), COURTESY);
+                Masks.product(shape, masksOf(lender, built.toLender), masksOf(partner, built.toPartner), THROTTLE);
         for (Wire.Share share : List.of(left, right)) {
             RingMatrix cells = shape.newProduct();
             cells.read(share.getCells().toByteArray());

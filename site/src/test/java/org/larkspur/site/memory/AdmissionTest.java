@@ -39,15 +39,15 @@ class AdmissionTest {
     }
 
     @Test
-    void memoryThatRidersFreeIsPutAsideBeforeTheNextRiderTakesIt() {
+    void memoryThatConsumersFreeIsPutAsideBeforeTheNextConsumerTakesIt() {
         List.of(memory.tables, memory.witnesses, memory.lastVerdicts).forEach(cache -> cache.tryTake(cache.limit()));
-        while (memory.heavyRiders.tryTake(MIB)) {}
+        while (memory.heavyConsumers.tryTake(MIB)) {}
         assertThat(enters("large", LARGEST)).isFalse();
 
-        for (int lap = 0; !enters("large", LARGEST); lap++) {
-            assertThat(lap).isLessThan(128);
-            memory.heavyRiders.giveBack(MIB);
-            while (memory.heavyRiders.tryTake(MIB)) {}
+        for (int pass = 0; !enters("large", LARGEST); pass++) {
+            assertThat(pass).isLessThan(128);
+            memory.heavyConsumers.giveBack(MIB);
+            while (memory.heavyConsumers.tryTake(MIB)) {}
         }
         assertThat(memory.used()).isLessThanOrEqualTo(WorkMemory.BYTES);
     }
@@ -91,7 +91,7 @@ class AdmissionTest {
     @Test
     void aLineThatHasStoodStillLetsItsFirstInAnyway() {
         Stream.of("a", "b", "c", "d").forEach(job -> enters(job, VECTOR));
-        long due = Berths.PATIENCE.toNanos();
+        long due = MemoryReservations.PATIENCE.toNanos();
 
         assertThat(admission.tryEnter(attempt("c"), VECTOR, due - 1)).isFalse();
         assertThat(admission.tryEnter(attempt("d"), VECTOR, due)).isFalse();
@@ -101,7 +101,7 @@ class AdmissionTest {
     }
 
     @Test
-    void aJobThatIsUnderWayElsewhereOrAloneNeverWaitsForABerth() {
+    void aJobThatIsUnderWayElsewhereOrAloneNeverWaitsForAReservation() {
         room = 0;
 
         assertThat(enters("alone", VECTOR)).isTrue();

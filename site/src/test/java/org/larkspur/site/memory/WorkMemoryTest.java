@@ -17,8 +17,8 @@ class WorkMemoryTest {
                             memory.steps,
                             memory.largeSteps,
                             memory.unsent,
-                            memory.lightRiders,
-                            memory.heavyRiders,
+                            memory.lightConsumers,
+                            memory.heavyConsumers,
                             memory.builds,
                             memory.maskedProducts))
             .toList();
@@ -37,7 +37,7 @@ class WorkMemoryTest {
             }
 
             assertThat(memory.used()).isLessThanOrEqualTo(WorkMemory.BYTES);
-            assertThat(memory.heavyRiders.used() > 0 || fits(memory.heavyRiders, WorkMemory.LARGEST_RIDER))
+            assertThat(memory.heavyConsumers.used() > 0 || fits(memory.heavyConsumers, WorkMemory.LARGEST_CONSUMER))
                     .isTrue();
             assertThat(memory.builds.used() > 0 || fits(memory.builds, WorkMemory.LARGEST_BUILD))
                     .isTrue();
@@ -58,12 +58,12 @@ class WorkMemoryTest {
 
     @Test
     void tablesThatAreBeingBuiltLeaveRoomForGradients() {
-        for (Quota heavy : List.of(memory.heavyRiders, memory.builds, memory.tables)) {
+        for (Quota heavy : List.of(memory.heavyConsumers, memory.builds, memory.tables)) {
             while (heavy.tryTake(1 << 20)) {}
         }
 
         assertThat(memory.steps.tryTake(20 << 20)).isTrue();
-        assertThat(memory.lightRiders.tryTake(20 << 20)).isTrue();
+        assertThat(memory.lightConsumers.tryTake(20 << 20)).isTrue();
     }
 
     @Test

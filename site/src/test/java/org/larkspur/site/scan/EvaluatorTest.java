@@ -138,7 +138,7 @@ class EvaluatorTest {
     }
 
     @Test
-    void jobsWithTheirOwnColumnsAndCohortsShareLaps() {
+    void jobsWithTheirOwnColumnsAndCohortsSharePasses() {
         List<Fragment> fragments = new ArrayList<>();
         for (int job = 0; job < 60; job++) {
             RowExpr chosen = complete.select(
@@ -176,7 +176,7 @@ class EvaluatorTest {
     }
 
     @Test
-    void aGradientAndItsLossTakeOneLap() {
+    void aGradientAndItsLossTakeOnePass() {
         RowExpr scores = complete.times(weights(complete.cols(), 1));
         Fragment gradient = new Fragment.Cross(
                 below(5), complete, scores.map(UnaryOp.SIGMOID).zip(SUBTRACT, labels));
@@ -297,7 +297,7 @@ class EvaluatorTest {
     }
 
     @Test
-    void aRecipeThousandsDeepIsReplayedInOneLap() {
+    void aRecipeThousandsDeepIsReplayedInOnePass() {
         RowExpr residual = labels;
         for (int iteration = 0; iteration < 600; iteration++) {
             residual = residual.zip(SUBTRACT, zip(complete.times(weights(complete.cols(), 1)), MULTIPLY, 0.01));

@@ -25,7 +25,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gate.Cleared;
 import org.larkspur.site.store.Snapshot;
-import org.larkspur.site.warmup.WarmUp;
+import org.larkspur.site.warmup.SiteWarmUp;
 
 /**
  * One lender in a burst: logistic jobs with their own columns, on cohorts of Zipf popularity (or one each), each sending its next
@@ -55,7 +55,7 @@ public final class ScanBenchmark {
 
     public static void main(String[] args) throws IOException, InterruptedException {
         int[] given = Arrays.stream(args).mapToInt(Integer::parseInt).toArray();
-        WarmUp.run(Files.createTempDirectory("spill"), () -> false);
+        SiteWarmUp.run(Files.createTempDirectory("spill"), () -> false);
         System.out.printf("warmed up in %.1f processor seconds%n", processorSeconds());
         new ScanBenchmark(given[0], given[1]).run(given[2], given[3], given[4]);
     }

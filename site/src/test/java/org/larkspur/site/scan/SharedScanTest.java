@@ -47,7 +47,7 @@ class SharedScanTest {
     private SharedScan scan;
 
     /** Counts its visits to each row. */
-    private static class Counter implements Rider {
+    private static class Counter implements ScanConsumer {
         final AtomicIntegerArray visits = new AtomicIntegerArray(ROWS);
         final AtomicInteger lanes = new AtomicInteger();
         long flops = 1;
@@ -112,12 +112,12 @@ class SharedScanTest {
                 ATTEMPT, new AnalystId(analyst), snapshot, new Rules(THRESHOLD), kept, kept.newDrafts(), true);
     }
 
-    private CompletableFuture<Lap> ride(Rider rider) {
-        return scan.ride(request("anyone"), EVERYONE, rider);
+    private CompletableFuture<PassResult> ride(ScanConsumer consumer) {
+        return scan.ride(request("anyone"), EVERYONE, consumer);
     }
 
     @Test
-    void aRiderWhoseConvoyNeverComesStillSeesEachRowOnce() {
+    void aConsumerWhoseBatchNeverComesStillSeesEachRowOnce() {
         Counter alone = new Counter();
         scan.expect(Integer.MAX_VALUE);
         ride(alone).join();
@@ -125,54 +125,54 @@ class SharedScanTest {
     }
 
     @Test
-    void aRiderBoardsMidwayAndSeesEachRowOnce() {
+    void aConsumerBoardsMidwayAndSeesEachRowOnce() {
         Brake first = new Brake();
         Counter second = new Counter();
-        CompletableFuture<Lap> earlier = ride(first);
+        CompletableFuture<PassResult> earlier = ride(first);
         first.reached.join();
-        CompletableFuture<Lap> lap = ride(second);
+        CompletableFuture<PassResult> pass = ride(second);
         first.released.complete(null);
 
-        assertThat(lap.join()).isEqualTo(earlier.join());
+        assertThat(pass.join()).isEqualTo(earlier.join());
         assertThat(first.counts()).containsOnly(1);
         assertThat(second.counts()).containsOnly(1);
         assertThat(scan.meter().passes()).isCloseTo(1 + 8.0 / BLOCKS, within(1e-9));
     }
 
     @Test
-    void aNewcomerWaitsOnlyForALapThatIsNearlyOverAndSoonWillBe() {
+    void aNewcomerWaitsOnlyForAPassThatIsNearlyOverAndSoonWillBe() {
         long millisecond = 1_000_000;
-        assertThat(Circle.worthWaiting(100, 50, 100 * millisecond)).isTrue();
-        assertThat(Circle.worthWaiting(100, 30, 10 * millisecond)).isFalse();
-        assertThat(Circle.worthWaiting(100, 50, 300 * millisecond)).isFalse();
-        assertThat(Circle.worthWaiting(100, 95, 3000 * millisecond)).isTrue();
-        assertThat(Circle.worthWaiting(100, 0, 0)).isFalse();
+        assertThat(CircularScan.worthWaiting(100, 50, 100 * millisecond)).isTrue();
+        assertThat(CircularScan.worthWaiting(100, 30, 10 * millisecond)).isFalse();
+        assertThat(CircularScan.worthWaiting(100, 50, 300 * millisecond)).isFalse();
+        assertThat(CircularScan.worthWaiting(100, 95, 3000 * millisecond)).isTrue();
+        assertThat(CircularScan.worthWaiting(100, 0, 0)).isFalse();
     }
 
     /** Whether each waited or boarded depends on the machine's speed, and the rows that it sees must not. */
     @Test
-    void ridersWhoComeAtEveryBlockSeeEachRowOnce() {
+    void consumersWhoComeAtEveryBlockSeeEachRowOnce() {
         for (int block = 0; block < BLOCKS; block++) {
             int meeting = block;
             Counter late = new Counter();
-            CompletableFuture<CompletableFuture<Lap>> lateLap = new CompletableFuture<>();
+            CompletableFuture<CompletableFuture<PassResult>> latePass = new CompletableFuture<>();
             Counter early = new Counter() {
                 @Override
                 void before(Tile tile) {
-                    if (tile.block() == meeting && !lateLap.isDone()) {
-                        lateLap.complete(ride(late));
+                    if (tile.block() == meeting && !latePass.isDone()) {
+                        latePass.complete(ride(late));
                     }
                 }
             };
 
-            assertThat(ride(early).join()).isEqualTo(lateLap.join().join());
+            assertThat(ride(early).join()).isEqualTo(latePass.join().join());
             assertThat(early.counts()).containsOnly(1);
             assertThat(late.counts()).containsOnly(1);
         }
     }
 
     @Test
-    void aTableCanCheckEachBlockAfterItsLastReadAndBeforeTheLapEnds() {
+    void aTableCanCheckEachBlockAfterItsLastReadAndBeforeThePassEnds() {
         Table stored = snapshot.tables().get(LOANS);
         AtomicIntegerArray readsAtCheck = new AtomicIntegerArray(BLOCKS);
         AtomicIntegerArray reads = new AtomicIntegerArray(BLOCKS);
@@ -211,7 +211,7 @@ class SharedScanTest {
     }
 
     @Test
-    void aFailingRiderHarmsNoOther() {
+    void aFailingConsumerHarmsNoOther() {
         Brake honest = new Brake();
         Counter faulty = new Counter() {
             @Override
@@ -219,18 +219,18 @@ class SharedScanTest {
                 throw Declined.because(Refusal.MALFORMED);
             }
         };
-        CompletableFuture<Lap> lap = ride(honest);
+        CompletableFuture<PassResult> pass = ride(honest);
         honest.reached.join();
-        CompletableFuture<Lap> failed = ride(faulty);
+        CompletableFuture<PassResult> failed = ride(faulty);
         honest.released.complete(null);
 
         assertThatThrownBy(failed::join).hasCauseInstanceOf(Declined.class);
-        lap.join();
+        pass.join();
         assertThat(honest.counts()).containsOnly(1);
     }
 
     @Test
-    void anErrorAtTheEndOfALapFailsTheRideAndSparesTheThread() {
+    void anErrorAtTheEndOfAPassFailsTheRideAndSparesTheThread() {
         Counter faulty = new Counter() {
             @Override
             public Lane newLane() {
@@ -252,16 +252,16 @@ class SharedScanTest {
 
     @Test
     void aCancelledRideEndsOnlyOnceItsBlockIsLetGo() {
-        Brake rider = new Brake();
+        Brake consumer = new Brake();
         Request request = request("anyone");
-        CompletableFuture<Lap> lap = scan.ride(request, EVERYONE, rider);
-        rider.reached.join();
+        CompletableFuture<PassResult> pass = scan.ride(request, EVERYONE, consumer);
+        consumer.reached.join();
         request.kept().close();
 
-        assertThat(lap).isNotDone();
-        rider.released.complete(null);
-        assertThatThrownBy(lap::join).isInstanceOf(CancellationException.class);
-        assertThat(Arrays.stream(rider.counts()).sum()).isEqualTo(8 * Table.BLOCK_ROWS);
+        assertThat(pass).isNotDone();
+        consumer.released.complete(null);
+        assertThatThrownBy(pass::join).isInstanceOf(CancellationException.class);
+        assertThat(Arrays.stream(consumer.counts()).sum()).isEqualTo(8 * Table.BLOCK_ROWS);
     }
 
     @Test
@@ -281,15 +281,15 @@ class SharedScanTest {
     }
 
     @Test
-    void neitherALightRiderNorAnotherAnalystWaitsBehindAGreedyOne() {
+    void neitherALightConsumerNorAnotherAnalystWaitsBehindAGreedyOne() {
         Brake brake = new Brake();
         List<CompletableFuture<?>> rides = new ArrayList<>(List.of(ride(brake)));
         brake.reached.join();
         List<String> finished = Collections.synchronizedList(new ArrayList<>());
         for (String analyst : List.of("greedy", "greedy", "greedy", "greedy", "greedy", "greedy", "modest", "light")) {
-            Counter rider = new Counter();
-            rider.flops = analyst.equals("light") ? 1600 : HALF_THE_HEAVY_ALLOWANCE;
-            rides.add(scan.ride(request(analyst), EVERYONE, rider).thenRun(() -> finished.add(analyst)));
+            Counter consumer = new Counter();
+            consumer.flops = analyst.equals("light") ? 1600 : HALF_THE_HEAVY_ALLOWANCE;
+            rides.add(scan.ride(request(analyst), EVERYONE, consumer).thenRun(() -> finished.add(analyst)));
         }
         brake.released.complete(null);
         rides.forEach(CompletableFuture::join);
@@ -298,7 +298,7 @@ class SharedScanTest {
     }
 
     @Test
-    void aBulkyRiderGetsFewLanesAndAnOversizedOneNone() {
+    void aBulkyConsumerGetsFewLanesAndAnOversizedOneNone() {
         scan.close();
         scan = new SharedScan(8, memory);
         Counter bulky = new Counter();

@@ -63,14 +63,14 @@ class DirectReaderTest {
 
     @Test
     void theCacheIsLeftNoMoreThanItCanKeep() {
-        assertThat(Residence.of(1000, 3200, 3_200_000)).isEqualTo(Residence.ALL);
-        assertThat(IntStream.range(0, 10_240).filter(Residence.of(4000, 3200, 3_200_000)::includes))
+        assertThat(PageCachePolicy.of(1000, 3200, 3_200_000)).isEqualTo(PageCachePolicy.ALL);
+        assertThat(IntStream.range(0, 10_240).filter(PageCachePolicy.of(4000, 3200, 3_200_000)::includes))
                 .hasSizeBetween(10_240 / 8, 10_240 / 4);
     }
 
     @Test
     void aNarrowTableIsAlwaysPaged() {
-        assertThat(Residence.of(1_000_000, Double.BYTES, 1000)).isEqualTo(Residence.ALL);
+        assertThat(PageCachePolicy.of(1_000_000, Double.BYTES, 1000)).isEqualTo(PageCachePolicy.ALL);
     }
 
     private void goRound(int first) {

@@ -39,7 +39,7 @@ class RecoveryTest {
 
     @Test
     void aSoundDiskNeedsNoSourceFiles() throws Exception {
-        Leftovers.delete(source, Set.of());
+        OrphanedFiles.delete(source, Set.of());
         try (SiteStore store = open(Duration.ZERO)) {
             assertThat(store.current().version()).isEqualTo(first);
         }
@@ -62,7 +62,7 @@ class RecoveryTest {
     @Test
     void anEmptyDiskComesBackWithTheNewestVersionAndThePinnedOne() throws Exception {
         DataVersion second = publishSecond();
-        Leftovers.delete(disks.state(), Set.of());
+        OrphanedFiles.delete(disks.state(), Set.of());
         try (SiteStore store = open(LONG_GRACE)) {
             store.upkeep(0);
             assertThat(store.current().version()).isEqualTo(second);
@@ -81,7 +81,7 @@ class RecoveryTest {
     void anOldDiskIsNotBelieved() throws Exception {
         Set<Path> oldDisk = Set.copyOf(disks.files(disks.state()));
         DataVersion second = publishSecond();
-        Leftovers.delete(disks.state().resolve("tables"), oldDisk);
+        OrphanedFiles.delete(disks.state().resolve("tables"), oldDisk);
         try (SiteStore store = open(LONG_GRACE)) {
             assertThat(store.current().version()).isEqualTo(second);
             assertThat(firstCell(store.current(), "loans")).isEqualTo(2);
@@ -92,7 +92,7 @@ class RecoveryTest {
     void anOldVersionWhoseSourceHasChangedIsGoneRatherThanWrong() throws Exception {
         DataVersion second = publishSecond();
         disks.csv("source", "loans", 3);
-        Leftovers.delete(disks.state(), Set.of());
+        OrphanedFiles.delete(disks.state(), Set.of());
         try (SiteStore store = open(LONG_GRACE)) {
             assertThat(store.current().version()).isEqualTo(second);
             assertThat(store.pin(first)).isEmpty();
@@ -103,7 +103,7 @@ class RecoveryTest {
     void losingADiskIsNoWayRoundTheRuleOfFiftyChanges() throws Exception {
         Path file = source.resolve("loans.csv");
         Files.writeString(file, Files.readString(file).replace("\n7,1.0", "\n7,5.0"));
-        Leftovers.delete(disks.state(), Set.of());
+        OrphanedFiles.delete(disks.state(), Set.of());
         assertThatThrownBy(() -> open(LONG_GRACE)).hasMessageContaining("in 1 rows");
 
         disks.csv("source", "loans", 3);
@@ -137,7 +137,7 @@ class RecoveryTest {
     }
 
     @Test
-    void aWriteWhileRunningShowsAtOnceAndSilentRotAtTheNextScrub() throws Exception {
+    void aWriteWhileRunningShowsAtOnceAndSilentCorruptionAtTheNextScrub() throws Exception {
         Path table = disks.files(disks.state()).getFirst();
         FileTime longAgo = FileTime.fromMillis(1000);
         Files.setLastModifiedTime(table, longAgo);
@@ -163,7 +163,7 @@ class RecoveryTest {
         try (SiteStore store = open(Duration.ZERO)) {
             Path folder = disks.csv("next", "loans", 2);
             DataVersion second = store.publish(folder);
-            Leftovers.delete(folder, Set.of());
+            OrphanedFiles.delete(folder, Set.of());
             return second;
         }
     }

@@ -1,0 +1,94 @@
+package org.larkspur.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.DataFile;
+import org.larkspur.cli.Folders;
+import org.larkspur.cli.PrivateFile;
+import org.larkspur.cli.node.Secrets;
+import org.larkspur.cli.node.TokenFile;
+import org.larkspur.protocol.identity.Authority;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.site.policy.SitePolicy;
+
+/** What happens once in a cluster's life: its sites get their data, and everyone gets keys. */
+public record Bootstrap(Origin origin, int coordinators, int analysts) {
+    private static final List<String> HOSTS = List.of(Ports.HOST, "localhost");
+
+    public Bootstrap {
+        if (coordinators < 1 || analysts < 1) {
+            throw new IllegalArgumentException("a cluster needs at least one coordinator and one analyst");
+        }
+    }
+
+    /** The layout that this returns has no ports yet. */
+    Layout furnish(RunFolder folder, ClusterSettings conditions) throws IOException {
+        List<String> names = IntStream.rangeClosed(1, coordinators)
+                .mapToObj(n -> "coordinator-" + n)
+                .toList();
+        List<DataFile> files = origin.files(folder.generated());
+        SortedMap<String, Double> shares = placeData(folder, files, names);
+        Authority authority = Authority.create();
+        String keyDigestSecret = Secrets.fresh();
+        for (String site : shares.keySet()) {
+            RunFolder.Node node = folder.node(site);
+            authority.issueToSite(site).save(node.keys());
+            PrivateFile.replace(node.keyDigestSecret(), keyDigestSecret);
+            PrivateFile.replace(node.siteSecret(), Secrets.fresh());
+            (conditions.maskedJoins() ? SitePolicy.OPEN.withMaskedJoins(Set.of("*")) : SitePolicy.OPEN)
+                    .write(node.policy());
+        }
+        RunFolder.Node first = folder.node(names.getFirst());
+        SortedMap<String, String> tokens = new TokenFile(first.tokens()).issue(analystNames());
+        for (String name : names) {
+            authority.issueToCoordinator(name, HOSTS).save(folder.node(name).keys());
+            Files.copy(first.tokens(), folder.node(name).tokens());
+        }
+        PrivateFile.replace(folder.authority(), Files.readString(first.keys().resolve(Credentials.AUTHORITY_FILE)));
+        return new Layout(
+                origin.toString(),
+                shares,
+                RetainedSources.partners(files),
+                names,
+                tokens,
+                Secrets.fresh(),
+                conditions,
+                0,
+                Set.of());
+    }
+
+    private SortedMap<String, Double> placeData(RunFolder folder, List<DataFile> files, List<String> coordinatorNames)
+            throws IOException {
+        for (DataFile file : files) {
+            checkName(file, coordinatorNames);
+            RetainedSources.keep(file, folder.node(file.site()).source());
+        }
+        SortedMap<String, Double> shares = RetainedSources.shares(files);
+        Folders.delete(folder.generated());
+        return shares;
+    }
+
+    private static void checkName(DataFile file, List<String> coordinatorNames) {
+        try {
+            if (coordinatorNames.contains(new SiteId(file.site()).name())) {
+                throw new IllegalArgumentException("a site cannot have a coordinator's name");
+            }
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure(file.path().getParent() + ": " + e.getMessage());
+        }
+    }
+
+    private List<AnalystId> analystNames() {
+        return IntStream.rangeClosed(1, analysts)
+                .mapToObj(n -> new AnalystId(String.format(Locale.ROOT, "analyst-%03d", n)))
+                .toList();
+    }
+}

@@ -1,0 +1,59 @@
+package org.larkspur.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.larkspur.cli.DataFile;
+
+/** A site's own hold on the files that it imports, so that it can rebuild a lost disk after the originals are gone. */
+final class RetainedSources {
+    private RetainedSources() {}
+
+    /** A second link costs no space. Across file systems it has to be a copy. */
+    static void keep(DataFile file, Path folder) throws IOException {
+        Path kept = Files.createDirectories(folder).resolve(file.path().getFileName());
+        try {
+            Files.createLink(kept, file.path().toRealPath());
+        } catch (IOException | UnsupportedOperationException otherFileSystem) {
+            Files.copy(file.path(), kept);
+        }
+    }
+
+    /** The sites that share none of their datasets with another. */
+    static List<String> partners(List<DataFile> files) {
+        Map<String, Long> holders =
+                files.stream().collect(Collectors.groupingBy(DataFile::dataset, Collectors.counting()));
+        Set<String> lenders = files.stream()
+                .filter(file -> holders.get(file.dataset()) > 1)
+                .map(DataFile::site)
+                .collect(Collectors.toSet());
+        return files.stream()
+                .map(DataFile::site)
+                .filter(site -> !lenders.contains(site))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Each site's largest file as a share of the largest dataset, going by the files' sizes. */
+    static SortedMap<String, Double> shares(List<DataFile> files) throws IOException {
+        Map<String, Long> datasets = new HashMap<>();
+        for (DataFile file : files) {
+            datasets.merge(file.dataset(), Files.size(file.path()), Long::sum);
+        }
+        double largest = Math.max(1, Collections.max(datasets.values()));
+        SortedMap<String, Double> shares = new TreeMap<>();
+        for (DataFile file : files) {
+            shares.merge(file.site(), Files.size(file.path()) / largest, Math::max);
+        }
+        return shares;
+    }
+}

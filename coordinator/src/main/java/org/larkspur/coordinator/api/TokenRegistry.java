@@ -1,0 +1,75 @@
+package org.larkspur.coordinator.api;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.id.AnalystId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Who a bearer token belongs to. The file has a line for each token: its SHA-256 in hexadecimal, a space and the
+ * analyst's name. It is read again whenever it changes, so deleting a line revokes a token. If it cannot be read,
+ * nobody is let in.
+ */
+final class TokenRegistry {
+    private static final Logger LOG = LoggerFactory.getLogger(TokenRegistry.class);
+
+    private record Edition(Object inode, FileTime modified, long size) {}
+
+    private final Path file;
+    private Edition loaded;
+    private Map<String, AnalystId> analysts = Map.of();
+
+    TokenRegistry(Path file) throws IOException {
+        this.file = file;
+        refresh(edition());
+    }
+
+    Optional<AnalystId> ownerOf(String token) {
+        try {
+            return Optional.ofNullable(refresh(edition()).get(Sha256.hex(token)));
+        } catch (IOException e) {
+            LOG.warn("the tokens cannot be read: {}", e.toString());
+            return Optional.empty();
+        }
+    }
+
+    private Edition edition() throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        return new Edition(attributes.fileKey(), attributes.lastModifiedTime(), attributes.size());
+    }
+
+    private synchronized Map<String, AnalystId> refresh(Edition edition) throws IOException {
+        if (!edition.equals(loaded)) {
+            analysts = parse(Files.readAllLines(file));
+            loaded = edition;
+        }
+        return analysts;
+    }
+
+    private Map<String, AnalystId> parse(List<String> lines) {
+        Map<String, AnalystId> parsed = new HashMap<>();
+        for (int i = 0; i < lines.size(); i++) {
+            String line = lines.get(i).strip();
+            if (line.isEmpty() || line.startsWith("#")) {
+                continue;
+            }
+            String[] fields = line.split("\\s+", 2);
+            try {
+                parsed.put(fields[0].toLowerCase(Locale.ROOT), new AnalystId(fields.length == 2 ? fields[1] : ""));
+            } catch (IllegalArgumentException e) {
+                LOG.warn("line {} of {} is ignored: {}", i + 1, file, e.getMessage());
+            }
+        }
+        return parsed;
+    }
+}

@@ -1,0 +1,63 @@
+package org.larkspur.coordinator.federation;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.larkspur.protocol.link.AwakeClock;
+
+/** How long one site has gone without a heartbeat, which alone decides whether it is unreachable. */
+final class FailureDetector {
+    static final Duration HEARTBEAT = Duration.ofSeconds(2);
+
+    /**
+     * The promise is 120 s of outage, and no more than 10 s beyond. The last heartbeat may have come a beat before the
+     * outage began, and a site whose link heals at the last moment needs a few seconds to dial again.
+     */
+    static final Duration UNREACHABLE = Duration.ofSeconds(126);
+
+    /** A new leader may itself have been the one cut off, so it first gives every site time to dial. */
+    private static final Duration NEW_LEADERS_PATIENCE = Duration.ofSeconds(5);
+
+    private static final Duration LATE = HEARTBEAT.multipliedBy(3);
+
+    private final AwakeClock clock;
+    private volatile long since;
+    private volatile boolean everHeard;
+
+    FailureDetector(AwakeClock clock) {
+        this.clock = clock;
+        this.since = clock.nanos();
+    }
+
+    synchronized void broken() {
+        since = clock.nanos();
+        everHeard = true;
+    }
+
+    Duration length() {
+        return Duration.ofNanos(clock.nanos() - since);
+    }
+
+    boolean isLate() {
+        return !everHeard || clock.hasPassed(LATE, since);
+    }
+
+    boolean isUnreachable() {
+        return clock.hasPassed(UNREACHABLE, since);
+    }
+
+    /**
+     * Takes over from the last leader, so that the deadline neither starts again nor comes early. Whichever of the two
+     * heard the site last is right. A time in which no coordinator listened counts only against a site that was silent
+     * before it.
+     *
+     * @param recorded the silence that the last leader wrote down
+     * @param ago when it did so
+     */
+    synchronized void inherit(Duration recorded, Duration ago) {
+        Duration theirs = recorded.plus(ago);
+        Duration mine = everHeard ? length() : recorded.compareTo(LATE) < 0 ? length().plus(recorded) : theirs;
+        Duration silence = Collections.min(List.of(mine, theirs, UNREACHABLE.minus(NEW_LEADERS_PATIENCE)));
+        since = clock.nanos() - silence.toNanos();
+    }
+}

@@ -1,0 +1,107 @@
+package org.larkspur.coordinator.federation;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.protocol.codec.Messages;
+import org.larkspur.protocol.link.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What passes from one leader to the next through the register: each site's last announcement, so that no dataset's map
+ * omits a site that is down, and a roll of the sites' anchors and silences.
+ */
+final class LeaderHandoff {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderHandoff.class);
+    private static final String PREFIX = "federation/";
+    private static final String ROLL = PREFIX + "roll";
+    private static final String ANNOUNCEMENT = PREFIX + "announcement/";
+    private static final Duration ROLL_PERIOD = Duration.ofSeconds(4);
+
+    private final SiteRegister register;
+    private final Collection<Member> members;
+    private final Scheduler scheduler;
+    private final Map<SiteId, DataVersion> recorded = new HashMap<>();
+    private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
+    private long rollIsDue;
+
+    LeaderHandoff(SiteRegister register, Collection<Member> members, Scheduler scheduler) {
+        this.register = register;
+        this.members = members;
+        this.scheduler = scheduler;
+    }
+
+    synchronized void takeOver() {
+        Map<String, byte[]> entries = register.withPrefix(PREFIX);
+        Wire.Roll roll = Messages.parse(
+                Wire.Roll.getDefaultInstance(), ByteString.copyFrom(entries.getOrDefault(ROLL, new byte[0])));
+        Duration ago = Duration.ofMillis(Math.max(0, scheduler.now().toEpochMilli() - roll.getEpochMillis()));
+        recorded.clear();
+        for (Member member : members) {
+            byte[] bytes = entries.get(ANNOUNCEMENT + member.site());
+            if (bytes != null) {
+                Announcement announcement = Announcement.decode(
+                        member.site(),
+                        Messages.parse(Wire.Announcement.getDefaultInstance(), ByteString.copyFrom(bytes)));
+                member.recall(announcement);
+                recorded.put(member.site(), announcement.version());
+            }
+            Wire.Roll.Entry entry = roll.getSitesMap().get(member.site().name());
+            if (entry != null) {
+                member.silence().inherit(Duration.ofMillis(entry.getSilenceMillis()), ago);
+                if (entry.hasAnchor()) {
+                    member.anchor(Anchor.decode(entry.getAnchor()));
+                }
+            }
+        }
+        writing = CompletableFuture.completedFuture(null);
+        rollIsDue = scheduler.nanos();
+    }
+
+    /** Writes what has changed, unless the last writes are still under way. No job ever waits for this. */
+    synchronized void keepCurrent() {
+        if (!writing.isDone()) {
+            return;
+        }
+        if (writing.isCompletedExceptionally()) {
+            LOG.debug("The sites' register was not written, and will be again");
+            recorded.clear();
+        }
+        List<CompletableFuture<Void>> puts = new ArrayList<>();
+        for (Member member : members) {
+            member.announcement().ifPresent(news -> {
+                if (!news.version().equals(recorded.put(member.site(), news.version()))) {
+                    puts.add(register.put(
+                            ANNOUNCEMENT + member.site(), news.encode().toByteArray()));
+                }
+            });
+        }
+        if (scheduler.nanos() - rollIsDue >= 0) {
+            rollIsDue = scheduler.nanos() + ROLL_PERIOD.toNanos();
+            puts.add(register.put(ROLL, roll().toByteArray()));
+        }
+        writing = CompletableFuture.allOf(puts.toArray(CompletableFuture[]::new));
+    }
+
+    private Wire.Roll roll() {
+        Wire.Roll.Builder roll =
+                Wire.Roll.newBuilder().setEpochMillis(scheduler.now().toEpochMilli());
+        for (Member member : members) {
+            Wire.Roll.Entry.Builder entry = Wire.Roll.Entry.newBuilder()
+                    .setSilenceMillis(member.silence().length().toMillis());
+            member.anchor().ifPresent(anchor -> entry.setAnchor(anchor.encode()));
+            roll.putSites(member.site().name(), entry.build());
+        }
+        return roll.build();
+    }
+}

@@ -1,0 +1,28 @@
+package org.larkspur.coordinator.federation;
+
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.id.SiteId;
+
+/** The ways in which a round trip ends without its answers. */
+final class RoundTripFailures {
+    private RoundTripFailures() {}
+
+    static LarkspurException unreachable(SiteId site) {
+        return new LarkspurException(
+                ErrorCode.SITE_UNREACHABLE,
+                site + " has been unreachable for more than 120 seconds",
+                "Submit the job again when the site is back.");
+    }
+
+    static InterruptedException deposed() {
+        return new InterruptedException("the attempt was abandoned, or this coordinator no longer leads");
+    }
+
+    static LarkspurException misbehaved(SiteId site) {
+        return new LarkspurException(
+                ErrorCode.INTERNAL,
+                site + " sent a reply that does not fit the request",
+                "Report this to the consortium's operator.");
+    }
+}

@@ -1,0 +1,34 @@
+package org.larkspur.coordinator.federation;
+
+import java.util.List;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.id.Stamp;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Announcement;
+
+/** What one site said to one try. The site is the one in the link's certificate: no message names it. */
+record SiteReply(SiteId site, Stamp stamp, Outcome outcome, int bytes) {
+    sealed interface Outcome {}
+
+    record Opened(Announcement pinned) implements Outcome {}
+
+    /** @param reused the sides of the masked products that the site confirmed */
+    record Answered(DataVersion version, List<Answer> answers, List<Wire.Hash> reused) implements Outcome {}
+
+    /** A site's share of a masked product. */
+    record Shared(DataVersion version, Wire.Share share) implements Outcome {}
+
+    /** The whole request, and not one fragment of it. */
+    record Refused(Refusal refusal) implements Outcome {}
+
+    record Busy() implements Outcome {}
+
+    /** The site found corruption in data from which it had answered the attempt. */
+    record Corrupt() implements Outcome {}
+
+    /** The site confirmed a table of moments of which the coordinator no longer has a copy. */
+    record CopyLost() implements Outcome {}
+}

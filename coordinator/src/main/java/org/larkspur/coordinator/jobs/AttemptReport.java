@@ -1,0 +1,65 @@
+package org.larkspur.coordinator.jobs;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.coordinator.driver.JobResult;
+import org.larkspur.coordinator.federation.Federation;
+
+/**
+ * What an attempt has to show: so far, while it runs, and for good once the ledger holds it.
+ *
+ * @param error null unless the job has failed
+ */
+public record AttemptReport(
+        SortedMap<String, String> versions,
+        Federation.Traffic stats,
+        List<Output> outputs,
+        List<String> printed,
+        Failure error) {
+
+    static final AttemptReport BLANK =
+            new AttemptReport(new TreeMap<>(), new Federation.Traffic(0, 0, 0), List.of(), List.of(), null);
+
+    private static final int MAX_PRINTED_CHARACTERS = 200_000;
+
+    /** @param firstCell its place among the cells of all the job's outputs */
+    public record Output(String name, int rows, int cols, double estimatedError, long firstCell) {}
+
+    static AttemptReport of(Federation federation) {
+        SortedMap<String, String> versions = new TreeMap<>();
+        federation.versions().forEach((site, version) -> versions.put(site.name(), version.name()));
+        return new AttemptReport(versions, federation.traffic(), List.of(), List.of(), null);
+    }
+
+    AttemptReport completed(JobResult result) {
+        List<Output> described = new ArrayList<>();
+        long cells = 0;
+        for (JobResult.Output output : result.outputs()) {
+            Matrix value = output.value();
+            described.add(new Output(output.name(), value.rows(), value.cols(), output.estimatedError(), cells));
+            cells += value.values().length;
+        }
+        return new AttemptReport(versions, stats, described, abridge(result.printed()), null);
+    }
+
+    AttemptReport failed(Failure failure) {
+        return new AttemptReport(versions, stats, List.of(), List.of(), failure);
+    }
+
+    private static List<String> abridge(List<String> lines) {
+        List<String> kept = new ArrayList<>();
+        long characters = 0;
+        for (String line : lines) {
+            characters += line.length() + 1;
+            if (characters > MAX_PRINTED_CHARACTERS) {
+                kept.add("[%d more lines were printed, and not kept]".formatted(lines.size() - kept.size()));
+                break;
+            }
+            kept.add(line);
+        }
+        return kept;
+    }
+}

@@ -1,0 +1,123 @@
+package org.larkspur.coordinator.jobs;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.driver.JobResult;
+import org.larkspur.coordinator.ledger.Command;
+import org.larkspur.coordinator.ledger.Document;
+import org.larkspur.coordinator.ledger.Job;
+import org.larkspur.coordinator.ledger.LeaderTerm;
+import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.planner.Explanation;
+
+/** Writes a job's documents to the ledger and reads them back: JSON, but for the outputs, which are raw doubles. */
+public final class JobDocuments {
+    private static final ObjectMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(DeserializationFeature.USE_LONG_FOR_INTS)
+            .build();
+
+    /** An entry has room for two documents, or pieces of one. */
+    private static final int PIECE_BYTES = LeaderTerm.MAX_ATTACHED_BYTES / 2;
+
+    private final Ledger ledger;
+
+    JobDocuments(Ledger ledger) {
+        this.ledger = ledger;
+    }
+
+    public JobRequest request(JobId id) throws IOException {
+        return JSON.readValue(ledger.read(id, Document.REQUEST), JobRequest.class);
+    }
+
+    /** As JSON: the plan that the job had when it was accepted. */
+    public byte[] plan(JobId id) throws IOException {
+        return ledger.read(id, Document.PLAN);
+    }
+
+    /** Some of an output's cells, in row-major order. */
+    public double[] cells(JobId id, AttemptReport.Output output, int from, int count) throws IOException {
+        byte[] bytes =
+                ledger.read(id, Document.OUTPUTS, (output.firstCell() + from) * Double.BYTES, count * Double.BYTES);
+        double[] cells = new double[count];
+        ByteBuffer.wrap(bytes).asDoubleBuffer().get(cells);
+        return cells;
+    }
+
+    boolean hasEnded(JobId id) {
+        return ledger.job(id).map(Job::hasEnded).orElse(true);
+    }
+
+    AttemptReport report(JobId id) throws IOException {
+        return JSON.readValue(ledger.read(id, Document.REPORT), AttemptReport.class);
+    }
+
+    static void accept(LeaderTerm leaderTerm, JobId id, String requestId, JobRequest request, Explanation plan) {
+        leaderTerm.commit(
+                new Command.Accept(id, request.submission().analyst(), requestId, System.currentTimeMillis()),
+                Map.of(Document.REQUEST, encode(request, "script"), Document.PLAN, encodePlan(plan)));
+    }
+
+    static void complete(LeaderTerm leaderTerm, AttemptId attempt, AttemptReport report, JobResult result) {
+        byte[] encodedReport = encode(report, "list of outputs");
+        long left = result.outputs().stream()
+                .mapToLong(output -> (long) output.value().values().length * Double.BYTES)
+                .sum();
+        ByteBuffer piece = ByteBuffer.allocate((int) Math.min(left, PIECE_BYTES));
+        for (JobResult.Output output : result.outputs()) {
+            for (double cell : output.value().values()) {
+                if (!piece.hasRemaining()) {
+                    leaderTerm.commit(new Command.Extend(attempt), Map.of(Document.OUTPUTS, piece.array()));
+                    left -= piece.capacity();
+                    piece = ByteBuffer.allocate((int) Math.min(left, PIECE_BYTES));
+                }
+                piece.putDouble(cell);
+            }
+        }
+        leaderTerm.commit(
+                new Command.Complete(attempt, System.currentTimeMillis()),
+                Map.of(Document.REPORT, encodedReport, Document.OUTPUTS, piece.array()));
+    }
+
+    static void fail(LeaderTerm leaderTerm, JobId id, AttemptReport report) {
+        leaderTerm.commit(
+                new Command.Fail(id, System.currentTimeMillis()), Map.of(Document.REPORT, encode(report, "error")));
+    }
+
+    /** A plan is only for reading, so one that is too long is cut to its estimate rather than fail the job. */
+    private static byte[] encodePlan(Explanation plan) {
+        byte[] whole = toJson(plan);
+        return whole.length <= PIECE_BYTES
+                ? whole
+                : toJson(new Explanation(
+                        plan.estimate(), List.of(), List.of(), plan.warnings(), "The plan was too long to keep."));
+    }
+
+    private static byte[] encode(Object document, String what) {
+        byte[] bytes = toJson(document);
+        if (bytes.length > PIECE_BYTES) {
+            throw new LarkspurException(
+                    ErrorCode.LIMIT_EXCEEDED, "the " + what + " is too long to store", "Shorten it.");
+        }
+        return bytes;
+    }
+
+    private static byte[] toJson(Object document) {
+        try {
+            return JSON.writeValueAsBytes(document);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.larkspur.algebra.Checksum;
+
+/**
+ * A coordinator's {@link Position}, and the last term in which it led, kept off the disk that holds its log. The file
+ * is far smaller than a sector, so it is overwritten in place; one that fails its checksum counts as missing.
+ */
+final class HighWaterMark implements Closeable {
+    private static final int BYTES = Position.BYTES + 2 * Long.BYTES;
+
+    /** Not a channel, which an interrupt would close for good. */
+    private final RandomAccessFile file;
+
+    private Position position;
+    private long ledTerm;
+    private long edition;
+
+    HighWaterMark(Path folder) throws IOException {
+        Files.createDirectories(folder);
+        file = new RandomAccessFile(folder.resolve("ledger.mark").toFile(), "rw");
+        Snapshots.sync(folder);
+        if (file.length() == BYTES + Integer.BYTES) {
+            byte[] content = new byte[BYTES];
+            file.readFully(content);
+            if (file.readInt() == Checksum.of(content)) {
+                ByteBuffer in = ByteBuffer.wrap(content);
+                position = Position.read(in);
+                ledTerm = in.getLong();
+                edition = in.getLong();
+            }
+        }
+    }
+
+    synchronized Optional<Position> position() {
+        return Optional.ofNullable(position);
+    }
+
+    synchronized long ledTerm() {
+        return ledTerm;
+    }
+
+    /** Grows with every write, so that a {@link PeerHighWaterMark} can tell a mark that has gone back. */
+    synchronized long edition() {
+        return edition;
+    }
+
+    /** From now on the mark counts as missing. Its next edition will come after the given one. */
+    synchronized void discard(long latestEdition) throws IOException {
+        file.setLength(0);
+        file.getFD().sync();
+        position = null;
+        edition = Math.max(edition, latestEdition);
+    }
+
+    synchronized void moveTo(Position reached) throws IOException {
+        if (!reached.equals(position)) {
+            write(reached, ledTerm);
+        }
+    }
+
+    synchronized void led(long term) throws IOException {
+        write(position, term);
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        file.close();
+    }
+
+    private void write(Position reached, long term) throws IOException {
+        byte[] content = reached.writeTo(ByteBuffer.allocate(BYTES))
+                .putLong(term)
+                .putLong(edition + 1)
+                .array();
+        file.seek(0);
+        file.write(ByteBuffer.allocate(BYTES + Integer.BYTES)
+                .put(content)
+                .putInt(Checksum.of(content))
+                .array());
+        file.setLength(BYTES + Integer.BYTES);
+        file.getFD().sync();
+        position = reached;
+        ledTerm = term;
+        edition++;
+    }
+}

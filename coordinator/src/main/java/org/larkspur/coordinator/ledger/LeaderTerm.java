@@ -1,0 +1,128 @@
+package org.larkspur.coordinator.ledger;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+
+/**
+ * The right to write to the ledger, from one election to the next. It ends at the first write that fails, so writers
+ * never retry: whoever leads next, be it this same coordinator, starts again from what the ledger holds.
+ */
+public final class LeaderTerm {
+    /** The most that one command may attach. */
+    public static final int MAX_ATTACHED_BYTES = 3 << 20;
+
+    private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
+
+    private final Replica replica;
+    private final long term;
+    private final boolean alone;
+    private final Semaphore room = new Semaphore(MAX_BYTES_IN_FLIGHT);
+    private final Set<CompletableFuture<Void>> inFlight = ConcurrentHashMap.newKeySet();
+    private volatile boolean over;
+    private CompletableFuture<Void> confirming = CompletableFuture.completedFuture(null);
+    private boolean nextConfirmationWaits;
+
+    LeaderTerm(Replica replica, long term, boolean alone) {
+        this.replica = replica;
+        this.term = term;
+        this.alone = alone;
+    }
+
+    /** Greater than that of any leader term before it, even one that a lost disk has forgotten. Sites fence by it. */
+    public long term() {
+        return term;
+    }
+
+    /** Commands that one thread submits are applied in that order. The future fails with {@link NotLeading}. */
+    public CompletableFuture<Void> submit(Command command) {
+        return submit(new Entry(term, command, Map.of()));
+    }
+
+    /**
+     * Returns once the command is on a majority of the disks, and has been applied here. Ignores interrupts.
+     *
+     * @throws NotLeading if the leader term ends first
+     */
+    public void commit(Command command, Map<Document, byte[]> attachments) {
+        Entry entry = new Entry(term, command, attachments);
+        if (entry.attachedBytes() > MAX_ATTACHED_BYTES) {
+            throw new IllegalArgumentException(entry.attachedBytes() + " bytes do not fit in one entry");
+        }
+        room.acquireUninterruptibly(entry.attachedBytes());
+        try {
+            await(submit(entry));
+        } finally {
+            room.release(entry.attachedBytes());
+        }
+    }
+
+    /**
+     * Returns once a majority has agreed, after the call began, that this coordinator leads. So the ledger here holds
+     * all that anyone had been told by then. It reads no clock, and a pause cannot fool it.
+     *
+     * @throws NotLeading if the leader term ends first
+     */
+    public void confirm() {
+        if (over) {
+            throw new NotLeading();
+        }
+        if (!alone) {
+            await(nextConfirmation());
+        }
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    void end() {
+        over = true;
+        inFlight.forEach(write -> write.completeExceptionally(new NotLeading()));
+    }
+
+    /** A confirmation that is under way began too early, so all who come meanwhile share the one after it. */
+    private synchronized CompletableFuture<Void> nextConfirmation() {
+        if (!nextConfirmationWaits) {
+            nextConfirmationWaits = true;
+            confirming = confirming.thenComposeAsync(_ -> beginConfirmation(), Thread::startVirtualThread);
+        }
+        return confirming;
+    }
+
+    private CompletableFuture<Void> beginConfirmation() {
+        synchronized (this) {
+            nextConfirmationWaits = false;
+        }
+        return submit(new Command.Confirm());
+    }
+
+    private CompletableFuture<Void> submit(Entry entry) {
+        CompletableFuture<Void> write = new CompletableFuture<>();
+        inFlight.add(write);
+        write.whenComplete((_, _) -> inFlight.remove(write));
+        if (over) {
+            end();
+            return write;
+        }
+        replica.append(entry).whenComplete((_, failure) -> {
+            if (failure == null) {
+                write.complete(null);
+            } else {
+                end();
+            }
+        });
+        return write;
+    }
+
+    private static void await(CompletableFuture<Void> write) {
+        try {
+            write.join();
+        } catch (CompletionException _) {
+            throw new NotLeading();
+        }
+    }
+}

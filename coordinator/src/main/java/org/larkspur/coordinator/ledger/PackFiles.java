@@ -1,0 +1,78 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.larkspur.algebra.Checksum;
+
+/**
+ * The documents of all jobs, appended to a few large files. A snapshot seals the open pack and then simply names the
+ * packs, so a result is written once however many snapshots it outlives.
+ *
+ * <p>Appending does not sync: until the next snapshot the Raft log holds the same bytes, and a restart replays it.
+ */
+final class PackFiles implements Closeable {
+    private static final String PREFIX = "pack-";
+
+    private final Path folder;
+    private String openName;
+    private RandomAccessFile open;
+
+    PackFiles(Path folder) {
+        this.folder = folder;
+    }
+
+    Extent append(byte[] bytes) throws IOException {
+        if (open == null) {
+            openName = PREFIX + UUID.randomUUID();
+            open = new RandomAccessFile(path(openName).toFile(), "rw");
+        }
+        Extent extent = new Extent(openName, open.getFilePointer(), bytes.length, Checksum.of(bytes));
+        open.write(bytes);
+        return extent;
+    }
+
+    /** Safe on any thread. */
+    byte[] read(Extent extent) throws IOException {
+        byte[] bytes = new byte[extent.length()];
+        try (RandomAccessFile pack = new RandomAccessFile(path(extent.pack()).toFile(), "r")) {
+            pack.seek(extent.offset());
+            pack.readFully(bytes);
+        }
+        if (Checksum.of(bytes) != extent.checksum()) {
+            throw new IOException(path(extent.pack()) + " is damaged at byte " + extent.offset());
+        }
+        return bytes;
+    }
+
+    /** Puts back the bytes that an extent had. Safe on any thread. */
+    void overwrite(Extent extent, byte[] bytes) throws IOException {
+        try (RandomAccessFile pack = new RandomAccessFile(path(extent.pack()).toFile(), "rw")) {
+            pack.seek(extent.offset());
+            pack.write(bytes);
+            pack.getFD().sync();
+        }
+    }
+
+    /** Makes all that has been appended durable, and leaves its file unchanged from now on. */
+    void seal() throws IOException {
+        if (open != null) {
+            open.getFD().sync();
+        }
+        close();
+    }
+
+    Path path(String pack) {
+        return folder.resolve(pack);
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (open != null) {
+            open.close();
+            open = null;
+        }
+    }
+}

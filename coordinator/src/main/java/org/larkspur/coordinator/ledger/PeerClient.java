@@ -1,0 +1,87 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
+
+/** Calls to one other coordinator. Each has a deadline and heeds interrupts, however silent the link may be. */
+final class PeerClient implements Closeable {
+    private static final Duration DEADLINE = Duration.ofSeconds(5);
+
+    private final String peer;
+    private final InetSocketAddress address;
+    private final SSLContext tls;
+    private final Queue<PeerSocket> idle = new ConcurrentLinkedQueue<>();
+    private final ExecutorService callers;
+
+    PeerClient(String peer, InetSocketAddress address, SSLContext tls) {
+        this.peer = peer;
+        this.address = address;
+        this.tls = tls;
+        callers = Executors.newCachedThreadPool(
+                Thread.ofPlatform().name("ledger-to-" + peer).daemon().factory());
+    }
+
+    byte[] call(PeerCall call, byte[] request) throws IOException {
+        PeerSocket reused = idle.poll();
+        Socket plain = reused == null ? new Socket() : reused.plain();
+        try {
+            PeerSocket socket = reused != null ? reused : within(() -> dial(plain));
+            byte[] reply = within(() -> {
+                socket.out().writeByte(call.ordinal());
+                PeerCall.writeFrame(socket.out(), request);
+                return PeerCall.readFrame(socket.in());
+            });
+            idle.add(socket);
+            return reply;
+        } catch (IOException e) {
+            plain.close();
+            closeIdle();
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        callers.shutdownNow();
+        closeIdle();
+    }
+
+    private PeerSocket dial(Socket plain) throws IOException {
+        plain.connect(new InetSocketAddress(address.getHostString(), address.getPort()));
+        return PeerSocket.secure(plain, tls, true, Set.of(peer));
+    }
+
+    private <T> T within(Callable<T> blocking) throws IOException {
+        try {
+            return callers.submit(blocking).get(DEADLINE.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the call to " + peer + " was abandoned");
+        } catch (ExecutionException e) {
+            throw new IOException(peer + " cannot be reached: " + e.getCause(), e.getCause());
+        } catch (TimeoutException | RejectedExecutionException e) {
+            throw new IOException(peer + " does not answer", e);
+        }
+    }
+
+    private void closeIdle() throws IOException {
+        for (PeerSocket socket = idle.poll(); socket != null; socket = idle.poll()) {
+            socket.close();
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package org.larkspur.coordinator.ledger;
+
+import java.nio.ByteBuffer;
+
+/**
+ * What one coordinator tells another about the two of them.
+ *
+ * @param position its own
+ * @param edition of its own mark
+ * @param askersEdition the latest edition of the asker's mark that it has heard of
+ */
+record PeerReport(Position position, long edition, long askersEdition) {
+    static final int BYTES = Position.BYTES + 2 * Long.BYTES;
+
+    static PeerReport decode(byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        return new PeerReport(Position.read(in), in.getLong(), in.getLong());
+    }
+
+    byte[] encode() {
+        return position.writeTo(ByteBuffer.allocate(BYTES))
+                .putLong(edition)
+                .putLong(askersEdition)
+                .array();
+    }
+}

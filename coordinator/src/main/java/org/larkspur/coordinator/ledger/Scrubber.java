@@ -1,0 +1,100 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.Checksum;
+import org.larkspur.algebra.id.JobId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads documents' extents, and mends a damaged one from another coordinator's copy. It also reads them all in turn,
+ * so that one which nobody asks for is mended before the other copies corruption too.
+ */
+final class Scrubber {
+    private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+    static final Duration BETWEEN_ROUNDS = Duration.ofMinutes(10);
+
+    /** Goes round the 64 GiB that are retained in little more than an hour. */
+    private static final long SCRUB_BYTES_PER_MILLI = 16 << 10;
+
+    /** Each coordinator has packs of its own, but all cut a document at the same places. */
+    record Piece(JobId job, Document document, int index) {}
+
+    private final LedgerMachine machine;
+    private final Collection<PeerClient> peers;
+
+    Scrubber(LedgerMachine machine, Collection<PeerClient> peers) {
+        this.machine = machine;
+        this.peers = peers;
+    }
+
+    byte[] read(Piece piece, Extent extent) throws IOException {
+        try {
+            return machine.packs().read(extent);
+        } catch (IOException damage) {
+            byte[] copy = copyFromPeers(piece, extent).orElseThrow(() -> damage);
+            try {
+                machine.packs().overwrite(extent, copy);
+                LOG.warn("mended {} from another coordinator: {}", piece, damage.getMessage());
+            } catch (IOException e) {
+                LOG.error("{} is damaged, and cannot be written again", piece, e);
+            }
+            return copy;
+        }
+    }
+
+    /** Answers a peer from this disk alone, with no bytes if it has no sound copy. */
+    static byte[] lend(LedgerMachine machine, byte[] request) throws IOException {
+        Piece piece = Entry.JSON.readValue(request, Piece.class);
+        List<Extent> extents = machine.table()
+                .row(piece.job())
+                .map(row -> row.documents().get(piece.document()))
+                .orElse(List.of());
+        try {
+            return piece.index() < extents.size() ? machine.packs().read(extents.get(piece.index())) : new byte[0];
+        } catch (IOException damagedToo) {
+            return new byte[0];
+        }
+    }
+
+    /** Reads all that is kept, slowly. */
+    void scrub() throws InterruptedException {
+        for (JobTable.Row listed : machine.table().image().rows()) {
+            // Looked up again, since a round outlasts jobs and snapshots.
+            machine.table()
+                    .row(listed.job().id())
+                    .ifPresent(row -> row.documents()
+                            .forEach((document, extents) -> scrub(row.job().id(), document, extents)));
+            Thread.sleep(1 + listed.bytes() / SCRUB_BYTES_PER_MILLI);
+        }
+    }
+
+    private void scrub(JobId job, Document document, List<Extent> extents) {
+        for (int i = 0; i < extents.size(); i++) {
+            try {
+                read(new Piece(job, document, i), extents.get(i));
+            } catch (IOException e) {
+                LOG.error("job {}: no sound copy of its {} can be reached: {}", job, document, e.getMessage());
+            }
+        }
+    }
+
+    /** The checksum is this coordinator's own, so a peer that lags or has rotted cannot slip in other bytes. */
+    private Optional<byte[]> copyFromPeers(Piece piece, Extent extent) {
+        for (PeerClient peer : peers) {
+            try {
+                byte[] copy = peer.call(PeerCall.PIECE, Entry.JSON.writeValueAsBytes(piece));
+                if (copy.length == extent.length() && Checksum.of(copy) == extent.checksum()) {
+                    return Optional.of(copy);
+                }
+            } catch (IOException e) {
+                LOG.debug("a peer could not be asked for {}", piece, e);
+            }
+        }
+        return Optional.empty();
+    }
+}

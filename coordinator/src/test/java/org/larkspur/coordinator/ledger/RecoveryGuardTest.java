@@ -1,0 +1,115 @@
+package org.larkspur.coordinator.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecoveryGuardTest {
+    @TempDir
+    Path folder;
+
+    private Position disk = at(5, 5, 100);
+    private long witnessed;
+    private HighWaterMark mark;
+    private RecoveryGuard recoveryGuard;
+
+    @BeforeEach
+    void found() throws IOException {
+        restart();
+        recoveryGuard.takeWordOfPeers(Position.START);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        mark.close();
+    }
+
+    @Test
+    void aSoundDiskVotesAtOnceButNeverTwiceInATerm() throws IOException {
+        restart();
+
+        assertThat(recoveryGuard.mayVote(vote(6))).isTrue();
+        assertThat(recoveryGuard.mayVote(vote(5))).isFalse();
+    }
+
+    @Test
+    void anOldDiskStaysOnRecoveryGuardThroughRestartsUntilItsLogIsBack() throws IOException {
+        disk = at(4, 4, 90);
+        restart();
+        assertThat(recoveryGuard.leastRaftTerm()).isEqualTo(5);
+
+        disk = at(7, 5, 99);
+        recoveryGuard.keepMark();
+        restart();
+        assertThat(recoveryGuard.mayVote(vote(9))).isFalse();
+
+        disk = at(7, 5, 100);
+        recoveryGuard.keepMark();
+        assertThat(recoveryGuard.mayVote(vote(9))).isTrue();
+    }
+
+    @Test
+    void aLogThatALeaderHasCutBackIsNotTakenForAnOldOne() throws IOException {
+        disk = at(6, 4, 95);
+        recoveryGuard.keepMark();
+        restart();
+
+        assertThat(recoveryGuard.isOver()).isTrue();
+    }
+
+    @Test
+    void aDamagedMarkIsNotBelieved() throws IOException {
+        Folders.flipByte(Folders.named(folder, "ledger.mark").getFirst(), 23);
+        restart();
+        assertThat(recoveryGuard.mayVote(vote(9))).isFalse();
+        assertThatThrownBy(recoveryGuard::leastRaftTerm).isInstanceOf(IOException.class);
+
+        recoveryGuard.takeWordOfPeers(at(8, 5, 101));
+        assertThat(recoveryGuard.isOver()).isFalse();
+        assertThat(recoveryGuard.leastRaftTerm()).isEqualTo(8);
+    }
+
+    @Test
+    void aMarkThatAPeerKnowsToBeOldIsNotBelievedEvenAfterARestart() throws IOException {
+        witnessed = mark.edition() + 7;
+
+        assertThatThrownBy(this::restart).hasMessageContaining("1 of 2 peers");
+        assertThat(recoveryGuard.mayVote(vote(9))).isFalse();
+        restart();
+        PeerReport unaware = new PeerReport(at(5, 5, 100), 0, 0);
+        assertThatThrownBy(() -> recoveryGuard.hear(List.of(unaware), 2)).hasMessageContaining("1 of 2 peers");
+
+        recoveryGuard.hear(List.of(unaware, new PeerReport(at(5, 5, 107), 0, witnessed)), 2);
+        assertThat(recoveryGuard.isOver()).isFalse();
+        assertThat(mark.edition()).isGreaterThan(witnessed);
+    }
+
+    private void restart() throws IOException {
+        if (mark != null) {
+            mark.close();
+        }
+        mark = new HighWaterMark(folder);
+        recoveryGuard = new RecoveryGuard(mark);
+        recoveryGuard.watch(() -> disk);
+        if (mark.position().isPresent()) {
+            recoveryGuard.hear(List.of(new PeerReport(Position.START, 0, witnessed)), 2);
+        }
+    }
+
+    private static Position at(long raftTerm, long entryTerm, long index) {
+        return new Position(raftTerm, TermIndex.valueOf(entryTerm, index));
+    }
+
+    private static RequestVoteRequestProto vote(long term) {
+        return RequestVoteRequestProto.newBuilder().setCandidateTerm(term).build();
+    }
+}

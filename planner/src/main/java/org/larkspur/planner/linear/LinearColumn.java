@@ -1,0 +1,100 @@
+package org.larkspur.planner.linear;
+
+import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.language.Rounding;
+
+/**
+ * One column as a function of an atom's columns: the sum of {@code coef * (atom[index] - shift)}, plus an offset. The
+ * shifts are kept apart so that centring a column with a large mean cancels nothing. Zero coefficients are kept too, so
+ * that the columns in use do not depend on the values.
+ */
+record LinearColumn(int[] index, double[] coef, double[] shift, double offset) {
+    static final LinearColumn ZERO = constant(0);
+
+    static LinearColumn constant(double value) {
+        return new LinearColumn(new int[0], new double[0], new double[0], value);
+    }
+
+    static LinearColumn column(int index) {
+        return new LinearColumn(new int[] {index}, new double[] {1}, new double[] {0}, 0);
+    }
+
+    boolean isUnscaled() {
+        return index.length == 1 && Math.abs(coef[0]) == 1;
+    }
+
+    /** The sum of the coefficients' magnitudes. */
+    double slopes() {
+        double sum = 0;
+        for (double slope : coef) {
+            sum += Math.abs(slope);
+        }
+        return sum;
+    }
+
+    /** Its value in a row of zeros. */
+    double level() {
+        double sum = offset;
+        for (int i = 0; i < coef.length; i++) {
+            sum -= coef[i] * shift[i];
+        }
+        return sum;
+    }
+
+    LinearColumn plus(double value) {
+        boolean bare = isUnscaled() && shift[0] == 0 && offset == 0;
+        return bare
+                ? new LinearColumn(index, coef, new double[] {-value * coef[0]}, 0)
+                : new LinearColumn(index, coef, shift, offset + value);
+    }
+
+    /** Multiplies or divides by a constant. */
+    LinearColumn scaled(BinaryOp function, double value) {
+        double[] scaled = new double[coef.length];
+        Arrays.setAll(scaled, i -> function.apply(coef[i], value));
+        return new LinearColumn(index, scaled, shift, function.apply(offset, value));
+    }
+
+    /** Whole numbers are exact, and stay as they are. */
+    LinearColumn disturbed(Rounding rounding) {
+        double[] rounded = new double[coef.length];
+        Arrays.setAll(rounded, i -> disturbed(coef[i], rounding));
+        return new LinearColumn(index, rounded, shift, disturbed(offset, rounding));
+    }
+
+    private static double disturbed(double value, Rounding rounding) {
+        return value == Math.rint(value) ? value : rounding.disturb(value, Math.abs(value));
+    }
+
+    /** The sum of the lines, each times its weight. */
+    static LinearColumn sum(LinearColumn[] lines, IntToDoubleFunction weight, int atomCols) {
+        int[] slot = new int[atomCols];
+        int most = Math.min(
+                atomCols,
+                Arrays.stream(lines).mapToInt(line -> line.index.length).sum());
+        int[] index = new int[most];
+        double[] coef = new double[most];
+        double[] shift = new double[most];
+        double offset = 0;
+        int used = 0;
+        for (int l = 0; l < lines.length; l++) {
+            LinearColumn line = lines[l];
+            double factor = weight.applyAsDouble(l);
+            offset += factor * line.offset;
+            for (int i = 0; i < line.index.length; i++) {
+                if (slot[line.index[i]] == 0) {
+                    index[used] = line.index[i];
+                    shift[used] = line.shift[i];
+                    slot[line.index[i]] = ++used;
+                }
+                int at = slot[line.index[i]] - 1;
+                coef[at] += factor * line.coef[i];
+                offset += factor * line.coef[i] * (shift[at] - line.shift[i]);
+            }
+        }
+        return new LinearColumn(
+                Arrays.copyOf(index, used), Arrays.copyOf(coef, used), Arrays.copyOf(shift, used), offset);
+    }
+}

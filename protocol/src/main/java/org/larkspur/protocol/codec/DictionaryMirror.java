@@ -1,0 +1,34 @@
+package org.larkspur.protocol.codec;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.larkspur.protocol.Wire;
+
+/**
+ * Which dictionary entries the {@link WorkDecoder} at the far end of one link knows. When the book is full, both ends empty it:
+ * the dictionary entries that are still in use come back with the next step that needs them.
+ */
+public final class DictionaryMirror {
+    private final Set<Long> known = new HashSet<>();
+    private long weight;
+
+    void teach(List<DictionaryEntry> dictionaryEntries, Wire.Step.Builder step) {
+        define(dictionaryEntries, step);
+        if (weight > DictionaryEntry.BOOK_WEIGHT) {
+            known.clear();
+            weight = 0;
+            define(dictionaryEntries, step.clearDefinitions().setForgetDictionaryEntries(true));
+        }
+    }
+
+    private void define(List<DictionaryEntry> dictionaryEntries, Wire.Step.Builder step) {
+        for (DictionaryEntry dictionaryEntry : dictionaryEntries) {
+            if (known.add(dictionaryEntry.number())) {
+                define(dictionaryEntry.inputs(), step);
+                step.addDefinitions(dictionaryEntry.definition());
+                weight += DictionaryEntry.weightOf(dictionaryEntry.definition());
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package org.larkspur.spark.gateway;
+
+import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.site.store.Pin;
+import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.StoredTable;
+import org.larkspur.spark.wire.GatewayCall;
+import org.larkspur.spark.wire.GatewayEndpoint;
+import org.larkspur.spark.wire.ObjectCodec;
+import org.larkspur.spark.wire.ShardAssignment;
+import org.larkspur.spark.wire.TableMetadata;
+
+/** Answers the workers' calls. The gateway's store is the master copy, of which their disks are only a cache. */
+final class BlockServer implements GatewayEndpoint {
+    private final SiteStore store;
+    private final WorkerRegistry registry;
+    private final RemoteAttempts guests;
+
+    /** The versions that workers may hold. Their blocks may be read only under a pin. */
+    private final Map<DataVersion, List<StoredTable>> versions = new ConcurrentHashMap<>();
+
+    private final AtomicLong fetchedBytes = new AtomicLong();
+
+    BlockServer(SiteStore store, WorkerRegistry registry, RemoteAttempts guests) {
+        this.store = store;
+        this.registry = registry;
+        this.guests = guests;
+    }
+
+    @Override
+    public byte[] answer(byte[] parcel) throws IOException {
+        return switch (ObjectCodec.unpack(parcel, GatewayCall.class)) {
+            case GatewayCall.Pulse pulse -> ObjectCodec.pack(ordersFor(pulse));
+            case GatewayCall.Describe(DataVersion version) -> ObjectCodec.pack(describe(version));
+            case GatewayCall.Fetch(String digest, int block) -> fetch(digest, block);
+        };
+    }
+
+    long fetchedBytes() {
+        return fetchedBytes.get();
+    }
+
+    private ShardAssignment ordersFor(GatewayCall.Pulse pulse) {
+        Snapshot current = store.current();
+        remember(current);
+        versions.keySet().removeIf(version -> !isHeld(version));
+        Set<String> digests = versions.values().stream()
+                .flatMap(List::stream)
+                .map(StoredTable::digest)
+                .collect(Collectors.toSet());
+        return new ShardAssignment(
+                current.version(), registry.hear(pulse), digests, guests.departedAmong(pulse.guests()));
+    }
+
+    private boolean isHeld(DataVersion version) {
+        Optional<Pin> pin = store.pin(version);
+        pin.ifPresent(Pin::close);
+        return pin.isPresent();
+    }
+
+    private TableMetadata[] describe(DataVersion version) throws IOException {
+        try (Pin pin = store.pin(version).orElseThrow(() -> new IOException("version " + version + " is gone"))) {
+            return remember(pin.snapshot()).stream().map(TableMetadata::of).toArray(TableMetadata[]::new);
+        }
+    }
+
+    private byte[] fetch(String digest, int block) throws IOException {
+        for (DataVersion version : versions.keySet()) {
+            try (Pin pin = store.pin(version).orElse(null)) {
+                for (StoredTable table : pin == null ? List.<StoredTable>of() : remember(pin.snapshot())) {
+                    if (table.digest().equals(digest)) {
+                        byte[] bytes = table.block(block).toArray(ValueLayout.JAVA_BYTE);
+                        fetchedBytes.addAndGet(bytes.length);
+                        return bytes;
+                    }
+                }
+            }
+        }
+        throw new IOException("no version holds that table");
+    }
+
+    private List<StoredTable> remember(Snapshot snapshot) {
+        List<StoredTable> tables =
+                snapshot.tables().values().stream().map(StoredTable.class::cast).toList();
+        versions.put(snapshot.version(), tables);
+        return tables;
+    }
+}

@@ -1,0 +1,79 @@
+package org.larkspur.spark.gateway;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.memory.Shard;
+import org.larkspur.site.scan.Declined;
+import org.larkspur.site.scan.Divisible;
+import org.larkspur.site.scan.FilterCounts;
+import org.larkspur.site.scan.PassResult;
+import org.larkspur.site.scan.Request;
+import org.larkspur.spark.wire.ObjectCodec;
+import org.larkspur.spark.wire.Outcome;
+import org.larkspur.spark.wire.PassRequest;
+
+/** A consumer that waits in the gateway while its shard consumers go round. */
+record WaitingConsumer<F>(
+        RemoteAttempts.Guest guest,
+        Request request,
+        Cohort cohort,
+        Divisible<F> consumer,
+        CompletableFuture<PassResult> done) {
+    PassRequest ticket() {
+        return new PassRequest(
+                guest.number(),
+                guest.cut(),
+                request.attempt(),
+                request.analyst(),
+                request.snapshot().version(),
+                request.rules(),
+                request.kept().inventory(),
+                request.cancellable(),
+                ObjectCodec.pack(new PassRequest.Trip(cohort, consumer.errand())));
+    }
+
+    /** Ends the pass with one outcome from each shard, none of them unfinished. The consumer is given all or none. */
+    void arrive(List<Outcome> outcomes) {
+        try {
+            done.complete(addUp(outcomes.stream().map(WaitingConsumer::found).toList()));
+        } catch (RuntimeException | OutOfMemoryError e) {
+            done.completeExceptionally(e);
+        }
+    }
+
+    /** Ends the pass as one that the consumer takes itself. */
+    void follow(CompletableFuture<PassResult> pass) {
+        pass.whenComplete((whole, failure) -> {
+            if (failure == null) {
+                done.complete(whole);
+            } else {
+                done.completeExceptionally(failure);
+            }
+        });
+    }
+
+    private static Outcome.Found found(Outcome outcome) {
+        return switch (outcome) {
+            case Outcome.Found found -> found;
+            case Outcome.Stopped(Verdict.Refused(Refusal refusal)) -> throw Declined.because(refusal);
+            case Outcome.Stopped _ -> throw Declined.forgotten();
+            case Outcome.Unfinished _ -> throw new IllegalArgumentException("a shard is missing");
+        };
+    }
+
+    @SuppressWarnings("unchecked")
+    private PassResult addUp(List<Outcome.Found> found) {
+        FilterCounts census = found.stream()
+                .map(Outcome.Found::census)
+                .reduce((sum, more) -> sum.plus(more, request.rules()))
+                .orElseThrow();
+        if (census.rows() != request.table(cohort.base()).rows()) {
+            throw new IllegalStateException("the shards do not add up to the table");
+        }
+        found.forEach(shard -> consumer.absorb((F) shard.findings()));
+        return census.pass(request.rules(), Shard.WHOLE);
+    }
+}

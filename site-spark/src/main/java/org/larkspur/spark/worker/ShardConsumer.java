@@ -1,0 +1,87 @@
+package org.larkspur.spark.worker;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.site.gate.Verdict;
+import org.larkspur.site.memory.KeptValues;
+import org.larkspur.site.memory.Shard;
+import org.larkspur.site.scan.Declined;
+import org.larkspur.site.scan.Divisible;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.Scan;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.spark.wire.ObjectCodec;
+import org.larkspur.spark.wire.Outcome;
+import org.larkspur.spark.wire.PassRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The stand-in on one shard for a consumer that waits in the gateway. */
+final class ShardConsumer {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardConsumer.class);
+
+    private final Request request;
+    private final Cohort cohort;
+    private final CompletableFuture<Divisible<?>> consumer = new CompletableFuture<>();
+
+    ShardConsumer(PassRequest ticket, Shard shard, List<TableCopy> tables, KeptValues kept) {
+        Snapshot snapshot = new Snapshot(
+                ticket.version(),
+                tables.stream()
+                        .collect(Collectors.toMap(table -> table.holding().dataset(), table -> table)));
+        kept.follow(ticket.kept());
+        request = new Request(
+                ticket.attempt(),
+                ticket.analyst(),
+                snapshot,
+                ticket.rules(),
+                kept,
+                kept.newDrafts(),
+                ticket.cancellable(),
+                shard);
+        PassRequest.Trip trip = ObjectCodec.unpack(ticket.trip(), PassRequest.Trip.class, snapshot.tables());
+        cohort = trip.cohort();
+        try {
+            consumer.complete(trip.errand().consumer(request));
+        } catch (RuntimeException e) {
+            consumer.completeExceptionally(e);
+        }
+    }
+
+    /** Fails only if a block could not be had. */
+    CompletableFuture<Outcome> ride(Scan scan) {
+        long start = System.nanoTime();
+        return consumer.thenCompose(made -> scan.ride(request, cohort, made).<Outcome>thenApply(pass -> {
+                    request.drafts().handOver(!made.satisfied());
+                    return new Outcome.Found(pass.census(), made.findings(), System.nanoTime() - start);
+                }))
+                .exceptionally(this::outcomeOf);
+    }
+
+    void abandon() {
+        request.drafts().abandon();
+    }
+
+    private Outcome outcomeOf(Throwable failure) {
+        request.drafts().handOver(false);
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (!(cause instanceof CancellationException)) {
+            // Not the message, which might hold a value.
+            Object reason = cause instanceof Declined declined
+                    ? declined.verdict()
+                    : cause.getClass().getName();
+            LOG.warn("A rider of {} failed on {}: {}", request.attempt(), request.shard(), reason);
+        }
+        if (cause instanceof UncheckedIOException unreadable) {
+            throw unreadable;
+        }
+        // This also logs what was unforeseen, without its message.
+        Verdict verdict = Declined.verdictOf(cause);
+        return cause instanceof Declined ? new Outcome.Stopped(verdict) : new Outcome.Unfinished();
+    }
+}

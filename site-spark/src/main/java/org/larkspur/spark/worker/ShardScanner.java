@@ -1,0 +1,215 @@
+package org.larkspur.spark.worker;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.memory.KeptValues;
+import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.memory.Shard;
+import org.larkspur.site.scan.SharedScan;
+import org.larkspur.spark.wire.CancellableWait;
+import org.larkspur.spark.wire.GatewayCall;
+import org.larkspur.spark.wire.GatewayEndpoint;
+import org.larkspur.spark.wire.ObjectCodec;
+import org.larkspur.spark.wire.Outcome;
+import org.larkspur.spark.wire.PassRequest;
+import org.larkspur.spark.wire.ShardAssignment;
+import org.larkspur.spark.wire.WorkerIncarnation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the passes of whatever shards it is given. All tasks put their consumers on the one shared scan, so a batch that comes
+ * late boards the circle that is already turning. It judges nothing: sums and evidence go back as they are.
+ */
+public final class ShardScanner implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardScanner.class);
+    private static final Duration PULSE = Duration.ofMillis(250);
+
+    private final WorkerIncarnation post;
+    private final GatewayEndpoint gateway;
+    private final Path spill;
+    private final RowMemory memory;
+    private final SharedScan scan;
+    private final Copies copies;
+    private final Map<Long, KeptValues> guests = new ConcurrentHashMap<>();
+    private volatile Optional<ShardAssignment> orders = Optional.empty();
+    private volatile boolean stocked;
+    private volatile boolean warming;
+    private volatile boolean closed;
+
+    private interface Chore {
+        void run() throws IOException;
+    }
+
+    public ShardScanner(WorkerIncarnation post, Path stateDir, int threads, long memoryBytes, GatewayEndpoint gateway) {
+        this.post = post;
+        this.gateway = gateway;
+        this.spill = stateDir.resolve("spill");
+        this.memory = new RowMemory(memoryBytes, RowMemory.spillFor(memoryBytes), spill);
+        this.scan = new SharedScan(threads, memory);
+        this.copies = new Copies(stateDir.resolve("tables"), gateway);
+    }
+
+    public String name() {
+        return post.worker();
+    }
+
+    /**
+     * Runs that on a thread of its own. The worker is ready once it has ended, or once real passes have been taken: those
+     * warm the same code, and on a busy site they would keep it from ever ending.
+     *
+     * @param exercise given whether there are real passes, for which it is to stand still
+     */
+    public void warmUp(Consumer<BooleanSupplier> exercise) {
+        warming = true;
+        Thread.ofPlatform().daemon().name("warm-up").start(() -> {
+            try {
+                exercise.accept(() -> scan.gauges(memory).consumers() > 0);
+            } finally {
+                warming = false;
+            }
+        });
+    }
+
+    /** Calls {@link #pulse} and {@link #restock} from now on, on two threads: a restock may take hours. */
+    public void keepInTouch() {
+        Thread.ofPlatform().daemon().name("pulse").start(() -> repeat(this::pulse));
+        Thread.ofPlatform().daemon().name("restock").start(() -> repeat(this::restock));
+    }
+
+    /** Tells the gateway how things stand, and frees the values of attempts that are over. */
+    public void pulse() throws IOException {
+        GatewayCall call = new GatewayCall.Pulse(
+                post, stocked && !warming, Panel.LANES, scan.gauges(memory), Set.copyOf(guests.keySet()));
+        ShardAssignment latest = ObjectCodec.unpack(gateway.answer(ObjectCodec.pack(call)), ShardAssignment.class);
+        latest.departed().stream().map(guests::remove).filter(Objects::nonNull).forEach(KeptValues::close);
+        orders = Optional.of(latest);
+    }
+
+    /** Brings the disk in line with the last orders. */
+    public void restock() throws IOException {
+        Optional<ShardAssignment> latest = orders;
+        if (latest.isEmpty()) {
+            return;
+        }
+        try {
+            Files.createDirectories(spill);
+            copies.keepOnly(latest.get().digests());
+            for (Shard shard : latest.get().shards()) {
+                copies.stock(latest.get().current(), shard, () -> closed);
+            }
+            stocked = true;
+        } catch (IOException e) {
+            stocked = false;
+            throw e;
+        }
+    }
+
+    /**
+     * Takes a packed batch round one shard, and returns the packed report.
+     *
+     * @param abandoned whether the report is no longer wanted
+     * @throws IOException if this worker cannot do it, but another might
+     */
+    public byte[] scan(int shard, byte[] parcel, BooleanSupplier abandoned) throws IOException {
+        PassRequest.Batch batch = ObjectCodec.unpackTight(parcel, PassRequest.Batch.class);
+        if (batch.lanes() != Panel.LANES) {
+            throw new IOException("this worker's vectors are narrower than the gateway's");
+        }
+        CompletableFuture<List<Outcome>> passes = ride(batch, shard, stockFor(batch, shard, abandoned), abandoned);
+        warming = false;
+        return reportOn(shard, passes);
+    }
+
+    private Map<DataVersion, List<TableCopy>> stockFor(PassRequest.Batch batch, int index, BooleanSupplier abandoned)
+            throws IOException {
+        record Need(DataVersion version, Shard shard) {}
+        List<Need> needs = batch.tickets().stream()
+                .map(ticket -> new Need(ticket.version(), ticket.cut().shard(index)))
+                .distinct()
+                .toList();
+        Map<DataVersion, List<TableCopy>> tables = new HashMap<>();
+        for (Need need : needs) {
+            List<TableCopy> stock = copies.stock(need.version(), need.shard(), abandoned);
+            stock.forEach(table -> table.file().expectPassesOf(need.shard()));
+            tables.put(need.version(), stock);
+        }
+        return tables;
+    }
+
+    /** Returns once the passes are over, well or badly. */
+    private CompletableFuture<List<Outcome>> ride(
+            PassRequest.Batch batch, int shard, Map<DataVersion, List<TableCopy>> tables, BooleanSupplier abandoned) {
+        List<ShardConsumer> shardConsumers = batch.tickets().parallelStream()
+                .map(ticket -> new ShardConsumer(
+                        ticket,
+                        ticket.cut().shard(shard),
+                        tables.get(ticket.version()),
+                        guests.computeIfAbsent(ticket.guest(), _ -> new KeptValues(memory))))
+                .toList();
+        if (abandoned.getAsBoolean()) {
+            shardConsumers.forEach(ShardConsumer::abandon);
+        }
+        // All are made before any boards, so that they go round together.
+        List<CompletableFuture<Outcome>> passes = shardConsumers.stream()
+                .map(shardConsumer -> shardConsumer.ride(scan))
+                .toList();
+        CompletableFuture<Void> all = CompletableFuture.allOf(passes.toArray(CompletableFuture[]::new));
+        if (!CancellableWait.keep(all, () -> !abandoned.getAsBoolean())) {
+            shardConsumers.forEach(ShardConsumer::abandon);
+            throw new CancellationException();
+        }
+        return all.thenApply(_ -> passes.stream().map(CompletableFuture::join).toList());
+    }
+
+    private static byte[] reportOn(int shard, CompletableFuture<List<Outcome>> passes) throws IOException {
+        if (passes.isCompletedExceptionally()) {
+            throw new IOException("a block could not be read", passes.exceptionNow());
+        }
+        return ObjectCodec.packTight(new Outcome.Report(shard, passes.join()));
+    }
+
+    /** A failure is logged when it begins, and not four times a second. */
+    private void repeat(Chore chore) {
+        boolean failing = false;
+        while (!closed) {
+            try {
+                chore.run();
+                failing = false;
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
+                if (!failing) {
+                    LOG.warn(
+                            "The {} has failed, and will be tried again",
+                            Thread.currentThread().getName(),
+                            e);
+                }
+                failing = true;
+            }
+            LockSupport.parkNanos(PULSE.toNanos());
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        scan.close();
+        copies.close();
+        guests.values().forEach(KeptValues::close);
+    }
+}

@@ -1,0 +1,36 @@
+package org.larkspur.site.gateway;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.MaskedTerms;
+import org.larkspur.algebra.catalog.Withheld;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/** All that a site tells of its data unasked. Of a dataset that no job may read, that is the name alone. */
+record CatalogAnnouncement(
+        DataVersion version, List<Holding> holdings, List<Withheld> withheld, Optional<MaskedTerms> masked) {
+    static CatalogAnnouncement of(Snapshot snapshot, SitePolicy policy, Optional<MaskedTerms> masked) {
+        List<Holding> holdings = new ArrayList<>();
+        List<Withheld> withheld = new ArrayList<>();
+        for (Table table : new TreeMap<>(snapshot.tables()).values()) {
+            Holding holding = table.holding();
+            policy.objectionTo(holding)
+                    .ifPresentOrElse(
+                            reason -> withheld.add(new Withheld(holding.site(), holding.dataset(), reason)),
+                            () -> holdings.add(holding));
+        }
+        return new CatalogAnnouncement(snapshot.version(), holdings, withheld, masked);
+    }
+
+    Announcement announced(LogHead head) {
+        return new Announcement(version, holdings, withheld, head.seq(), masked);
+    }
+}

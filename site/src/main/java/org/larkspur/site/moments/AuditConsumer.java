@@ -1,0 +1,102 @@
+package org.larkspur.site.moments;
+
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.gate.MomentAudit;
+import org.larkspur.site.gate.MomentSums;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.Tile;
+
+/** The pass that shows the gate a table's rows again. It gets off as soon as the gate has no doubts left. */
+final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
+    private record Auditing(Fragment.Moments moments, MomentSums sums) implements Errand<MomentAudit.Progress> {
+        @Override
+        public AuditConsumer consumer(Request request) {
+            return new AuditConsumer(
+                    new MomentRows(request, moments), new MomentAudit(request.rules(), sums, Pivots.refit(sums)));
+        }
+    }
+
+    private final MomentAudit audit;
+
+    AuditConsumer(MomentRows rows, MomentAudit audit) {
+        super(rows);
+        this.audit = audit;
+    }
+
+    @Override
+    public Errand<MomentAudit.Progress> errand() {
+        return new Auditing(rows.moments(), audit.sums());
+    }
+
+    @Override
+    public MomentAudit.Progress findings() {
+        return audit.progress();
+    }
+
+    @Override
+    public void absorb(MomentAudit.Progress progress) {
+        audit.merge(progress);
+    }
+
+    @Override
+    public boolean brief() {
+        return true;
+    }
+
+    @Override
+    public boolean satisfied() {
+        return audit.settled();
+    }
+
+    @Override
+    public Lane newLane() {
+        return new ShowingLane(rows.newReader(), rows.moments(), audit);
+    }
+
+    private static final class ShowingLane implements Visitor {
+        private final MomentRows.Reader reader;
+        private final MomentAudit audit;
+        private final Panel left;
+        private final Panel right;
+        private final double[] noPivots;
+        private final double[] weights = new double[Panel.ROWS];
+
+        ShowingLane(MomentRows.Reader reader, Fragment.Moments moments, MomentAudit audit) {
+            this.reader = reader;
+            this.audit = audit;
+            this.left = new Panel(moments.resultRows());
+            this.right = moments.symmetric() ? left : new Panel(moments.resultCols());
+            this.noPivots = new double[Panel.widthFor(Math.max(left.cols(), right.cols()))];
+        }
+
+        @Override
+        public void visit(Tile tile) {
+            if (audit.settled()) {
+                return;
+            }
+            reader.load(tile);
+            for (int row = 0; row < tile.count(); row++) {
+                weights[left.rows()] = reader.weight(row);
+                left.add(reader.left(row), noPivots, 1);
+                if (right != left) {
+                    right.add(reader.right(row), noPivots, 1);
+                }
+                if (left.isFull()) {
+                    show();
+                }
+            }
+        }
+
+        private void show() {
+            audit.add(left, right, weights);
+            left.clear();
+            right.clear();
+        }
+
+        @Override
+        public void finish() {
+            show();
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package org.larkspur.site.moments;
+
+import org.larkspur.site.scan.Divisible;
+
+/** A pass over the operands of a table of moments. Unless it says otherwise, it costs what reading them costs. */
+abstract class MomentConsumer<F> implements Divisible<F> {
+    final MomentRows rows;
+
+    MomentConsumer(MomentRows rows) {
+        this.rows = rows;
+    }
+
+    @Override
+    public long flopsPerRow() {
+        return rows.flopsPerRow();
+    }
+
+    @Override
+    public long bytesPerLane() {
+        return rows.bytesPerLane();
+    }
+}

@@ -1,0 +1,117 @@
+package org.larkspur.site.moments;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.site.scan.ColumnView;
+
+/**
+ * {@code view %*% factor} for one column of a factor, rewritten on a dataset's own columns as {@code (x - pivots) %*%
+ * coefficients}, with the last coefficient on the column of ones. Its products with the table's columns follow without a
+ * pass.
+ */
+final class ProductCoefficients {
+    /** Rounding in the table, relative to the magnitudes that are added up, with a wide margin. */
+    private static final double NOISE = 1e-12;
+
+    private final Matrix cells;
+    private final double[] pivots;
+    private final double[] coefficients;
+    private final int[] used;
+    private final double[] products;
+    private final double[] magnitudes;
+
+    ProductCoefficients(MomentTable table, ColumnView view, Matrix factor, int factorCol) {
+        cells = table.cells();
+        pivots = Arrays.copyOf(table.leftPivot().values(), cells.rows());
+        coefficients = new double[cells.rows()];
+        int ones = coefficients.length - 1;
+        BitSet read = new BitSet();
+        read.set(ones);
+        for (int k = 0; k < view.cols(); k++) {
+            double coefficient = view.scales()[k] * factor.get(k, factorCol);
+            int col = view.columns()[k];
+            if (col == ColumnView.CONSTANT) {
+                coefficients[ones] += coefficient;
+            } else {
+                read.set(col);
+                coefficients[col] += coefficient;
+                coefficients[ones] += coefficient * (pivots[col] - view.shifts()[k]);
+            }
+        }
+        used = read.stream().toArray();
+        products = new double[cells.rows()];
+        magnitudes = new double[cells.rows()];
+        for (int col : used) {
+            addTableRow(col);
+        }
+    }
+
+    private void addTableRow(int col) {
+        double[] values = cells.values();
+        int start = col * products.length;
+        double coefficient = coefficients[col];
+        for (int other = 0; other < products.length; other++) {
+            double term = coefficient * values[start + other];
+            products[other] += term;
+            magnitudes[other] += Math.abs(term);
+        }
+    }
+
+    /** The index of the column of ones. */
+    int ones() {
+        return coefficients.length - 1;
+    }
+
+    /** The weighted sum over the rows of {@code (x[col] - shift)} times the form. */
+    double productWith(int col, double shift) {
+        return products[col] + (pivots[col] - shift) * products[ones()];
+    }
+
+    /** The sum of the magnitudes that {@link #productWith} adds up, to which its rounding error is proportional. */
+    double magnitudeWith(int col, double shift) {
+        return magnitudes[col] + Math.abs(pivots[col] - shift) * magnitudes[ones()];
+    }
+
+    /** A lower bound on the magnitude of {@link #productWith}, rounding allowed for. */
+    double leastProductWith(int col, double shift) {
+        return Math.max(0, Math.abs(productWith(col, shift)) - NOISE * magnitudeWith(col, shift));
+    }
+
+    /** An upper bound on the weighted sum of the form's squares, if the weights have one sign. */
+    double energy() {
+        double energy = 0;
+        double magnitude = 0;
+        for (int col : used) {
+            energy += coefficients[col] * products[col];
+            magnitude += Math.abs(coefficients[col]) * magnitudes[col];
+        }
+        return Math.abs(energy) + NOISE * magnitude;
+    }
+
+    /** An upper bound on the form's magnitude in any row but the outliers, by the Cauchy-Schwarz inequality. */
+    double reach(AuditSample witnesses) {
+        double atCentre = coefficients[ones()];
+        double squares = 0;
+        for (int k = 0; k < used.length - 1; k++) {
+            int col = used[k];
+            double perUnit = coefficients[col] * witnesses.unit()[col];
+            atCentre += coefficients[col] * (witnesses.centre()[col] - pivots[col]);
+            squares += perUnit * perUnit;
+        }
+        return Math.abs(atCentre) + witnesses.radius() * Math.sqrt(squares);
+    }
+
+    /** The form's value on a row that ends in a one. What may be mere rounding counts as zero: it hides nobody. */
+    double valueOn(double[] row) {
+        double value = 0;
+        double magnitude = 0;
+        for (int col : used) {
+            double term = coefficients[col] * (row[col] - pivots[col]);
+            value += term;
+            magnitude += Math.abs(term);
+        }
+        return Math.abs(value) > NOISE * magnitude ? value : 0;
+    }
+}

@@ -1,0 +1,90 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+
+/** The summations of one step on one cohort, as one consumer, so that what their operands share is computed once. */
+final class FusedConsumer implements Divisible<FusedConsumer.Found> {
+    private final RowProgram program;
+    private final List<Summation> sums;
+    private final Plan plan;
+
+    record Found(List<Summation.Findings> sums, FilterTallies filters) {}
+
+    private record Plan(Cohort cohort, List<Summation> sums, List<RowExpr> operands) implements Errand<Found> {
+        @Override
+        public FusedConsumer consumer(Request request) {
+            return new FusedConsumer(request, cohort, sums, operands);
+        }
+    }
+
+    /** @param operands the fragments' operands, for the sake of the keeps and filters inside them */
+    FusedConsumer(Request request, Cohort cohort, List<Summation> sums, List<RowExpr> operands) {
+        List<RowExpr> roots = new ArrayList<>();
+        sums.forEach(sum -> roots.addAll(sum.roots()));
+        this.program = RowProgram.compile(request, cohort, roots, operands);
+        this.sums = sums;
+        this.plan = new Plan(cohort, sums, operands);
+    }
+
+    RowProgram program() {
+        return program;
+    }
+
+    @Override
+    public long flopsPerRow() {
+        return program.flopsPerRow()
+                + sums.stream().mapToLong(Summation::flopsPerRow).sum();
+    }
+
+    @Override
+    public long bytesPerLane() {
+        return program.bytesPerFrame()
+                + sums.stream().mapToLong(Summation::bytesPerLane).sum();
+    }
+
+    @Override
+    public Lane newLane() {
+        RowProgram.Frame frame = program.newFrame();
+        Lane[] lanes = new Lane[sums.size()];
+        Arrays.setAll(lanes, i -> sums.get(i).newLane(frame));
+        return new Lane() {
+            @Override
+            public void join(TileSchedule routine) {
+                frame.join(routine);
+                for (Lane lane : lanes) {
+                    lane.join(routine);
+                }
+            }
+
+            @Override
+            public void finish() {
+                frame.finish();
+                for (Lane lane : lanes) {
+                    lane.finish();
+                }
+            }
+        };
+    }
+
+    @Override
+    public Errand<Found> errand() {
+        return plan;
+    }
+
+    @Override
+    public Found findings() {
+        return new Found(sums.stream().map(Summation::findings).toList(), program.tallies());
+    }
+
+    @Override
+    public void absorb(Found found) {
+        program.tallies().merge(found.filters());
+        for (int i = 0; i < sums.size(); i++) {
+            sums.get(i).absorb(found.sums().get(i));
+        }
+    }
+}

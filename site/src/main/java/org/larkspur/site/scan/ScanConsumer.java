@@ -1,0 +1,43 @@
+package org.larkspur.site.scan;
+
+/** Something that looks once at every row of a cohort, on several threads and in no particular order. */
+public interface ScanConsumer {
+    /** The arithmetic for each of the cohort's rows, by which cheap consumers board first. */
+    long flopsPerRow();
+
+    /** Whether that is exactly what it does, and not only a bound. Only then does it show how fast the site multiplies. */
+    default boolean countsFlopsExactly() {
+        return false;
+    }
+
+    /** The memory that one lane holds, by which consumers wait their turn. */
+    long bytesPerLane();
+
+    /** Called once by each thread that comes to work for this consumer. */
+    Lane newLane();
+
+    /** Whether the consumer has seen enough, and may leave before the pass is over. */
+    default boolean satisfied() {
+        return false;
+    }
+
+    /** One thread's share of a pass. */
+    interface Lane {
+        /** States what is to be done on each tile. It is asked again whenever the company on its thread changes. */
+        void join(TileSchedule routine);
+
+        /** The pass is over. Lanes finish one after another, so they may merge without a lock. */
+        default void finish() {}
+    }
+
+    /** A lane that stacks nothing with other consumers. */
+    interface Visitor extends Lane {
+        /** Never called with a tile of no rows. */
+        void visit(Tile tile);
+
+        @Override
+        default void join(TileSchedule routine) {
+            routine.add(this::visit);
+        }
+    }
+}

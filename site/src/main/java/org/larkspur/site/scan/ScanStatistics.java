@@ -1,0 +1,58 @@
+package org.larkspur.site.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.BitSet;
+import java.util.Optional;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.gate.Rules;
+import org.larkspur.site.gate.SideEvidence;
+import org.larkspur.site.memory.CohortName;
+
+/** What earlier passes showed that saves later ones work. Nothing here grows with the rows, and all of it may be lost. */
+final class ScanStatistics {
+    private static final int MOST_COLUMNS = 1 << 17;
+    private static final int MOST_WATCHED_WORDS = 1 << 20;
+    private static final int ENTRY_WORDS = 64;
+
+    private final Cache<Side, SideEvidence> sides = Caffeine.newBuilder()
+            .maximumWeight(MOST_COLUMNS)
+            .<Side, SideEvidence>weigher((side, _) -> side.cols())
+            .executor(Runnable::run)
+            .build();
+    private final Cache<Habit, BitSet> watched = Caffeine.newBuilder()
+            .maximumWeight(MOST_WATCHED_WORDS)
+            .<Habit, BitSet>weigher((_, cells) -> cells.size() / Long.SIZE + ENTRY_WORDS)
+            .executor(Runnable::run)
+            .build();
+
+    /** A dataset's columns on a cohort's rows. */
+    record Side(CohortName cohort, DatasetName dataset, int cols, Rules rules) {}
+
+    /** The products of one shape that an attempt asks for, iteration after iteration. */
+    record Habit(AttemptId attempt, CohortName cohort, int wideCols, int narrowCols, boolean released) {}
+
+    Optional<SideEvidence> evidence(Side side) {
+        return Optional.ofNullable(sides.getIfPresent(side));
+    }
+
+    /** The evidence must be of a whole pass, and must not change afterwards. */
+    void remember(Side side, SideEvidence evidence) {
+        sides.put(side, evidence);
+    }
+
+    /** The cells that were hard to certify last time. Counting them exactly from the start saves a second pass. */
+    BitSet watched(Habit habit) {
+        BitSet cells = watched.getIfPresent(habit);
+        return cells == null ? new BitSet(0) : cells;
+    }
+
+    void watch(Habit habit, BitSet cells) {
+        if (cells.isEmpty()) {
+            watched.invalidate(habit);
+        } else {
+            watched.put(habit, cells);
+        }
+    }
+}

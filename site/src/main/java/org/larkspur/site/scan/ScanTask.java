@@ -1,0 +1,157 @@
+package org.larkspur.site.scan;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.larkspur.site.memory.CohortName;
+
+/** One consumer's pass. The counts of blocks and the seats' occupancy are guarded by the scan's lock. */
+final class ScanTask {
+    final Request request;
+    final CohortName cohort;
+    final Membership membership;
+    final long flopsPerRow;
+    final boolean countsFlopsExactly;
+    final CompletableFuture<PassResult> done = new CompletableFuture<>();
+
+    private final ScanConsumer consumer;
+    private final Seat[] seats;
+    private final long bytesPerLane;
+    private int blocksToGo;
+    private int occupied;
+    private volatile boolean cutShort;
+    private volatile Throwable failure;
+
+    /** Where one thread at a time works for the consumer. */
+    final class Seat {
+        private boolean taken;
+        private ScanConsumer.Lane lane;
+        private CohortSurvey.Surveyor surveyor;
+
+        ScanTask ride() {
+            return ScanTask.this;
+        }
+
+        /** Makes the lane on its first use, outside the scan's lock. */
+        void open() {
+            if (lane == null) {
+                surveyor =
+                        membership.survey().map(survey -> survey.new Surveyor()).orElse(null);
+                lane = consumer.newLane();
+            }
+        }
+
+        ScanConsumer.Lane lane() {
+            return lane;
+        }
+
+        /** Null if the cohort's rows are known. */
+        CohortSurvey.Surveyor surveyor() {
+            return surveyor;
+        }
+    }
+
+    ScanTask(Request request, CohortName cohort, Membership membership, ScanConsumer consumer, int threads) {
+        this.request = request;
+        this.cohort = cohort;
+        this.membership = membership;
+        this.consumer = consumer;
+        Optional<RowProgram> filters = membership.survey().map(CohortSurvey::program);
+        flopsPerRow =
+                consumer.flopsPerRow() + filters.map(RowProgram::flopsPerRow).orElse(0L);
+        countsFlopsExactly = consumer.countsFlopsExactly();
+        bytesPerLane =
+                consumer.bytesPerLane() + filters.map(RowProgram::bytesPerFrame).orElse(0L);
+        ScanAdmission.checkLimits(flopsPerRow, bytesPerLane);
+        seats = new Seat[ScanAdmission.lanesFor(bytesPerLane, threads)];
+        Arrays.setAll(seats, _ -> new Seat());
+        blocksToGo = blocks();
+    }
+
+    int blocks() {
+        return cohort.shard().blocks(cohort.rows());
+    }
+
+    long bytes() {
+        return bytesPerLane * seats.length;
+    }
+
+    boolean hasFreeSeat() {
+        return occupied < seats.length;
+    }
+
+    /** Takes a seat for the next block: the thread's own if it can, whose lane is still in its cache. */
+    Seat sit(int thread) {
+        int index = thread % seats.length;
+        while (seats[index].taken) {
+            index = (index + 1) % seats.length;
+        }
+        seats[index].taken = true;
+        occupied++;
+        blocksToGo = cutShort ? 0 : blocksToGo - 1;
+        return seats[index];
+    }
+
+    boolean hasBlocksToGo() {
+        return blocksToGo > 0;
+    }
+
+    /** Gives a seat up, and returns whether the pass is over. */
+    boolean rise(Seat seat) {
+        seat.taken = false;
+        return --occupied == 0 && blocksToGo == 0;
+    }
+
+    /** Whether to work on a further block. Once the answer has been no, it stays no. */
+    boolean goesOn() {
+        if (request.cancelled()) {
+            fail(new CancellationException());
+        } else if (consumer.satisfied()) {
+            cutShort = true;
+        }
+        return !cutShort;
+    }
+
+    boolean failed() {
+        return failure != null;
+    }
+
+    void fail(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+        cutShort = true;
+    }
+
+    /** Merges the lanes and tells the consumer's owner. No thread reads the tables for this ride any more. */
+    void finish() {
+        PassResult pass = null;
+        try {
+            if (failure == null) {
+                finishLanes();
+                pass = membership.conclude(!cutShort);
+            }
+        } catch (RuntimeException | Error e) {
+            fail(e);
+        }
+        Arrays.fill(seats, null);
+        membership.release();
+        if (failure == null) {
+            done.complete(pass);
+        } else {
+            done.completeExceptionally(failure);
+        }
+    }
+
+    private void finishLanes() {
+        for (Seat seat : seats) {
+            if (seat.surveyor != null) {
+                seat.surveyor.finish();
+            }
+            if (seat.lane != null) {
+                seat.lane.finish();
+            }
+        }
+    }
+}

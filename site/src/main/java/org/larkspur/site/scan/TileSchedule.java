@@ -1,0 +1,46 @@
+package org.larkspur.site.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.site.store.Table;
+
+/**
+ * What one thread does on each tile for the consumers of one cohort: their products, then their steps, then their sums.
+ * Lanes state it once for many tiles. A tile pushes everything else out of the processor's cache, so each object that
+ * lay between the sweep and the arithmetic would be fetched again for every tile.
+ */
+public final class TileSchedule {
+    private final Tile tile;
+    private final Map<Table, TableStacks> stacks;
+    private final List<Step> steps = new ArrayList<>();
+
+    /** @param stacks shared with the other cohorts on the thread */
+    TileSchedule(Tile tile, Map<Table, TableStacks> stacks) {
+        this.tile = tile;
+        this.stacks = stacks;
+    }
+
+    /** Asks for each row's product with the weights, before any step runs. */
+    void multiply(FoldedView view, double[] weights, double[] out) {
+        stacksOn(view).products(tile).push(weights, out, view.firstCol(), view.endCol());
+    }
+
+    /** Steps run in the order in which they were added, and never on a tile of no rows. */
+    void add(Step step) {
+        steps.add(step);
+    }
+
+    /** Asks for the rows, each times its weight, to be added to {@code into} once the steps have run. */
+    void accumulate(FoldedView view, double[] weights, double[] into) {
+        stacksOn(view).sums(tile).push(weights, into, view.firstCol(), view.endCol());
+    }
+
+    List<Step> steps() {
+        return steps;
+    }
+
+    private TableStacks stacksOn(FoldedView view) {
+        return stacks.computeIfAbsent(view.table(), TableStacks::new);
+    }
+}

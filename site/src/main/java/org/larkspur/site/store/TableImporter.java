@@ -1,0 +1,120 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.disk.Durable;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.RowSource;
+import org.larkspur.site.source.SourceFiles;
+import org.larkspur.site.store.Publication.Part;
+
+/** Turns sources into tables on the shelf. No job can see one until a publication names it. */
+final class TableImporter {
+    private final TableDirectory shelf;
+    private final VersionArchive archive;
+    private final Secret keySecret;
+
+    private record Origin(DatasetName dataset, String source, Path shownAs) {}
+
+    TableImporter(TableDirectory shelf, VersionArchive archive, Secret keySecret) {
+        this.shelf = shelf;
+        this.archive = archive;
+        this.keySecret = keySecret;
+    }
+
+    /** For a folder that stays where it is. A dataset with a duplicate key is taken in, so that the site can start. */
+    List<Part> inPlace(Path folder) throws IOException, ImportException {
+        return read(SourceFiles.in(folder).entrySet().stream()
+                .map(file -> new Origin(file.getKey(), file.getValue().toString(), file.getValue()))
+                .toList());
+    }
+
+    /** Reads the archive's copies, so that what is retained is exactly what was imported. */
+    List<Part> retaining(Path folder) throws IOException, ImportException {
+        List<Origin> origins = new ArrayList<>();
+        for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
+            origins.add(new Origin(file.getKey(), archive.retain(file.getValue()), file.getValue()));
+        }
+        List<Part> parts = read(origins);
+        for (int i = 0; i < parts.size(); i++) {
+            if (hasDuplicateKey(parts.get(i))) {
+                throw duplicateKey().in(origins.get(i).shownAs());
+            }
+        }
+        return parts;
+    }
+
+    List<Part> fromMemory(Map<DatasetName, RowSource> datasets) throws IOException, ImportException {
+        List<Part> parts = new ArrayList<>();
+        for (Map.Entry<DatasetName, RowSource> dataset : datasets.entrySet()) {
+            Draft draft = draftOf(dataset.getKey());
+            try {
+                parts.add(shelve(
+                        draft,
+                        new Part(dataset.getKey(), TableWriter.write(dataset.getValue(), draft, keySecret), "")));
+                if (hasDuplicateKey(parts.getLast())) {
+                    throw duplicateKey();
+                }
+            } catch (ImportException e) {
+                throw e.in(dataset.getKey());
+            }
+        }
+        return parts;
+    }
+
+    /** Imports again whatever is missing or damaged. A part comes back with another table if its source has changed. */
+    List<Part> restored(Publication publication) throws IOException, ImportException {
+        List<Part> parts = new ArrayList<>();
+        List<Origin> missing = new ArrayList<>();
+        for (Part part : publication.parts()) {
+            if (shelf.find(part.table()).isPresent() && Files.exists(archive.fingerprints(part.table()))) {
+                parts.add(part);
+            } else if (part.source().isEmpty()) {
+                throw new ImportException("it is lost, and has no file to be rebuilt from").in(part.dataset());
+            } else {
+                missing.add(new Origin(part.dataset(), part.source(), archive.locate(part.source())));
+            }
+        }
+        parts.addAll(read(missing));
+        return parts;
+    }
+
+    private List<Part> read(List<Origin> origins) throws IOException, ImportException {
+        List<ImportProcess.Task> tasks = new ArrayList<>();
+        for (Origin origin : origins) {
+            tasks.add(new ImportProcess.Task(
+                    archive.locate(origin.source()), origin.shownAs(), draftOf(origin.dataset())));
+        }
+        List<TableId> tables = tasks.isEmpty() ? List.of() : ImportProcess.run(tasks, shelf.draftFolder(), keySecret);
+        List<Part> parts = new ArrayList<>();
+        for (int i = 0; i < tables.size(); i++) {
+            Origin origin = origins.get(i);
+            parts.add(shelve(tasks.get(i).draft(), new Part(origin.dataset(), tables.get(i), origin.source())));
+        }
+        return parts;
+    }
+
+    private Part shelve(Draft draft, Part part) throws IOException {
+        Durable.copy(draft.fingerprints(), archive.fingerprints(part.table()));
+        shelf.shelve(draft, part.table());
+        return part;
+    }
+
+    private boolean hasDuplicateKey(Part part) {
+        return shelf.find(part.table()).orElseThrow().footer().keys().equals(KeyDigest.AMBIGUOUS);
+    }
+
+    private static ImportException duplicateKey() {
+        return new ImportException("column 'key' has a duplicate: two rows have the same key (KEY_MISMATCH)");
+    }
+
+    private Draft draftOf(DatasetName dataset) throws IOException {
+        return new Draft(shelf.draftFolder().resolve(dataset.name()));
+    }
+}

@@ -1,0 +1,92 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.larkspur.site.disk.Durable;
+import org.larkspur.site.disk.JsonFile;
+
+/**
+ * The store's part of the mark disk: the list of versions that jobs may still use, the files they came from, and their
+ * rows' fingerprints. The list is the one authority on which version is current; rewriting it is the act of publishing.
+ */
+final class VersionArchive {
+    /** @param publications oldest first */
+    record Index(List<Publication> publications) {}
+
+    /** @param tables the latest first */
+    record History(List<Publication.Part> tables) {}
+
+    /** Each costs 16 bytes a row. */
+    private static final int TABLES_REMEMBERED_PER_DATASET = 12;
+
+    private final Path index;
+    private final Path history;
+    private final Path files;
+
+    VersionArchive(Path folder) throws IOException {
+        this.index = folder.resolve("publications.json");
+        this.history = folder.resolve("history.json");
+        this.files = Durable.createFolder(folder.toAbsolutePath().normalize().resolve("archive"));
+    }
+
+    List<Publication> publications() throws IOException {
+        return Files.notExists(index)
+                ? List.of()
+                : JsonFile.read(index, Index.class).publications();
+    }
+
+    void record(List<Publication> publications) throws IOException {
+        JsonFile.write(index, new Index(publications));
+    }
+
+    /** The tables that were published lately, served or not. Only their fingerprints are kept. */
+    List<Publication.Part> history() throws IOException {
+        return Files.notExists(history)
+                ? List.of()
+                : JsonFile.read(history, History.class).tables();
+    }
+
+    void remember(Publication publication) throws IOException {
+        List<Publication.Part> tables = new ArrayList<>();
+        for (Publication.Part latest : publication.parts()) {
+            tables.add(latest);
+            history().stream()
+                    .filter(old -> old.dataset().equals(latest.dataset())
+                            && !old.table().equals(latest.table()))
+                    .limit(TABLES_REMEMBERED_PER_DATASET - 1)
+                    .forEach(tables::add);
+        }
+        JsonFile.write(history, new History(tables));
+    }
+
+    /** A copy rather than a link, since the owner may overwrite the file with next month's. */
+    String retain(Path source) throws IOException {
+        String name = UUID.randomUUID() + "-" + source.getFileName();
+        Durable.copy(source, files.resolve(name));
+        return name;
+    }
+
+    Path locate(String source) {
+        return files.resolve(source);
+    }
+
+    Path fingerprints(TableId table) {
+        return files.resolve(table.hex() + ".rows");
+    }
+
+    void keepOnly(List<Publication.Part> parts) throws IOException {
+        Set<Path> wanted = new HashSet<>();
+        for (Publication.Part part : parts) {
+            wanted.add(locate(part.source()));
+            wanted.add(fingerprints(part.table()));
+        }
+        history().forEach(part -> wanted.add(fingerprints(part.table())));
+        OrphanedFiles.delete(files, wanted);
+    }
+}

@@ -1,0 +1,121 @@
+package org.larkspur.site.warmup;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+
+/** The steps of one model fit. Its number decides its cohort, its columns and how its loop is written. */
+final class SyntheticJob {
+    private static final int COHORTS = 6;
+
+    private final int number;
+    private final RowExpr x;
+    private final RowExpr y;
+    private final Cohort cohort;
+    private final RowExpr design;
+    private final SplittableRandom random;
+
+    SyntheticJob(int number, RowExpr x, RowExpr y) {
+        this.number = number;
+        this.x = x;
+        this.y = y;
+        this.random = new SplittableRandom(number);
+        // As in life, a few cohorts have most of the jobs.
+        this.cohort = cohort(Integer.numberOfTrailingZeros(number + 1) % COHORTS);
+        this.design = design();
+    }
+
+    /** What a fit asks before its loop: the tables of moments, or else the count, the sums and the squares. */
+    List<Fragment> opening() {
+        if (number % 3 != 0) {
+            return List.of(
+                    new Fragment.Moments(cohort, x, x, RowExpr.ONE), new Fragment.Moments(cohort, x, y, RowExpr.ONE));
+        }
+        return List.of(
+                new Fragment.Sums(cohort, RowExpr.ONE),
+                new Fragment.Sums(cohort, design),
+                new Fragment.Sums(cohort, design.zip(BinaryOp.POWER, RowExpr.constant(2))));
+    }
+
+    /** A gradient, for some jobs with the loss or with a twin's gradient. */
+    List<Fragment> iteration() {
+        RowExpr score = score();
+        List<Fragment> fragments = new ArrayList<>(List.of(gradient(score)));
+        if (number % 5 == 0) {
+            fragments.add(new Fragment.Sums(cohort, loss(score)));
+        }
+        if (number % 7 == 0) {
+            fragments.add(gradient(score()));
+        }
+        return fragments;
+    }
+
+    private Cohort cohort(int which) {
+        Cohort all = Cohort.allOf(x.datasets().iterator().next());
+        RowExpr above = x.select(which).zip(BinaryOp.GREATER, RowExpr.constant(-0.7));
+        RowExpr below = x.select(which).zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(0.9 - 0.1 * which));
+        RowExpr code = x.select(SyntheticRows.RUN - 3);
+        return all.and(
+                switch (which) {
+                    case 0 -> List.of();
+                    case 1 -> List.of(code.zip(BinaryOp.NOT_EQUAL, RowExpr.constant(2)));
+                    case 2 -> List.of(above);
+                    case 3 -> List.of(below);
+                    default -> List.of(above, below);
+                });
+    }
+
+    private RowExpr design() {
+        List<RowExpr> ranges = new ArrayList<>();
+        for (int first = 0; first < x.cols(); first += SyntheticRows.RUN) {
+            ranges.add(x.select(IntStream.range(first + number % 6, first + SyntheticRows.RUN - 4)
+                    .toArray()));
+        }
+        RowExpr design = RowExpr.concat(ranges);
+        if (number % 3 == 0) {
+            design = design.zip(BinaryOp.SUBTRACT, row(design.cols(), -0.1, 0.1))
+                    .zip(BinaryOp.DIVIDE, row(design.cols(), 0.5, 0.7));
+        }
+        return number % 5 == 1 ? design : RowExpr.concat(List.of(design, RowExpr.ONE));
+    }
+
+    private RowExpr row(int cols, double low, double high) {
+        return RowExpr.constant(Matrix.row(random.doubles(cols, low, high).toArray()));
+    }
+
+    private RowExpr score() {
+        return design.times(
+                Matrix.column(random.doubles(design.cols(), -0.2, 0.2).toArray()));
+    }
+
+    private Fragment gradient(RowExpr score) {
+        RowExpr miss = switch (number / 2 % 4) {
+            case 0 -> sign().map(UnaryOp.NEGATE).zip(BinaryOp.DIVIDE, onePlusExp(sign().zip(BinaryOp.MULTIPLY, score)));
+            case 1 -> score.map(UnaryOp.SIGMOID).zip(BinaryOp.SUBTRACT, y);
+            default ->
+                RowExpr.ONE
+                        .zip(BinaryOp.DIVIDE, onePlusExp(score.map(UnaryOp.NEGATE)))
+                        .zip(BinaryOp.SUBTRACT, y);
+        };
+        return number % 7 == 3 ? new Fragment.Cross(cohort, miss, design) : new Fragment.Cross(cohort, design, miss);
+    }
+
+    private RowExpr loss(RowExpr score) {
+        return onePlusExp(score).map(UnaryOp.LOG).zip(BinaryOp.SUBTRACT, y.zip(BinaryOp.MULTIPLY, score));
+    }
+
+    private RowExpr sign() {
+        return RowExpr.constant(2).zip(BinaryOp.MULTIPLY, y).zip(BinaryOp.SUBTRACT, RowExpr.ONE);
+    }
+
+    private static RowExpr onePlusExp(RowExpr value) {
+        return RowExpr.ONE.zip(BinaryOp.ADD, value.map(UnaryOp.EXP));
+    }
+}

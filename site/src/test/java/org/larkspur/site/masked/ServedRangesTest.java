@@ -1,0 +1,57 @@
+package org.larkspur.site.masked;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.site.gate.Rules;
+
+class ServedRangesTest {
+    private static final Rules RULES = new Rules(50);
+    private static final DataVersion VERSION = new DataVersion("v1");
+    private static final Holding BUREAU =
+            new Holding(new SiteId("partner"), new DatasetName("bureau"), List.of("score"), 1000, 0, KeyDigest.EMPTY);
+
+    private final ServedRanges cuts = new ServedRanges();
+
+    @Test
+    void aRangeLeavesNoFewRowsAtEitherEnd() {
+        assertThat(admits(49, 500)).isFalse();
+        assertThat(admits(500, 951)).isFalse();
+        assertThat(admits(50, 950)).isTrue();
+    }
+
+    @Test
+    void twoRangesLeaveNoFewRowsBetweenThemAndOverlapInNone() {
+        assertThat(admits(0, 400)).isTrue();
+
+        assertThat(admits(420, 1000)).isFalse();
+        assertThat(admits(399, 1000)).isFalse();
+        assertThat(admits(400, 1000)).isTrue();
+        assertThat(admits(0, 400)).isTrue();
+        assertThat(cuts.admit(new DataVersion("v2"), BUREAU, 420, 580, RULES)).isTrue();
+    }
+
+    /** A fragment over one dataset may read the columns of any other with the same keys. */
+    @Test
+    void aCutBindsEveryDatasetWithTheSameKeys() {
+        assertThat(admits(0, 400)).isTrue();
+
+        assertThat(cuts.admit(VERSION, flags(BUREAU.keys()), 420, 580, RULES)).isFalse();
+        assertThat(cuts.admit(VERSION, flags(new KeyDigest(1, 2)), 420, 580, RULES))
+                .isTrue();
+    }
+
+    private static Holding flags(KeyDigest keys) {
+        return new Holding(BUREAU.site(), new DatasetName("flags"), List.of("flag"), BUREAU.rows(), 0, keys);
+    }
+
+    private boolean admits(long from, long to) {
+        return cuts.admit(VERSION, BUREAU, from, to - from, RULES);
+    }
+}
