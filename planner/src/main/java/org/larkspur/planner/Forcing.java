@@ -16,9 +16,11 @@ import org.larkspur.planner.rewrite.MaterializationPolicy;
 public record Forcing(
         Optional<GramPlace> gram,
         Optional<MaterializationPolicy> rows,
+        Optional<LoopStrategy> loops,
         boolean naive,
         Set<Deoptimization> deoptimizations) {
-    public static final Forcing NONE = new Forcing(Optional.empty(), Optional.empty(), false, Set.of());
+    public static final Forcing NONE =
+            new Forcing(Optional.empty(), Optional.empty(), Optional.empty(), false, Set.of());
 
     static final String GRAM = "gram";
     static final String ROWS = "rows";
@@ -27,12 +29,14 @@ public record Forcing(
     private static final Forcing NAIVE = new Forcing(
             Optional.of(GramPlace.SCAN),
             Optional.of(MaterializationPolicy.KEEP_ALL),
+            Optional.of(LoopStrategy.STEP),
             true,
             Set.of(Deoptimization.KEEP_MASKS, Deoptimization.KEEP_OPERANDS));
 
     public static Forcing parse(Map<String, String> alternatives) {
         Optional<GramPlace> gram = Optional.empty();
         Optional<MaterializationPolicy> rows = Optional.empty();
+        Optional<LoopStrategy> loops = Optional.empty();
         boolean naive = false;
         boolean fullTwin = false;
         for (Map.Entry<String, String> forced : alternatives.entrySet()) {
@@ -43,33 +47,35 @@ public record Forcing(
                 case "rows=recompute" -> rows = Optional.of(MaterializationPolicy.RECOMPUTE);
                 case "rows=fuse" -> rows = Optional.of(MaterializationPolicy.FUSE);
                 case "rows=keep" -> rows = Optional.of(MaterializationPolicy.KEEP);
+                case "loops=step" -> loops = Optional.of(LoopStrategy.STEP);
+                case "loops=predict" -> loops = Optional.of(LoopStrategy.PREDICT);
                 case "planner=naive" -> naive = true;
                 case "twin=full" -> fullTwin = true;
                 default ->
                     throw new LarkspurException(
                             ErrorCode.SCRIPT_ERROR,
                             "that is not an alternative that can be forced",
-                            "The alternatives are gram=scan|sites|centre, rows=fuse|keep|recompute, planner=naive and twin=full.");
+                            "The alternatives are gram=scan|sites|centre, rows=fuse|keep|recompute, loops=step|predict, planner=naive and twin=full.");
             }
         }
-        Forcing forcing = naive ? NAIVE : new Forcing(gram, rows, false, Set.of());
+        Forcing forcing = naive ? NAIVE : new Forcing(gram, rows, loops, false, Set.of());
         return fullTwin ? forcing.with(Deoptimization.FULL_TWIN) : forcing;
     }
 
     public Forcing with(Deoptimization deoptimization) {
         Set<Deoptimization> all = EnumSet.of(deoptimization);
         all.addAll(deoptimizations);
-        return new Forcing(gram, rows, naive, all);
+        return new Forcing(gram, rows, loops, naive, all);
     }
 
     /** Keeps to the script's own order of operations. */
     public Forcing asWritten() {
         return new Forcing(
-                Optional.of(GramPlace.SCAN), Optional.of(MaterializationPolicy.KEEP), false, deoptimizations);
+                Optional.of(GramPlace.SCAN), Optional.of(MaterializationPolicy.KEEP), loops, false, deoptimizations);
     }
 
     Forcing with(MaterializationPolicy residence) {
-        return new Forcing(gram, Optional.of(residence), naive, deoptimizations);
+        return new Forcing(gram, Optional.of(residence), loops, naive, deoptimizations);
     }
 
     public boolean leavesThePlanOpen() {

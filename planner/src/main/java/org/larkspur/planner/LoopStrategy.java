@@ -1,0 +1,9 @@
+package org.larkspur.planner;
+
+/** How a loop gets the aggregates that each of its iterations needs. */
+public enum LoopStrategy {
+    /** It asks the sites in every iteration. */
+    STEP,
+    /** It runs at the centre against a surrogate, which a few passes correct. */
+    PREDICT
+}
