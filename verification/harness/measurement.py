@@ -12,7 +12,7 @@ STAND_IN_ROWS = 2_100_000
 
 
 def measurement_parser(name: str, description: str) -> ArgumentParser:
-    parser = ArgumentParser(prog=f"python3 -m verification.{name}", description=description)
+    parser = ArgumentParser(prog=f"python3 -m verification.benchmarks.{name}", description=description)
     parser.add_argument("--rows", type=int, default=STAND_IN_ROWS, help="default: the stand-in's")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--data", type=Path, metavar="FOLDER", help="keep the data there, and reuse it")

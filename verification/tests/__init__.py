@@ -1,0 +1,1 @@
+"""One folder for each suite of `bin/test`, beside the fixtures and references that they share."""

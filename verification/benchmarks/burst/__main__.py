@@ -1,0 +1,89 @@
+"""Runs a mix of scripts on a fresh local cluster, checks every answer, and times the pooled batch beside it."""
+
+import argparse
+import json
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from ...harness.cluster import running_cluster
+from ...harness.data import LoanData
+from . import figures
+from .burst import run_burst
+from .jobs import Job, Logistic
+from .mixes import MIXES, mix
+from .plot import plot_of_waits
+from .pooled import pooled_batch
+
+GATE_ROWS = 50
+TROUBLES_SHOWN = 10
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="larkspur bench", description=__doc__)
+    add = parser.add_argument
+    add("--rows", type=int, default=2_100_000, help="the stand-in has 2100000, and the mixes need about 200000")
+    add("--seed", type=int, default=1, help="decides the data and the jobs")
+    add("--mix", choices=MIXES, default="burst")
+    add("--jobs", type=int, help="default: 200, or 80 for the descent mix")
+    add("--iterations", type=int, default=300, help="of each logistic job")
+    add("--coordinators", type=int, default=3)
+    add("--kill", choices=("largest-lender", "leader"), help="kill this node midway, and start it again")
+    add("--timeout", type=float, default=3600, metavar="SECONDS", help="a job that takes longer counts as failed")
+    add("--json", type=Path, metavar="FILE", help="write all the figures there, with every job's wait")
+    add("--plot", type=Path, metavar="FILE.svg", help="draw every job's wait there")
+    add("--data", type=Path, metavar="FOLDER", help="keep the data there, and reuse it if rows and seed are the same")
+    add("--dir", type=Path, metavar="RUN", help="run the cluster in this new folder, and keep its logs")
+    add("--skip-pooled", action="store_true", help="take the pooled answers and time from an earlier run in --data")
+    options = parser.parse_args()
+    options.jobs = options.jobs or (80 if options.mix == "descent" else 200)
+    if options.jobs < 3 or options.iterations < 1:
+        parser.error("it takes at least 3 jobs and 1 iteration")
+    if options.dir and options.dir.exists() and any(options.dir.iterdir()):
+        parser.error(f"{options.dir} is not empty, and the burst must meet a version that no job has touched")
+    return options
+
+
+def fewest_rows_at_gate(data: LoanData, jobs: list[Job]) -> int:
+    """A gradient at zero is the same for all who defaulted and for all who did not, so each side counts."""
+    lender, label = data["lender"][:, 0].astype(int) - 1, data["defaults"][:, 0].astype(int)
+    cohorts = {job.design.cohort for job in jobs if isinstance(job, Logistic)}
+    return min(np.bincount((2 * lender + label)[cohort.mask(data["loans"])], minlength=28).min() for cohort in cohorts)
+
+
+def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
+    arrivals = mix(options.mix, options.seed, options.jobs, options.iterations)
+    jobs = [arrival.job for arrival in arrivals]
+    print("generating the data ...", flush=True)
+    data = LoanData.generate(options.data or scratch / "data", options.rows, options.seed)
+    if fewest_rows_at_gate(data, jobs) < GATE_ROWS:
+        sys.exit(f"larkspur bench: {options.rows} rows leave some lender under {GATE_ROWS} defaults in a cohort")
+    print("running the pooled batch ...", flush=True)
+    pooled = pooled_batch(data, jobs, reuse=options.skip_pooled)
+    print("starting the cluster ...", flush=True)
+    with running_cluster(options.dir or scratch / "run", data.sites, coordinators=options.coordinators) as cluster:
+        print(f"running {len(jobs)} jobs ...", flush=True)
+        burst = run_burst(cluster, arrivals, options.kill, options.timeout)
+        print("auditing the boundary logs ...", flush=True)
+        return figures.figures(arrivals, burst, pooled, data, cluster.failed_audits())
+
+
+def main() -> int:
+    options = parse_options()
+    with tempfile.TemporaryDirectory(prefix="larkspur-bench-") as scratch:
+        result = benchmark(options, Path(scratch))
+    setting = {name: getattr(options, name) for name in ("mix", "rows", "seed", "jobs", "iterations", "coordinators")}
+    if options.json:
+        options.json.write_text(json.dumps({"setting": setting, **result}, indent=1))
+    caption = ", ".join(f"{name} {value}" for name, value in setting.items())
+    if options.plot:
+        options.plot.write_text(plot_of_waits(result, caption))
+    print(*figures.troubles(result)[:TROUBLES_SHOWN], sep="\n")
+    print(caption, *figures.summary(result), sep="\n")
+    return 0 if figures.is_clean(result) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

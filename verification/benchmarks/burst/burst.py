@@ -1,0 +1,115 @@
+"""The analysts: each submits one script at its appointed time, and waits for it."""
+
+import math
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from ...harness.api import ENDED, Api, Outcome
+from ...harness.cluster import Cluster, eventually
+from .jobs import Logistic
+from .mixes import Arrival
+from .scripts import submission
+from .usage import Usage
+
+LARGEST_LENDER = "lender-01"
+
+
+@dataclass(frozen=True)
+class Kill:
+    node: str
+    at: float  # seconds after the start
+    downtime: float  # until the site, or some coordinator, served again
+    used: Usage
+
+
+@dataclass(frozen=True)
+class Burst:
+    outcomes: list[Outcome]
+    seconds: float
+    usage: Usage
+    kill: Kill | None
+
+
+def run_burst(cluster: Cluster, arrivals: list[Arrival], kill: str | None, timeout: float) -> Burst:
+    analysts = Analysts(cluster, arrivals)
+    before = Usage.before(cluster)
+    outcomes, seconds, killed = analysts.run(timeout, kill)
+    after = Usage.after(cluster)
+    analysts.fetch_outputs(outcomes)
+    return Burst(outcomes, seconds, (after + killed.used if killed else after) - before, killed)
+
+
+class Analysts:
+    """A wait runs from the appointed time, so it includes connecting and any delay in this client."""
+
+    def __init__(self, cluster: Cluster, arrivals: list[Arrival]):
+        self._cluster = cluster
+        self._all = [_Analyst(cluster.analyst(number + 1), arrival) for number, arrival in enumerate(arrivals)]
+
+    def run(self, timeout: float, kill: str | None = None) -> tuple[list[Outcome], float, Kill | None]:
+        """Returns the outcomes, the seconds that they took together, and what was killed."""
+        clock = _Clock(len(self._all))
+        with ThreadPoolExecutor(len(self._all) + 1) as threads:
+            waits = [threads.submit(analyst.run, clock, timeout) for analyst in self._all]
+            killing = threads.submit(_kill_midway, self._cluster, kill, self._all, clock) if kill else None
+            outcomes = [wait.result() for wait in waits]
+            return outcomes, clock.now(), killing.result() if killing else None
+
+    def fetch_outputs(self, outcomes: list[Outcome]) -> None:
+        for analyst, outcome in zip(self._all, outcomes):
+            with analyst.api as api:
+                outcome.outputs = api.outputs(outcome.job)
+
+
+class _Clock:
+    """Starts when every analyst is ready."""
+
+    def __init__(self, analysts: int):
+        self._zero = math.inf
+        self._ready = threading.Barrier(analysts, action=self._start)
+
+    def wait_until(self, seconds: float) -> None:
+        self._ready.wait()
+        time.sleep(max(0, seconds - self.now()))
+
+    def now(self) -> float:
+        return time.monotonic() - self._zero
+
+    def _start(self) -> None:
+        self._zero = time.monotonic()
+
+
+class _Analyst:
+    def __init__(self, api: Api, arrival: Arrival):
+        self.api, self.arrival = api, arrival
+        self._submission = submission(arrival.job)
+        self.job_id, self.finished = None, False
+
+    def run(self, clock: _Clock, timeout: float) -> Outcome:
+        clock.wait_until(self.arrival.at)
+        try:
+            reply = self.api.submit(*self._submission)
+            self.job_id = reply.body.get("id")
+            job = self.api.wait(self.job_id, timeout) if reply.status == 202 else {"state": "FAILED", **reply.body}
+        finally:
+            self.finished = True
+        return Outcome(job, clock.now() - self.arrival.at)
+
+
+def _kill_midway(cluster: Cluster, victim: str, analysts: list[_Analyst], clock: _Clock) -> Kill:
+    """Midway is when the first logistic job has made half its round trips. The node is started again at once."""
+    number, watched = next((n, each) for n, each in enumerate(analysts, 1) if isinstance(each.arrival.job, Logistic))
+    eventually(lambda: watched.job_id or watched.finished, 600, "the watched job to be accepted")
+    with cluster.analyst(number) as api:
+        while watched.job_id and (job := api.job(watched.job_id))["state"] not in ENDED:
+            if job["stats"]["round_trips"] >= watched.arrival.job.iterations / 2:
+                break
+            time.sleep(0.25)
+    node = LARGEST_LENDER if victim == "largest-lender" else eventually(cluster.leader, 60, "a leader")
+    used, at = Usage.of_node(cluster, node), clock.now()
+    cluster.kill(node)
+    eventually(lambda: cluster.command("start", node, check=False).returncode == 0, 60, f"{node} to start")
+    eventually(cluster.leader if victim == "leader" else lambda: cluster.is_ready(node), 600, f"{victim} to serve")
+    return Kill(node, at, clock.now() - at, used)

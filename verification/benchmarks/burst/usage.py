@@ -1,0 +1,77 @@
+"""What the cluster has used so far, read from outside its processes where that is possible."""
+
+import os
+import time
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+from ...harness.cluster import Cluster
+
+TICKS = os.sysconf("SC_CLK_TCK")
+
+
+@dataclass(frozen=True)
+class Usage:
+    cpu: Counter  # seconds, by node, and for "client" and the whole "machine"
+    scanned: Counter  # bytes, by site
+    wan: Counter  # bytes, "sent" and "received" by all the sites
+
+    @staticmethod
+    def before(cluster: Cluster) -> "Usage":
+        """Reads the processor last, so that taking the other readings is not charged."""
+        wan, scanned = _wan(cluster), _scanned(cluster)
+        return Usage(_cpu(cluster), scanned, wan)
+
+    @staticmethod
+    def after(cluster: Cluster) -> "Usage":
+        return Usage(_cpu(cluster), _scanned(cluster), _wan(cluster))
+
+    @staticmethod
+    def of_node(cluster: Cluster, node: str) -> "Usage":
+        """The counters that killing this node would reset."""
+        scanned = {node: cluster.metric(node, "larkspur_site_scanned_bytes_total")} if node in cluster.sites else {}
+        return Usage(Counter({node: _process_seconds(cluster.nodes[node]["pid"])}), Counter(scanned), Counter())
+
+    def __add__(self, other: "Usage") -> "Usage":
+        return Usage(self.cpu + other.cpu, self.scanned + other.scanned, self.wan + other.wan)
+
+    def __sub__(self, other: "Usage") -> "Usage":
+        return Usage(self.cpu - other.cpu, self.scanned - other.scanned, self.wan - other.wan)
+
+    def cpu_by_group(self) -> dict[str, float]:
+        """`other` is the link shaper, the kernel's own work, and whatever else ran on the machine."""
+        groups = Counter()
+        for name, seconds in self.cpu.items():
+            groups[name.split("-")[0]] += seconds
+        machine = groups.pop("machine", 0)
+        return {**groups, "other": max(0, machine - groups.total())}
+
+
+def machine_seconds() -> float:
+    """Of the cores that we may use, since the machine started. Time that a hypervisor took away counts as used."""
+    ours = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    ticks = 0
+    for name, *counts in map(str.split, Path("/proc/stat").read_text().splitlines()):
+        if name in ours:
+            user, nice, system, _, _, interrupts, soft, stolen = map(int, counts[:8])
+            ticks += user + nice + system + interrupts + soft + stolen
+    return ticks / TICKS
+
+
+def _cpu(cluster: Cluster) -> Counter:
+    seconds = {name: _process_seconds(node["pid"]) for name, node in cluster.nodes.items()}
+    return Counter(seconds, client=time.process_time(), machine=machine_seconds())
+
+
+def _process_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / TICKS
+
+
+def _scanned(cluster: Cluster) -> Counter:
+    return Counter({site: cluster.metric(site, "larkspur_site_scanned_bytes_total") for site in cluster.sites})
+
+
+def _wan(cluster: Cluster) -> Counter:
+    return sum(map(Counter, cluster.links().values()), Counter())

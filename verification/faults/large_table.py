@@ -1,0 +1,79 @@
+"""python3 -m verification.faults.large_table --dir FOLDER
+
+Plants rot in a real table of over 8 GiB, whose blocks a site checks as it reads them and not afterwards. It needs
+18 GB of disk, and exits 1 if an answer is wrong or the rot goes unnoticed.
+"""
+
+import argparse
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+
+from ..harness.cluster import Cluster, eventually, running_cluster
+from ..harness.error import TOLERANCE, worst_error
+from . import parquet
+from .saboteur import flip, stopped
+from .work import Carrier
+
+SITE = "lender-01"
+ROWS, COLS = 2_700_000, 400
+WORK = Carrier("loans", 1, 12, 0.3)
+PATIENCE = 1800
+EXPONENT_BYTE = 6
+
+
+class _Cells:
+    """Drawn a group at a time, so that they need not fit in memory."""
+
+    shape = ROWS, COLS
+
+    def __getitem__(self, rows: np.ndarray) -> np.ndarray:
+        return np.random.default_rng(rows[0]).uniform(-1, 1, (len(rows), COLS))
+
+
+def trial(cluster: Cluster, expected: dict, name: str, rotten_row: int | None) -> bool:
+    """A job may fail by name if the rebuild takes over 120 s. The next one must then complete."""
+    output, started = Path(cluster.nodes[SITE]["output"]), time.monotonic()
+    found_before = output.read_text().count("The store is damaged")
+    with cluster.analyst() as api:
+        job_id = api.submit(*WORK.submission()).body["id"]
+        if rotten_row is not None:
+            eventually(lambda: api.job(job_id).get("stats", {}).get("round_trips", 0) >= 4, PATIENCE, "four trips")
+            table = max(Path(cluster.nodes[SITE]["dir"]).rglob("*.table"), key=lambda file: file.stat().st_size)
+            with stopped(cluster.nodes[SITE]["pid"]):
+                flip(table, [8 * COLS * rotten_row + EXPONENT_BYTE])
+        job = api.wait(job_id, PATIENCE)
+        if (job.get("error") or {}).get("code") == "SITE_UNREACHABLE":
+            print(f"{name}: the job failed with SITE_UNREACHABLE, and is submitted again")
+            eventually(lambda: cluster.is_ready(SITE) and cluster.leader(), PATIENCE, "the rebuild")
+            job = api.wait(api.submit(*WORK.submission()).body["id"], PATIENCE)
+        error = worst_error(api.outputs(job), expected) if job["state"] == "COMPLETED" else np.inf
+    found = output.read_text().count("The store is damaged") - found_before
+    checked_afterwards = cluster.metric(SITE, "larkspur_site_verified_bytes_total")
+    print(
+        f"{name}: {job['state']} in attempt {job['attempt']} after {time.monotonic() - started:.0f} s, off by "
+        f"{error:.1e}; rot was found {found} times, and {checked_afterwards:.0f} bytes were checked afterwards",
+        flush=True,
+    )
+    return error <= TOLERANCE and found == (rotten_row is not None) and checked_afterwards == 0
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m verification.faults.large_table", description=__doc__)
+    parser.add_argument("--dir", type=Path, required=True, help="for the source file, which is kept, and the cluster")
+    folder = parser.parse_args().dir.resolve()
+    source = folder / "data" / SITE / "loans.parquet"
+    if not source.exists():
+        parquet.write(source, np.arange(ROWS), _Cells(), np.arange(ROWS))
+    expected = WORK.answer({"loans": [parquet.Table(source, ROWS, COLS)]})
+    # One cell each, in blocks that the scrub would take minutes to come to.
+    rows = {"sound": None, "rot in the last block": ROWS - 1, "rot in mid-table": 3 * ROWS // 4}
+    with running_cluster(folder / "cluster", folder / "data") as cluster:
+        passed = [trial(cluster, expected, name, row) for name, row in rows.items()]
+    return 0 if all(passed) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""The API, the examples, refusals and deployment, on whole clusters."""

@@ -1,0 +1,107 @@
+"""The benchmark must be the job that journal/0001 defines, and its referee must be right."""
+
+import hashlib
+import shutil
+import socket
+import subprocess
+import sys
+from collections import Counter
+from dataclasses import replace
+from random import Random
+
+import numpy as np
+import pytest
+
+from ...benchmarks.burst import figures
+from ...benchmarks.burst.burst import run_burst
+from ...benchmarks.burst.cohorts import shared_cohorts
+from ...benchmarks.burst.jobs import Logistic, Pca, Ridge
+from ...benchmarks.burst.mixes import MIXES, mix
+from ...benchmarks.burst.pooled import pooled_batch
+from ...benchmarks.burst.scripts import submission
+from ...harness.command import ROOT
+from ...harness.data import LoanData
+from ...harness.error import worst_error
+from .. import references
+
+
+@pytest.mark.parametrize("name", ["burst", "unshared", "staggered"])
+def test_a_mix_is_80_cg_40_pca_and_80_distinct_logistic_jobs_of_300_columns_or_more(name, seed):
+    jobs = [arrival.job for arrival in mix(name, seed, 200, 300)]
+
+    assert Counter(job.kind for job in jobs) == {"cg": 80, "pca": 40, "logistic": 80}
+    assert len({(job.step, job.reg) for job in jobs if isinstance(job, Logistic)}) == 80
+    assert len({job.design.ranges for job in jobs}) == 200
+    assert all(300 <= len(set(job.design.columns)) and max(job.design.columns) < 360 for job in jobs)
+    cohorts = len({job.design.cohort for job in jobs})
+    assert cohorts == 200 if name == "unshared" else 15 <= cohorts <= 20
+
+
+def test_the_mixes_are_frozen():
+    text = repr([(submission(each.job), each.at) for name in MIXES for each in mix(name, 1, 200, 300)])
+    assert (
+        hashlib.sha256(text.encode()).hexdigest()[:16] == "778fae96277c1ded"
+    ), "figures would no longer compare with the baseline's"
+
+
+def test_cohorts_run_from_all_rows_to_a_tenth_each_on_its_own_column(book, seed):
+    cohorts = shared_cohorts(Random(seed))
+    shares = [cohort.mask(book["loans"]).mean() for cohort in cohorts]
+
+    assert shares == pytest.approx(np.linspace(1, 0.1, 20), abs=0.025)
+    assert len({cohort.conditions[0][0] for cohort in cohorts[1:]}) == 19
+
+
+def plain_numpy(job, book) -> dict:
+    inside = job.design.cohort.mask(book["loans"])
+    x = book["loans"][inside][:, job.design.columns]
+    x = references.standardize(x) if job.design.standardized else x
+    x = references.with_ones(x) if job.design.intercept else x
+    match job:
+        case Ridge():
+            return {"beta": references.ridge(x, book["margins"][inside], job.reg * len(x))}
+        case Pca():
+            return references.pca(x, job.k)
+        case Logistic():
+            method = (job.iterations, job.step, job.reg, job.momentum, job.nesterov, job.decay)
+            beta, losses = references.descend(x, book["defaults"][inside], *method)
+            return {"beta": beta} | ({"losses": losses} if job.monitored else {})
+
+
+def test_the_pooled_batch_agrees_with_one_job_at_a_time(tmp_path, seed):
+    book = LoanData.generate(tmp_path, 8_000, seed)
+    jobs = [arrival.job for arrival in mix("burst", seed, count=100, iterations=20)]
+    answers = pooled_batch(book, jobs, reuse=False).answers
+    errors = [worst_error(answer, plain_numpy(job, book)) for job, answer in zip(jobs, answers, strict=True)]
+    assert max(errors) < 1e-11
+
+
+def test_a_short_burst_has_every_answer_right_and_the_referee_notices_a_wrong_one(consortium, book, seed):
+    arrivals = mix("burst", seed, count=40, iterations=12)
+    pooled = pooled_batch(book, [arrival.job for arrival in arrivals], reuse=False)
+    burst = run_burst(consortium, arrivals, kill=None, timeout=1200)
+
+    result = figures.figures(arrivals, burst, pooled, book, consortium.failed_audits())
+    assert figures.is_clean(result), "\n".join(figures.troubles(result))
+    assert len("\n".join(figures.summary(result))) < 2000
+
+    nudged = [{name: value * (1 + 1e-8) for name, value in pooled.answers[0].items()}, *pooled.answers[1:]]
+    assert figures.figures(arrivals, burst, replace(pooled, answers=nudged), book, {})["wrong_answers"] == 1
+
+
+def test_a_running_consortium_agrees_with_a_reference_from_two_machines(tmp_path, request, consortium, seed):
+    def step(*args):
+        common = ["--seed", seed, "--jobs", 3, "--iterations", 3]
+        return subprocess.Popen(map(str, [sys.executable, "-m", "verification.benchmarks.deployed", *args, *common]), cwd=ROOT)
+
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        meeting = ["--meet", f"127.0.0.1:{free.getsockname()[1]}", "--rows", request.config.getoption("--rows")]
+    answers = [tmp_path / f"answers-{i}" for i in (1, 2)]
+    machines = [
+        step("reference", *meeting, "--machine", i, 2, "--data", tmp_path / str(i), "--answers", file)
+        for i, file in enumerate(answers, 1)
+    ]
+    assert [machine.wait(600) for machine in machines] == [0, 0]
+    assert step("burst", "--cluster", consortium.folder / "cluster.json", "--answers", answers[1]).wait(600) == 0
+    for i in (1, 2):
+        shutil.rmtree(tmp_path / str(i))

@@ -1,0 +1,83 @@
+"""The checker's lesser claims have no patch that breaks the engine, so each is shown a made-up record that breaks it."""
+
+import math
+import os
+import socket
+from types import SimpleNamespace
+
+import pytest
+
+from ...faults.checks import explanations, ledger, perimeter
+from ...faults.checks.findings import Findings
+from ...faults.record import Exchange, Fault, Order, Record
+from ...faults.sizes import SIZES
+from ...faults.watch import listening_ports, memory_cap
+from ...faults.work import Products
+
+AWAY = {"code": "SITE_UNREACHABLE", "message": "lender-05 has been silent", "hint": "Submit it again."}
+RUNNING = {"state": "RUNNING", "attempt": 1, "outputs": []}
+
+
+def record_of(*views: tuple[float, dict], **more) -> Record:
+    """One job, which the coordinator at host:1 accepted at second 10."""
+    exchanges = [Exchange("host:1", "POST", "/v1/jobs", {}, 10, 10, 202, {"id": "j"})]
+    exchanges += [Exchange("host:1", "GET", "/v1/jobs/j", None, at, at, 200, RUNNING | view) for at, view in views]
+    order = Order(Products(("loans",), 1), 1, "request", exchanges)
+    return Record(SimpleNamespace(size=SIZES["small"]), 0, orders=[order], **more)
+
+
+def violated(promise, record: Record) -> set[str]:
+    promise.check(record, findings := Findings())
+    return set(findings.violations)
+
+
+@pytest.mark.parametrize(
+    "reason, error, claims",
+    [
+        ("lender-05", AWAY, set()),
+        (None, AWAY, {"says-why"}),
+        ("lender-05", AWAY | {"hint": None}, {"named-error"}),
+        ("lender-05", AWAY | {"message": "a site has been silent"}, {"named-error"}),
+        ("lender-05", AWAY | {"message": "lender-05: java.io.IOException"}, {"named-error"}),
+    ],
+)
+def test_a_job_must_say_why_it_waits_and_why_it_fails(reason, error, claims):
+    views = (60, {"waiting_for": reason}), (130, {"state": "FAILED", "error": error})
+    assert violated(explanations, record_of(*views, faults=[Fault("cut", "lender-05", 5, 5, 0)])) == claims
+
+
+@pytest.mark.parametrize("node, struck, wrong", [("one", 5, True), ("two", 5, False), ("one", 11, False)])
+def test_a_coordinator_that_is_cut_off_may_accept_no_new_job(node, struck, wrong):
+    cut = Fault("cut", node, struck, struck, 0, lifted=40)
+    record = record_of((50, {"state": "COMPLETED"}), faults=[cut], apis={"one": "host:1", "two": "host:2"})
+    assert violated(ledger, record) == ({"deposed"} if wrong else set())
+
+
+@pytest.mark.parametrize("copy, wrong", [("a\nb\nc\n", False), ("a\nb\nc", False), ("a\n", True), ("a\nB\nc\n", True)])
+def test_the_second_copy_must_hold_every_line_that_was_seen(tmp_path, copy, wrong):
+    for name, text in (("log", "a\nb\nc\n"), ("copy", copy)):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "1.jsonl").write_text(text)
+    record = record_of(logs={"s": tmp_path / "log"}, log_copies={"s": tmp_path / "copy"}, witnessed={"s": {(2, "")}})
+    assert violated(perimeter, record) == ({"two-copies"} if wrong else set())
+
+
+@pytest.mark.parametrize(
+    "site, masked_joins, wrong", [("partner-1", True, False), ("partner-1", False, True), ("lender-05", True, True)]
+)
+def test_only_a_partner_that_opts_in_may_listen(site, masked_joins, wrong):
+    record = record_of(masked_joins=masked_joins, open_ports={site: {8446}})
+    assert violated(perimeter, record) == ({"dials-out"} if wrong else set())
+
+
+@pytest.mark.skipif(not os.path.exists("/proc/self/net/tcp"), reason="the checker needs Linux")
+def test_a_port_is_seen_for_as_long_as_it_is_open():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+        assert port in listening_ports(os.getpid())
+    assert port not in listening_ports(os.getpid())
+
+
+def test_a_jvm_is_capped_only_by_both_flags():
+    assert memory_cap(["java", "-Xmx1g", "-Xmx3m", "-XX:MaxDirectMemorySize=5"]) == 3 * 2**20 + 5
+    assert memory_cap(["java", "-Xmx3m"]) == math.inf

@@ -1,0 +1,103 @@
+"""A consortium put together as docs/operations.md says, from the very configurations that it shows."""
+
+import json
+import os
+import re
+import shutil
+import socket
+import subprocess
+from contextlib import ExitStack, contextmanager
+
+import numpy as np
+import pytest
+
+from ...harness.cluster import eventually
+from ...harness.command import ROOT, larkspur
+from ...harness.data import write_split
+
+SITE, HUB = "north-bank", "hub-1"
+
+
+def documented_settings(folder) -> list[dict]:
+    """The coordinator's, the site's and the policy, with every path moved into the folder."""
+    blocks = re.findall(r"```json\n(.*?)```", (ROOT / "docs" / "operations.md").read_text(), re.DOTALL)
+    roots = [folder / HUB, folder / SITE, folder / SITE]
+    return [json.loads(block.replace('"/', f'"{root}/')) for block, root in zip(blocks, roots, strict=True)]
+
+
+def free_ports(count: int) -> list[int]:
+    with ExitStack() as held:
+        return [held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
+
+
+def enrol(folder, role: str, name: str, *options):
+    keys = folder / name / "etc/larkspur/keys"
+    larkspur("enrol", "request", name, "--keys", keys)
+    larkspur("enrol", "sign", role, name, keys / "request.csr", "--authority", folder / "ca", "--out", keys, *options)
+    return keys
+
+
+@contextmanager
+def node(role: str, config):
+    with open(config.with_suffix(".log"), "w") as log:
+        process = subprocess.Popen([ROOT / "bin" / "larkspur", role, config], stdout=log, stderr=log)
+    try:
+        yield
+    finally:
+        process.terminate()
+        process.wait(60)
+
+
+@pytest.fixture
+def access(tmp_path):
+    """Writes site.json and coordinator.json, and returns the options by which an analyst gets in."""
+    coordinator, site, policy = documented_settings(tmp_path)
+    api, sites, ledger, http = free_ports(4)
+    url = f"https://localhost:{api}"
+    coordinator.update(bind_host="127.0.0.1", api_port=api, site_port=sites, ledger_port=ledger, sites=[SITE])
+    coordinator["coordinators"] = [{"name": HUB, "api": url, "ledger": f"127.0.0.1:{ledger}"}]
+    site.update(memory_bytes=64 << 20, scan_threads=1, source_dir=str(tmp_path / "exports" / SITE))
+    site["coordinators"] = [{"name": HUB, "host": "127.0.0.1", "port": sites}]
+    site["http"]["port"] = http
+
+    larkspur("authority", "create", tmp_path / "ca")
+    enrol(tmp_path, "coordinator", HUB, "--host", "localhost")
+    keys = enrol(tmp_path, "site", SITE)
+    for secret in ("site.secret", "key-digest.secret"):
+        (keys / secret).write_bytes(os.urandom(32))
+    (keys.parent / "policy.json").write_text(json.dumps(policy))
+    (tmp_path / "site.json").write_text(json.dumps(site))
+    (tmp_path / "coordinator.json").write_text(json.dumps(coordinator))
+    write_split(tmp_path / "exports", "loans", np.arange(1000.0, 1200.0).reshape(-1, 1), {SITE: 200})
+    token = larkspur("token", "issue", coordinator["tokens_file"], "ada").stdout.strip()
+    return ["--api", url, "--ca", tmp_path / "ca" / "ca.pem", "--token", token]
+
+
+def test_enrolled_nodes_run_a_job_until_the_token_is_revoked(tmp_path, access):
+    (tmp_path / "total.dml").write_text("write(sum(read($X)), $B)")
+    run = ["run", *access, "total.dml", "X=loans", "B=total"]
+    early = larkspur("doctor", tmp_path / "site.json", check=False)
+    assert early.returncode == 1 and re.search(f"FAILED +link to {HUB}", early.stdout)
+
+    with node("coordinator", tmp_path / "coordinator.json"), node("site", tmp_path / "site.json"):
+        eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
+        larkspur("doctor", tmp_path / "site.json")
+        larkspur(*run, cwd=tmp_path)
+        assert np.loadtxt(tmp_path / "total.csv") == sum(range(1000, 1200))
+
+        larkspur("token", "revoke", tmp_path / HUB / "etc/larkspur/tokens.sha256", "ada")
+        assert larkspur(*run, cwd=tmp_path, check=False).returncode == 4
+
+    assert larkspur("doctor", tmp_path / "site.json", check=False).returncode == 1, "SIGTERM must reach the node"
+
+
+def test_a_coordinator_comes_back_by_itself_after_a_write_to_its_disk_fails(tmp_path, access):
+    """No test can fill a disk, so this one takes away the folder in which the first job's script will be kept."""
+    (tmp_path / "total.dml").write_text("write(sum(read($X)), $B)")
+    with node("coordinator", tmp_path / "coordinator.json"), node("site", tmp_path / "site.json"):
+        eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
+        (packs,) = (tmp_path / HUB).rglob("sm")
+        shutil.rmtree(packs)
+        larkspur("run", *access, "total.dml", "X=loans", "B=total", cwd=tmp_path, timeout=180)
+    assert np.loadtxt(tmp_path / "total.csv") == sum(range(1000, 1200))
+    assert "could not write to its disk" in (tmp_path / "coordinator.log").read_text()

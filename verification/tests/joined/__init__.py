@@ -1,0 +1,1 @@
+"""Masked products, built while nodes are killed and cut off."""

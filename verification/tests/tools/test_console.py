@@ -1,0 +1,197 @@
+"""The web console, in a real browser."""
+
+import json
+import re
+import urllib.request
+from urllib.error import HTTPError
+from urllib.request import HTTPSHandler, ProxyHandler
+
+import numpy as np
+import pytest
+from larkspur import errors
+from selenium.common.exceptions import JavascriptException
+
+from ...harness.cluster import eventually
+from ...harness.command import larkspur as command
+from .badly_scaled import LOANS, SPLIT
+from .browser import Browser
+
+COORDINATORS = 3
+
+MARKUP = "<img src=x onerror=window.injected=1><script>window.injected=1</script><b>bold</b>"
+
+DESCENT = """# Logistic descent. It is slow on purpose.
+X = read("loans")[, 5:6]
+y = read("outcomes")[, 2]
+w = matrix(0, rows = 2, cols = 1)
+for (i in 1:$iterations) {
+  g = t(X) %*% (1 / (1 + exp(-(X %*% w))) - y)
+  w = w - 1e-7 * g
+}
+write(w, "w")
+"""
+
+
+@pytest.fixture(scope="module")
+def browser(tmp_path_factory):
+    browser = Browser(tmp_path_factory.mktemp("downloads"))
+    yield browser
+    browser.driver.quit()
+
+
+@pytest.fixture
+def directions(named):
+    """Asked anew, since the leader may have changed."""
+    return re.findall(r"^(?:address|token) +(\S+)", command("console", "--dir", named.folder).stdout, re.MULTILINE)
+
+
+@pytest.fixture
+def page(browser, directions):
+    """Signed in as `larkspur console` says. Whatever a test does, the page must raise no error."""
+    address, token = directions
+    browser.driver.get(address)
+    browser.driver.execute_script("sessionStorage.clear()")
+    browser.driver.refresh()
+    browser.sign_in(token)
+    browser.find("h1", "Jobs")
+    yield browser
+    assert browser.complaints() == []
+
+
+def test_a_completed_job_shows_its_plan_result_and_provenance(page, client):
+    result = client.run(DESCENT, {"iterations": 5})
+    page.find(".badge", "completed")
+    page.find("a.job", "Logistic descent").click()
+
+    page.find(".step.combine", "2 × 1\n5 times")
+    assert page.texts(".step.push-down .line-number") == ["2", "3", "6"]
+    assert page.texts(".step.central .line-number") == ["4", "7"]
+    assert [len(page.all(f".edge.{kind}")) for kind in ("aggregate", "broadcast")] == [2, 1]
+
+    estimate = client.job(result.job_id).plan.estimate
+    page.find(".tile", f"Round trips\n{result.stats['round_trips']}\nestimated {estimate['round_trips']}")
+    assert set(result.versions.values()) <= set(page.texts("dd"))
+    page.find(".download button").click()
+    assert np.allclose([float(cell) for cell in page.texts(".vector code")], result["w"].ravel(), rtol=1e-5, atol=0)
+    eventually((page.downloads / "w.csv").exists, 60, "the download")
+    assert np.array_equal(np.loadtxt(page.downloads / "w.csv"), result["w"].ravel())
+
+
+def test_markup_in_a_script_or_an_error_stays_text(page, client):
+    start = f'# {MARKUP}\nm = mean(read("loans")[, 5]) # {MARKUP}\n'
+    completed = client.run(start + "print($text)\nwrite(m, $text)", {"text": MARKUP})
+    with pytest.raises(errors.ScriptError) as failed:
+        client.run(start + f'if (m > 0)\n  stop("{MARKUP}")')
+
+    for fragment, places in {
+        "#/jobs": ["a.job code"],
+        f"#/jobs/{completed.job_id}": [".outputs summary", "h1", ".step", ".printed pre", ".listing", "dd"],
+        f"#/jobs/{failed.value.job_id}": [".error .message", ".error .faulty"],
+    }.items():
+        page.visit(fragment)
+        for place in places:
+            eventually(lambda: any(MARKUP in text for text in page.texts(place)), 60, f"the text in {place}")
+        assert page.all("main img, main script, main b") == []
+    assert page.find(".error h2").text == "SCRIPT_ERROR at line 4"
+    assert page.driver.execute_script("return window.injected") is None
+
+
+def test_the_page_can_neither_parse_markup_nor_call_elsewhere(page):
+    loaded = page.driver.execute_script("return performance.getEntriesByType('resource').map(entry => entry.name)")
+    origin = page.driver.execute_script("return location.origin")
+    assert loaded and all(url.startswith(f"{origin}/") for url in loaded)
+
+    with pytest.raises(JavascriptException, match="TrustedHTML"):
+        page.driver.execute_script("document.body.innerHTML = '<b>bold</b>'")
+    # A live server, under a name that the consortium does not list.
+    elsewhere = origin.replace("127.0.0.1", "localhost")
+    call = "fetch(arguments[0], {mode: 'no-cors'}).then(() => 'sent', () => 'blocked').then(arguments[1])"
+    assert page.driver.execute_async_script(call, f"{elsewhere}/health") == "blocked"
+    heard = []
+    eventually(lambda: heard.extend(page.complaints()) or "connect-src" in " ".join(heard), 60, "the browser's report")
+
+
+def test_a_running_job_shows_progress_and_why_it_waits(page, client, named):
+    job = client.submit(DESCENT, {"iterations": 15_000})
+    page.visit(f"#/jobs/{job.id}")
+    before = page.find(".progress .note", "round trip").text
+    eventually(lambda: page.texts(".progress .note") not in ([], [before]), 60, "progress")
+
+    named.command("cut", "west")
+    try:
+        page.find(".held", "Waiting for west")
+        page.visit("#/sites")
+        page.find(".tile", "2 of 3\nmissing west")
+        page.visit(f"#/jobs/{job.id}")
+        page.find(".title button", "Cancel").click()
+        page.find(".title .badge", "cancelled")
+    finally:
+        named.command("heal", "west")
+
+
+def test_the_federation_map_is_to_scale(page):
+    page.find("nav a", "Data").click()
+    page.find(".range", "north")
+    heights = np.array([block.rect["height"] for block in page.all(".strip:first-child .range")])
+    assert np.allclose(heights / heights.sum(), np.array(list(SPLIT.values())) / len(LOANS), atol=0.01)
+    assert set(LOANS.columns) <= set(page.texts(".columns li"))
+
+
+def test_it_shows_nothing_without_the_owners_token(page, client, named):
+    result = client.run('write(1, "one")')
+    page.find("#sign-out").click()
+    page.sign_in("guess")
+    page.find(".problem", "unknown")
+    page.sign_in(named.description["tokens"]["analyst-002"])
+    page.find(".empty", "None yet")
+    page.visit(f"#/jobs/{result.job_id}")
+    page.find(".empty", "no such job")
+
+
+def test_a_follower_sends_the_browser_to_the_leader(page, named):
+    leader = page.driver.execute_script("return location.origin")
+    page.driver.get(next(api for api in named.description["api"] if api != leader) + "/#/sites")
+    page.find("td", "north")
+    assert page.driver.current_url == f"{leader}/#/sites"
+
+
+def test_a_reload_after_a_change_of_leader_keeps_the_sign_in(page, named):
+    deposed = named.leader()
+    named.kill(deposed)
+    eventually(named.leader, 120, "a new leader")
+    named.command("start", deposed)
+    origin = page.driver.execute_script("return location.origin")
+    eventually(lambda: leader_known_to(origin, named), 120, "the old leader to follow the new")
+
+    page.driver.refresh()
+    page.find("h1", "Jobs")
+    assert page.all("#token") == []
+
+
+def leader_known_to(api, cluster):
+    direct = urllib.request.build_opener(ProxyHandler({}), HTTPSHandler(context=cluster.trust))
+    try:
+        direct.open(f"{api}/health", timeout=10).close()
+    except HTTPError as follower:
+        return json.load(follower).get("leader")
+    except OSError:
+        return None
+
+
+def test_the_page_outlives_the_coordinator_that_served_it(page, client, named):
+    """Last, since it leaves the cluster without a leader."""
+    job = client.submit(DESCENT, {"iterations": 15_000})
+    page.visit(f"#/jobs/{job.id}")
+    page.find(".progress .note", "round trip")
+
+    named.kill(named.leader())
+    eventually(lambda: job.status().attempt == 2, 120, "a new leader's attempt")
+    page.find(".title button", "Cancel").click()
+    page.find(".title .badge", "cancelled")
+    assert page.all("#token") == []
+
+    named.kill(named.leader())
+    page.visit("#/sites")
+    page.find("#trouble", "out of date")
+    origin = page.driver.execute_script("return location.origin")
+    assert set(page.texts("#trouble a")) == set(named.description["api"]) - {origin}

@@ -1,0 +1,1 @@
+"""A site that scans on a real Spark master and workers. `bin/test workers` runs these."""
