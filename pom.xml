@@ -14,6 +14,7 @@
     <module>kernels</module>
     <module>language</module>
     <module>planner</module>
+    <module>accuracy</module>
     <module>protocol</module>
     <module>site</module>
     <module>site-spark</module>
@@ -47,6 +48,11 @@
       <dependency>
         <groupId>org.larkspur</groupId>
         <artifactId>larkspur-planner</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.larkspur</groupId>
+        <artifactId>larkspur-accuracy</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -30,6 +30,10 @@
     </dependency>
     <dependency>
       <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-accuracy</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
       <artifactId>larkspur-protocol</artifactId>
     </dependency>
     <dependency>

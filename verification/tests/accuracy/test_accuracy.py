@@ -96,13 +96,6 @@ def test_no_forced_plan_gives_the_sweep_a_wrong_result(run_sweep, plan):
     assert_none([verdict for verdict in verdicts if verdict.wrong or verdict.broken])
 
 
-def test_the_full_twin_keeps_the_same_promises_on_the_sweep(run_sweep, swept):
-    verdicts = run_sweep(force={"twin": "full"})
-    differing = [(full, own) for full, own in zip(verdicts, swept) if full.outcome.completed != own.outcome.completed]
-    print(*(f"full twin: {full}\n  sampled: {own}" for full, own in differing), sep="\n")
-    assert_none([verdict for verdict in verdicts if verdict.wrong or verdict.broken or verdict.refused_though_stable])
-
-
 @pytest.mark.parametrize("force", [{}, *FORCED[:2]], ids=lambda force: "-".join(force.values()) or "chosen")
 def test_scripts_at_the_edges_of_arithmetic_are_right_or_refused(run_edges, force):
     verdicts = run_edges(force=force)

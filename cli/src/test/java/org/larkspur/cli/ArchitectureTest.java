@@ -31,9 +31,10 @@ class ArchitectureTest {
         "kernels, algebra",
         "language, algebra|kernels",
         "planner, algebra|kernels|language",
+        "accuracy, algebra|kernels|language|planner",
         "protocol, algebra|kernels",
         "site, algebra|kernels|protocol",
-        "coordinator, algebra|kernels|language|planner|protocol"
+        "coordinator, algebra|kernels|language|planner|accuracy|protocol"
     })
     void aModuleSeesOnlyTheModulesThatItMay(String module, String visible) {
         noClasses()
@@ -54,7 +55,7 @@ class ArchitectureTest {
     void planningAndArithmeticTouchNeitherFilesNorTheNetwork() {
         noClasses()
                 .that()
-                .resideInAPackage("org.larkspur.[algebra|kernels|language|planner]..")
+                .resideInAPackage("org.larkspur.[algebra|kernels|language|planner|accuracy]..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "java.net..", "java.sql..")

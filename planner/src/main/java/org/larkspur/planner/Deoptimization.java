@@ -5,13 +5,7 @@ public enum Deoptimization {
     /** Masks stay weights, no row is skipped for them, and no weight is moved. */
     KEEP_MASKS,
     /** Wide operands are built as the script wrote them, though the sites then cannot stack them. */
-    KEEP_OPERANDS,
-    /** The accuracy check's twins are evaluated at every site. */
-    FULL_TWIN,
-    /** The accuracy check tells true zeros and ties from those of rounding, by twins with far larger rounding errors. */
-    LOUD_TWINS,
-    /** The accuracy check has two twins, in which sums within a row come out a little high and a little low. */
-    LEANING_TWINS;
+    KEEP_OPERANDS;
 
     public Needed needed() {
         return new Needed(this);

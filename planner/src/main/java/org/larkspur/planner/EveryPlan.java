@@ -26,7 +26,6 @@ import org.larkspur.planner.cost.GramFamily;
 import org.larkspur.planner.cost.GramPlace;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
-import org.larkspur.planner.linear.Gradient;
 import org.larkspur.planner.rewrite.BiasRowSums;
 import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.planner.rewrite.SeparateSites;
@@ -103,7 +102,7 @@ public final class EveryPlan implements ScenarioFragments {
                 for (Fragment fragment : fragments) {
                     audience.sees(fragment, turn);
                     if (variant == asked) {
-                        checksOf(fragment, nudges).forEach(check -> audience.sees(check, turn));
+                        nudges.forEach(nudge -> audience.sees(nudge.apply(fragment), turn));
                     }
                 }
             }
@@ -114,17 +113,6 @@ public final class EveryPlan implements ScenarioFragments {
     private static Stream<Fragment> passes(Lowering.Lowered lowered) {
         return Stream.concat(lowered.pieces().stream().map(SeparateSites.Piece::fragment), lowered.scans().stream())
                 .distinct();
-    }
-
-    /** What the accuracy check may ask beside one of the script's own questions. */
-    private static List<Fragment> checksOf(Fragment fragment, List<BiasRowSums> nudges) {
-        List<Fragment> checks = new ArrayList<>();
-        nudges.forEach(nudge -> checks.add(nudge.apply(fragment)));
-        Gradient.of(fragment)
-                .ifPresent(gradient -> gradient.premises()
-                        .forEach(bound ->
-                                checks.add(bound.count(fragment.cohort().base()))));
-        return checks;
     }
 
     private List<Fragment> routes(Lowering lowering, Lowering.Lowered lowered, FuseProducts fusing) {

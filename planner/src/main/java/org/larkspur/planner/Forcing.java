@@ -38,7 +38,6 @@ public record Forcing(
         Optional<MaterializationPolicy> rows = Optional.empty();
         Optional<LoopStrategy> loops = Optional.empty();
         boolean naive = false;
-        boolean fullTwin = false;
         for (Map.Entry<String, String> forced : alternatives.entrySet()) {
             switch (forced.getKey() + "=" + forced.getValue()) {
                 case "gram=scan" -> gram = Optional.of(GramPlace.SCAN);
@@ -50,16 +49,16 @@ public record Forcing(
                 case "loops=step" -> loops = Optional.of(LoopStrategy.STEP);
                 case "loops=predict" -> loops = Optional.of(LoopStrategy.PREDICT);
                 case "planner=naive" -> naive = true;
-                case "twin=full" -> fullTwin = true;
+                // It is what every job gets now, but a stored job may still ask for it.
+                case "twin=full" -> {}
                 default ->
                     throw new LarkspurException(
                             ErrorCode.SCRIPT_ERROR,
                             "that is not an alternative that can be forced",
-                            "The alternatives are gram=scan|sites|centre, rows=fuse|keep|recompute, loops=step|predict, planner=naive and twin=full.");
+                            "The alternatives are gram=scan|sites|centre, rows=fuse|keep|recompute, loops=step|predict and planner=naive.");
             }
         }
-        Forcing forcing = naive ? NAIVE : new Forcing(gram, rows, loops, false, Set.of());
-        return fullTwin ? forcing.with(Deoptimization.FULL_TWIN) : forcing;
+        return naive ? NAIVE : new Forcing(gram, rows, loops, false, Set.of());
     }
 
     public Forcing with(Deoptimization deoptimization) {

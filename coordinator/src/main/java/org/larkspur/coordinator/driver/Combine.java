@@ -8,8 +8,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.larkspur.accuracy.Combined;
+import org.larkspur.accuracy.Total;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -82,7 +83,7 @@ final class Combine {
         toldSizes(parts).ifPresent(cancelled::add);
         Total total = Total.of(
                 parts.stream().map(part -> aboutPivotsOf(heaviest, part)).toList(), cancelled);
-        return new Combined.Tabled(heaviest.leftPivot(), heaviest.rightPivot(), total, new ConcurrentHashMap<>());
+        return new Combined.Tabled(heaviest.leftPivot(), heaviest.rightPivot(), total);
     }
 
     /** What each cell of an unweighted X'X would be if the signs of its terms were random. The diagonal tells. */

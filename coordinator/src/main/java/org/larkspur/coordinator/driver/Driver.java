@@ -1,7 +1,13 @@
 package org.larkspur.coordinator.driver;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.larkspur.accuracy.AccuracyCheck;
+import org.larkspur.accuracy.ReplyLog;
+import org.larkspur.accuracy.ReplySource;
+import org.larkspur.accuracy.Verdict;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
@@ -11,10 +17,12 @@ import org.larkspur.coordinator.batching.BatchClock;
 import org.larkspur.coordinator.batching.StepBatching;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.language.Progress;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.Deoptimization;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
+import org.larkspur.planner.Plan;
 import org.larkspur.planner.Planner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +30,9 @@ import org.slf4j.LoggerFactory;
 /** Runs scripts over the consortium, and returns a result only if its accuracy can be vouched for. */
 public final class Driver implements Engine {
     private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
+
+    /** Each job's log has this much, so that those of a burst leave most of the heap to the jobs themselves. */
+    private static final long MOST_BYTES_LOGGED = Runtime.getRuntime().maxMemory() / 1024;
 
     private final Consortium consortium;
     private final StepBatching batches;
@@ -56,9 +67,11 @@ public final class Driver implements Engine {
             onPinned.accept(federation);
             Planner planner = new Planner(script, submission.args(), federation.catalog(), consortium);
             rehearsed.take(submission).ifPresent(planner::learnFrom);
+            ReplyLog log =
+                    new ReplyLog(new SiteReplies(federation, combine), MOST_BYTES_LOGGED, ReplyLog.Listener.NONE);
             JobResult result;
             try {
-                result = checked(planner, forcing, federation, options.tolerance());
+                result = checked(planner, forcing, log, options.tolerance());
             } catch (LarkspurException failure) {
                 // One flipped bit can make a row dominate a cell, or a result infinite.
                 if (failure.code() == ErrorCode.TOO_FEW_ROWS || failure.code() == ErrorCode.NUMERICALLY_UNSTABLE) {
@@ -71,21 +84,39 @@ public final class Driver implements Engine {
         }
     }
 
-    /** Each new start gives up a shortcut for good, so there are few. */
-    private JobResult checked(Planner planner, Forcing forcing, Federation federation, double tolerance)
+    /** Each new start gives up a shortcut for good, so there are few, and the log replays what they have in common. */
+    private JobResult checked(Planner planner, Forcing forcing, ReplySource replies, double tolerance)
             throws InterruptedException {
-        CheckedRun run = new CheckedRun(planner, forcing, federation, combine);
+        Plan plan = planner.plan(forcing);
+        Verdict verdict;
         try {
-            return run.result(tolerance);
+            verdict = new AccuracyCheck(rounding -> planner.start(plan, rounding), replies)
+                    .run(
+                            tolerance,
+                            AccuracyCheck.perturbedRunsFor(plan.estimate().passes()));
         } catch (Deoptimization.Needed needed) {
             LOG.info("starting again with {}", needed.deoptimization());
-            return checked(planner, forcing.with(needed.deoptimization()), federation, tolerance);
-        } catch (LarkspurException failure) {
-            // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
-            if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE || !run.reordered() || !forcing.leavesThePlanOpen()) {
-                throw failure;
-            }
-            return checked(planner, forcing.asWritten(), federation, tolerance);
+            return checked(planner, forcing.with(needed.deoptimization()), replies, tolerance);
         }
+        return switch (verdict) {
+            case Verdict.Vouched vouched -> resultOf(vouched);
+            // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
+            case Verdict.Unstable unstable
+            when unstable.reordered() && forcing.leavesThePlanOpen() ->
+                checked(planner, forcing.asWritten(), replies, tolerance);
+            case Verdict.Unstable unstable -> throw unstable.reason();
+        };
+    }
+
+    private static JobResult resultOf(Verdict.Vouched vouched) {
+        List<Progress.Output> outputs = vouched.result().outputs();
+        return new JobResult(
+                IntStream.range(0, outputs.size())
+                        .mapToObj(i -> new JobResult.Output(
+                                outputs.get(i).name(),
+                                outputs.get(i).value(),
+                                vouched.estimatedErrors().get(i)))
+                        .toList(),
+                vouched.result().printed());
     }
 }

@@ -10,19 +10,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.rewrite.KeepCarried;
 
-/** The questions that a script and its twins have at one time, each asked once, and the sites' answers. */
+/** The questions that a round holds, each asked once, and the sites' answers. */
 final class RoundTrip {
     private static final int MOST_REPLAYS = 3;
 
@@ -30,44 +28,24 @@ final class RoundTrip {
         final Fragment fragment;
         final Set<SiteId> sites = new HashSet<>();
         final Map<SiteId, Answer> answers = new HashMap<>();
-        boolean everywhere;
         Fragment sent;
 
         Entry(Fragment fragment) {
             this.fragment = fragment;
-            this.sent = fragment;
         }
     }
 
     private final Map<Lineage, Entry> entries = new LinkedHashMap<>();
     private final Map<Fragment, Entry> byIdentity = new IdentityHashMap<>();
 
-    void ask(Question question) {
-        askAt(question, question.sites());
-        entryOf(question).everywhere = true;
+    /** @param toSend by its lineage, each fragment with the values that the sites keep or recall */
+    RoundTrip(List<Question> questions, Map<Lineage, Fragment> toSend) {
+        questions.forEach(question -> entryOf(question).sites.addAll(question.sites()));
+        entries.forEach((lineage, entry) -> entry.sent = toSend.get(lineage));
     }
 
-    /** Asks only some of the question's sites. Nothing is kept for it, since the others would not have that. */
-    void askAt(Question question, List<SiteId> sites) {
-        entryOf(question).sites.addAll(sites);
-    }
-
-    boolean asksEverywhere(Question question) {
-        return entryOf(question).everywhere;
-    }
-
-    boolean isEmpty() {
-        return entries.isEmpty();
-    }
-
-    void make(Federation federation, KeepCarried keeping, Supplier<Collection<RowExpr>> live)
-            throws InterruptedException {
-        List<Entry> whole =
-                entries.values().stream().filter(entry -> entry.everywhere).toList();
-        Iterator<Fragment> cut = keeping.apply(
-                        whole.stream().map(entry -> entry.fragment).toList(), live)
-                .iterator();
-        whole.forEach(entry -> entry.sent = cut.next());
+    void make(Federation federation, KeepCarried keeping) throws InterruptedException {
+        Collection<Entry> whole = entries.values();
         Set<SiteId> forgetful = new HashSet<>();
         for (int replays = 0; replays <= MOST_REPLAYS; replays++) {
             // The last replay needs nothing that a site has kept, not even a checkpoint.
@@ -89,10 +67,7 @@ final class RoundTrip {
     }
 
     Partials answersTo(Question question) {
-        return answersTo(question, question.sites());
-    }
-
-    Partials answersTo(Question question, List<SiteId> sites) {
+        List<SiteId> sites = question.sites();
         Entry entry = entryOf(question);
         return new Partials(
                 entry.fragment, sites, sites.stream().map(entry.answers::get).toList());

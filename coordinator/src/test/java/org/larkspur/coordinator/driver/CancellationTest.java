@@ -8,6 +8,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.Matrix;
 
@@ -73,6 +74,6 @@ class CancellationTest {
     void theRoundingOfALargeOffsetIsTheScriptsOwn(String shifted) throws InterruptedException {
         String script = "B = 0; for (i in 1:3) { B = B + t(X) %*% (" + shifted + ") }";
         Matrix central = scripts.run(script, new RunOptions(1e-9, Map.of("gram", "centre")));
-        assertThat(Nearness.drift(scripts.pooled(script), central)).isLessThan(1e-11);
+        assertThat(RelativeError.of(scripts.pooled(script), central)).isLessThan(1e-11);
     }
 }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -85,7 +86,7 @@ class DriverTest {
                 "planner=naive")) {
             Map<String, String> force =
                     forced.isEmpty() ? Map.of() : Map.of(forced.split("=")[0], forced.split("=")[1]);
-            assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script, new RunOptions(1e-9, force))))
+            assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script, new RunOptions(1e-9, force))))
                     .as(forced)
                     .isLessThan(1e-11);
         }
@@ -98,11 +99,11 @@ class DriverTest {
     }
 
     @Test
-    void descentTakesOneRoundTripAnIterationAndItsTwinStaysAtTheSmallestSite() throws InterruptedException {
+    void descentTakesOneRoundTripAnIterationWithItsPerturbedRunAtEverySite() throws InterruptedException {
         scripts.run(DESCENT.replace("STEP", "0.3"));
         assertThat(consortium.roundTrips).isEqualTo(41);
         assertThat(consortium.received.get(MemoryConsortium.lender(0))).hasSizeGreaterThan(70);
-        assertThat(consortium.received.get(MemoryConsortium.lender(3))).hasSizeLessThan(55);
+        assertThat(consortium.received.get(MemoryConsortium.lender(3))).hasSizeGreaterThan(70);
     }
 
     @Test
@@ -113,14 +114,14 @@ class DriverTest {
             String script = "X = read('W')\n"
                     + "B = matrix(0, 3, 1); for (i in 1:100) { B = B / 2 - STEP * t(X) %*% sin(X %*% B + y) / n }";
             String asWritten = script.replace("STEP", Double.toString(step));
-            double sensitivity = Nearness.drift(
+            double sensitivity = RelativeError.of(
                     scripts.pooled(asWritten),
                     scripts.pooled(script.replace("STEP", Double.toString(Math.nextUp(step)))));
             if (sensitivity > 1e-9) {
                 chaotic++;
                 scripts.assertFails(asWritten, ErrorCode.NUMERICALLY_UNSTABLE);
             } else if (sensitivity < 1e-13) {
-                assertThat(Nearness.drift(scripts.pooled(asWritten), scripts.run(asWritten)))
+                assertThat(RelativeError.of(scripts.pooled(asWritten), scripts.run(asWritten)))
                         .isLessThan(1e-9);
             }
         }
@@ -137,7 +138,8 @@ class DriverTest {
     @Test
     void aCarriedVectorIsKeptThoughTheScriptHasRunPastIt() throws InterruptedException {
         String script = CARRIED.replace("tanh(v -", "tanh(0.9 * v + y -");
-        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-12);
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script)))
+                .isLessThan(1e-12);
         assertThat(consortium.mostKept).isBetween(1, 4);
         assertThat(consortium.largestRecipe).isLessThan(30);
     }
@@ -149,7 +151,7 @@ class DriverTest {
                 consortium.kept.remove(MemoryConsortium.lender(2));
             }
         };
-        assertThat(Nearness.drift(scripts.pooled(CARRIED), scripts.run(CARRIED)))
+        assertThat(RelativeError.of(scripts.pooled(CARRIED), scripts.run(CARRIED)))
                 .isLessThan(1e-12);
         assertThat(consortium.roundTrips).isEqualTo(42);
     }
@@ -160,7 +162,8 @@ class DriverTest {
                 "H",
                 table(3, (row, col) -> col == 0 ? random.nextGaussian() : row == 601 || row % 2 == col - 1 ? 1 : 0));
         String script = "X = read('H')\n" + CG.replace("PRODUCT", "t(X) %*% (X %*% p)");
-        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-11);
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script)))
+                .isLessThan(1e-11);
         assertThat(consortium.received.get(MemoryConsortium.lender(3)))
                 .hasAtLeastOneElementOfType(Fragment.KeptGramProduct.class);
     }
@@ -180,7 +183,8 @@ class DriverTest {
                 "H",
                 table(3, (row, col) -> col == 0 ? random.nextGaussian() : row == 601 || row % 2 == col - 1 ? 1 : 0));
         String script = "X = read('H'); B = matrix(0, 3, 1)\n" + loop;
-        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-11);
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script)))
+                .isLessThan(1e-11);
         assertThat(consortium.received.get(MemoryConsortium.lender(3)))
                 .filteredOn(fragment -> !(fragment instanceof Fragment.KeptGramProduct))
                 .hasSizeLessThan(6);
@@ -192,7 +196,7 @@ class DriverTest {
         consortium.atLenders("fit", table(1, (row, _) -> x.get(row, 0) + x.get(row, 1) + 1e-4 * random.nextGaussian()));
         String script =
                 "X = X[,1:2]; B = matrix(1, 2, 1); for (i in 1:20) { B = B + sum((X %*% B - read('fit')) ^ 2) / n }";
-        assertThat(Nearness.drift(
+        assertThat(RelativeError.of(
                         scripts.pooled(script), scripts.run(script, new RunOptions(1e-9, Map.of("gram", "sites")))))
                 .isLessThan(1e-12);
         assertThat(consortium.roundTrips).isEqualTo(22);
@@ -226,7 +230,8 @@ class DriverTest {
                 B = matrix(0, 8, 1); r = y
                 for (i in 1:5) for (j in 1:8) { c = sum(X[,j] * r) / sum(X[,j] ^ 2); B[j,1] = B[j,1] + c; r = r - c * X[,j] }
                 """;
-        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-12);
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script)))
+                .isLessThan(1e-12);
         assertThat(consortium.roundTrips).isLessThanOrEqualTo(5);
     }
 
@@ -234,7 +239,7 @@ class DriverTest {
     void aCloseFitsResidualIsTakenFromTheRows() throws InterruptedException {
         String script =
                 "t = X %*% matrix(1, 8, 1) + y * 1e-5; b = solve(t(X) %*% X, t(X) %*% t); B = matrix(sum((t - X %*% b) ^ 2), 1, 1)";
-        assertThat(Nearness.drift(
+        assertThat(RelativeError.of(
                         scripts.pooled(script), scripts.run(script, new RunOptions(1e-9, Map.of("gram", "centre")))))
                 .isLessThan(1e-9);
     }
@@ -250,7 +255,7 @@ class DriverTest {
     void cancellationIsRefusedUnlessTheAnalystAcceptsIt() throws InterruptedException {
         String script = "v = X[,1] + 1e6; B = matrix(sum(v ^ 2) - n * mean(v) ^ 2, 1, 1)";
         scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
-        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script, new RunOptions(0.5, Map.of()))))
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script, new RunOptions(0.5, Map.of()))))
                 .isLessThan(0.5);
     }
 
@@ -279,7 +284,8 @@ class DriverTest {
         String script = "T = read('T'); D = T[,2] / 60 - T[,1] / 60; B = t(cbind(d, 1 - d)) %*% cbind(D, 2 * D)";
         assertThatThrownBy(() -> scripts.run(script, new RunOptions(1e-9, Map.of("gram", "centre"))))
                 .hasMessageContaining("drift");
-        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-12);
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script)))
+                .isLessThan(1e-12);
     }
 
     @Test
@@ -290,7 +296,8 @@ class DriverTest {
         scripts.run(script);
         assertThat(consortium.received.get(MemoryConsortium.lender(0))).hasOnlyElementsOfType(Fragment.Sums.class);
         consortium.beforeEachTrip = () -> consortium.sharesTables = true;
-        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-12);
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script)))
+                .isLessThan(1e-12);
         assertThat(consortium.received.get(MemoryConsortium.lender(0)))
                 .hasAtLeastOneElementOfType(Fragment.Moments.class);
     }
@@ -307,7 +314,7 @@ class DriverTest {
         consortium.optingIn();
         for (String joined : List.of("X = cbind(X, Z)", "X = cbind(Z - colMeans(Z), X[,2:5]); y = y - Z[,1]")) {
             String script = joined + "\n" + CG.replace("PRODUCT", "t(X) %*% (X %*% p)");
-            assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script)))
+            assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script)))
                     .isLessThan(1e-11);
         }
     }
@@ -336,7 +343,8 @@ class DriverTest {
     @Test
     void onlySoManyMasksBecomeFilters() throws InterruptedException {
         String script = "for (i in 1:40) { X = X * (y > -i / 20) }; B = colSums(X)";
-        assertThat(Nearness.drift(scripts.pooled(script), scripts.run(script))).isLessThan(1e-12);
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script)))
+                .isLessThan(1e-12);
         assertThat(consortium.received.get(MemoryConsortium.lender(3)))
                 .filteredOn(fragment -> Bound.countedBy(fragment).isEmpty())
                 .isNotEmpty()

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
@@ -37,7 +38,7 @@ class HiddenModeTest {
     void aModeThatGrowsUnseenIsRefused(String step) {
         String script = loop(step);
         Matrix balanced = new Scripts(consortium, scripts.opening().replace(" + 2 ^ -54", "")).pooled(script);
-        assertThat(Nearness.drift(balanced, scripts.pooled(script))).isBetween(1e-9, 1e-4);
+        assertThat(RelativeError.of(balanced, scripts.pooled(script))).isBetween(1e-9, 1e-4);
         scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
@@ -54,14 +55,12 @@ class HiddenModeTest {
                 "d = 0.03 * t(X) %*% (1 / (1 + exp(-score)) - y) / n; B = B - d; score = score - X %*% d",
                 "print(sum(log(1 + exp(X %*% B)))); B = B - 0.03 * LOGISTIC"
             })
-    void aDescentOnAConvexLossHasItsTwinAtTheSmallestLender(String step) throws InterruptedException {
+    void aDescentOnAConvexLossIsReturned(String step) throws InterruptedException {
         scripts.assertRight(loop(step));
-        assertThat(gradientsAt(3)).isLessThan(170);
-        assertThat(gradientsAt(0)).isGreaterThan(200);
     }
 
     @Test
-    void aLoopOfSingleSumsGetsNoTrustFromADescentBeforeIt() {
+    void aModeThatGrowsInSingleSumsIsRefused() {
         scripts.assertFails("""
                 for (i in 1:5) { v = v - 0.03 * t(X) %*% (sigmoid(X %*% v) - y) / n }
                 a = as.scalar(B[1, 1]); b = as.scalar(B[2, 1])
@@ -74,9 +73,8 @@ class HiddenModeTest {
                 """, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
-    /** The climb is shorter than the descent, so on the whole each coefficient has still given way. */
     @Test
-    void aDescentThatTurnsIntoAClimbLosesItsSample() throws InterruptedException {
+    void thePerturbedRunIsEvaluatedAtTheLargestLender() throws InterruptedException {
         scripts.assertRight(loop("B = B - ifelse(i <= 100, 0.01, -0.01) * LOGISTIC"));
         assertThat(gradientsAt(3)).isGreaterThan(250);
     }

@@ -10,6 +10,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -30,7 +31,7 @@ class NoisyTestsTest {
         for (int seed = 0; seed < SAMPLES; seed++) {
             Scripts scripts = on(seed);
             try {
-                errors.add(Nearness.drift(scripts.pooled(script), scripts.run(script, AS_WRITTEN)));
+                errors.add(RelativeError.of(scripts.pooled(script), scripts.run(script, AS_WRITTEN)));
             } catch (LarkspurException refusal) {
                 assertThat(refusal.code()).isEqualTo(ErrorCode.NUMERICALLY_UNSTABLE);
             }

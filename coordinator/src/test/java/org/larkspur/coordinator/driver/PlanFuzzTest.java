@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -72,7 +73,7 @@ public class PlanFuzzTest {
             return false;
         }
         try {
-            assertThat(Nearness.drift(scripts.pooled(script), result)).isLessThan(RunOptions.DEFAULT_TOLERANCE);
+            assertThat(RelativeError.of(scripts.pooled(script), result)).isLessThan(RunOptions.DEFAULT_TOLERANCE);
         } catch (LarkspurException named) {
             // The pooled run computes everything at once, so it alone may trip over a value that is never used.
             assertThat(named.code())

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -49,7 +50,7 @@ record Scripts(MemoryConsortium consortium, String opening) {
     }
 
     void assertRight(String script) throws InterruptedException {
-        assertThat(Nearness.drift(pooled(script), run(script))).as(script).isLessThan(1e-11);
+        assertThat(RelativeError.of(pooled(script), run(script))).as(script).isLessThan(1e-11);
     }
 
     void assertFails(String script, ErrorCode code) {

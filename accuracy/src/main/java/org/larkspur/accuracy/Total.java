@@ -1,4 +1,4 @@
-package org.larkspur.coordinator.driver;
+package org.larkspur.accuracy;
 
 import java.util.Arrays;
 import java.util.List;
@@ -10,11 +10,11 @@ import org.larkspur.language.Rounding;
  *
  * @param magnitudes for each cell, the size of what was added; zero where the sum is exact, as a count is
  */
-record Total(Matrix sum, double[] magnitudes) {
+public record Total(Matrix sum, double[] magnitudes) {
     private static final double LARGEST_SURE_INTEGER = 0x1p44;
 
     /** @param cancelled the sizes of terms that cancelled before they got into the parts */
-    static Total of(List<Matrix> parts, List<Matrix> cancelled) {
+    public static Total of(List<Matrix> parts, List<Matrix> cancelled) {
         Matrix first = parts.getFirst();
         double[] sums = new double[first.values().length];
         double[] errors = new double[sums.length];
@@ -41,6 +41,13 @@ record Total(Matrix sum, double[] magnitudes) {
             }
         }
         return new Total(new Matrix(first.rows(), first.cols(), sums), magnitudes);
+    }
+
+    /** A magnitude is disturbed by about its last place, so an absolute error is as good as a larger magnitude. */
+    Total withError(double[] absolute) {
+        double[] larger = new double[magnitudes.length];
+        Arrays.setAll(larger, i -> magnitudes[i] + absolute[i] / Math.ulp(1.0));
+        return new Total(sum, larger);
     }
 
     /** The sum as another order of adding might have given it. */

@@ -5,11 +5,12 @@ import static org.larkspur.coordinator.driver.Scripts.table;
 
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.Matrix;
 
-/** Loops that are calm at the smallest lender, where twins are evaluated, and that rounding decides elsewhere. */
-class SampledTwinTest {
+/** Loops that are calm at the smallest lender and that rounding decides elsewhere. */
+class UnevenLendersTest {
     private static final int CALM_ROWS = 500;
     private static final String DESCENT =
             "B = matrix(0, 2, 1); for (i in 1:100) { B = B - STEP * t(X) %*% (a * sin(X %*% B / a + 1)) / n }";
@@ -31,7 +32,7 @@ class SampledTwinTest {
     }
 
     @Test
-    void aFunctionThatServesTwoModelsEarnsTrustForEach() {
+    void aFunctionThatServesTwoModelsIsCheckedForEach() {
         consortium.atLenders("calm", table(2, (_, _) -> 1 + random.nextGaussian()));
         calmAndWild(0.01, 0.01, 1, -1);
         assertRefusedAsChaotic("""
@@ -64,7 +65,7 @@ class SampledTwinTest {
     private void assertRefusedAsChaotic(String script) {
         String asWritten = script.replace("STEP", "0.6");
         Matrix nudged = scripts.pooled(script.replace("STEP", Double.toString(Math.nextUp(0.6))));
-        assertThat(Nearness.drift(scripts.pooled(asWritten), nudged)).isGreaterThan(1e-8);
+        assertThat(RelativeError.of(scripts.pooled(asWritten), nudged)).isGreaterThan(1e-8);
         scripts.assertFails(asWritten, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 }

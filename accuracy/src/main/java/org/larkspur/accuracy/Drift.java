@@ -1,4 +1,4 @@
-package org.larkspur.coordinator.driver;
+package org.larkspur.accuracy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,18 +8,18 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Progress;
 
-/** Decides from the twins' results whether the script's own may be returned. */
-final class AccuracyVerdict {
-    /** A twin is one draw of the rounding errors, and another computation may fall this much further out. */
+/** Compares the perturbed runs' results with the script's own, and words the refusals. */
+final class Drift {
+    /** A perturbed run is one draw of the rounding errors, and another computation may fall this much further out. */
     static final double MARGIN = 30;
 
     private static final String HINT =
             "Iterate to convergence, standardize or regularize, take a smaller step, or accept more with 'tolerance'.";
 
-    private AccuracyVerdict() {}
+    private Drift() {}
 
-    /** @param loudness how many times real rounding errors the twin was given */
-    record Witness(Progress.Finished result, double loudness) {}
+    /** @param amplification how many times real rounding errors the run was given */
+    record PerturbedResult(Progress.Finished result, double amplification) {}
 
     static void requireFinite(Progress.Finished result) {
         for (Progress.Output output : result.outputs()) {
@@ -33,27 +33,28 @@ final class AccuracyVerdict {
         }
     }
 
-    static JobResult vouchFor(Progress.Finished result, List<Witness> twins, double tolerance) {
-        List<JobResult.Output> outputs = new ArrayList<>();
+    /** @throws LarkspurException if an output's estimated error is over the tolerance */
+    static Verdict.Vouched vouchFor(Progress.Finished result, List<PerturbedResult> others, double tolerance) {
+        List<Double> errors = new ArrayList<>();
         for (Progress.Output output : result.outputs()) {
-            double drift = twins.stream()
-                    .mapToDouble(twin -> drift(output, twin.result) / twin.loudness)
+            double drift = others.stream()
+                    .mapToDouble(other -> of(output, other.result) / other.amplification)
                     .max()
                     .orElseThrow();
             if (drift * MARGIN > tolerance) {
                 throw new LarkspurException(
                         ErrorCode.NUMERICALLY_UNSTABLE, describe(output, drift, tolerance), HINT, output.line());
             }
-            outputs.add(new JobResult.Output(output.name(), output.value(), Math.max(drift * MARGIN, Math.ulp(1.0))));
+            errors.add(Math.max(drift * MARGIN, Math.ulp(1.0)));
         }
-        if (twins.stream().anyMatch(twin -> twin.result.outputs().size() != outputs.size())) {
+        if (others.stream().anyMatch(other -> other.result.outputs().size() != errors.size())) {
             throw new LarkspurException(
                     ErrorCode.NUMERICALLY_UNSTABLE, "rounding alone decides which outputs the script writes", HINT);
         }
-        return new JobResult(outputs, result.printed());
+        return new Verdict.Vouched(result, errors);
     }
 
-    /** A twin failed where the script's own run did not. */
+    /** A perturbed run failed where the script's own did not. */
     static LarkspurException failedByRounding(LarkspurException failure) {
         return failure.code() == ErrorCode.CANCELLED || failure.code() == ErrorCode.NUMERICALLY_UNSTABLE
                 ? failure
@@ -64,10 +65,10 @@ final class AccuracyVerdict {
                         failure.line());
     }
 
-    private static double drift(Progress.Output output, Progress.Finished twin) {
-        return twin.outputs().stream()
+    private static double of(Progress.Output output, Progress.Finished perturbed) {
+        return perturbed.outputs().stream()
                 .filter(other -> other.name().equals(output.name()))
-                .mapToDouble(other -> Nearness.drift(output.value(), other.value()))
+                .mapToDouble(other -> RelativeError.of(output.value(), other.value()))
                 .findFirst()
                 .orElse(Double.POSITIVE_INFINITY);
     }

@@ -1,4 +1,4 @@
-package org.larkspur.coordinator.driver;
+package org.larkspur.accuracy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
@@ -15,7 +16,6 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.planner.Deoptimization;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
 import org.larkspur.planner.cost.CallSite;
@@ -30,6 +30,8 @@ import org.larkspur.planner.rewrite.Ties;
 final class DiscontinuityProbe {
     /** A loop that fits its weights, or carries a vector, would otherwise do twice the work to its end. */
     private static final int MOST_CHANGES = 4;
+
+    private static final int MOST_STEPS = 256;
 
     /** Well above what the nudge does to a smooth aggregate, and below a tolerance. */
     private static final double MOVED = 1e-10;
@@ -47,23 +49,23 @@ final class DiscontinuityProbe {
     private record Weights(Set<RowExpr> products, int changes) {}
 
     /** @param called the twins that can tell whether a tie which it finds is an exact one */
-    private record Scout(Question own, Question nudged, Deoptimization called) {}
+    private record Scout(Question own, Question nudged, Escalation called) {}
 
-    DiscontinuityProbe(Set<Deoptimization> deoptimizations) {
-        scoutsSums = !deoptimizations.contains(Deoptimization.LEANING_TWINS);
-        scoutsThresholds = !deoptimizations.contains(Deoptimization.LOUD_TWINS);
+    DiscontinuityProbe(Set<Escalation> escalations) {
+        scoutsSums = !escalations.contains(Escalation.BIASED_ROWS);
+        scoutsThresholds = !escalations.contains(Escalation.AMPLIFIED);
     }
 
-    /**
-     * @param ofTwin a twin's questions. A constant that they lack was rounded on its way.
-     * @throws Deoptimization.Needed if ties are so likely that it is no use looking
-     */
-    void ask(RoundTrip trip, List<Question> own, List<Question> ofTwin) {
+    /** Whether ties are so likely that it is no use looking. */
+    boolean expectsTies(List<Question> own) {
+        return own.stream().anyMatch(question -> chanceIn(question) == Ties.Chance.HIGH);
+    }
+
+    /** @param ofTwin a perturbed run's questions. A constant that they lack was rounded on its way. */
+    List<Question> questions(List<Question> own, List<Question> ofTwin) {
+        out.clear();
         Map<CallSite, List<Question>> scouted = new LinkedHashMap<>();
         for (Question question : own) {
-            if (chanceIn(question) == Ties.Chance.HIGH) {
-                throw Deoptimization.LEANING_TWINS.needed();
-            }
             Weights last = weights.get(question.origin());
             if (last == null || last.changes < MOST_CHANGES) {
                 scouted.computeIfAbsent(question.origin(), _ -> new ArrayList<>())
@@ -77,29 +79,26 @@ final class DiscontinuityProbe {
             for (Question question : questions) {
                 Set<RowExpr> rounded = among(thresholds ? stepsOf(List.of(question)) : List.of(), RowOp.Constant.class);
                 rounded.removeIf(exact::contains);
-                send(trip, question, chanceIn(question) == Ties.Chance.SLIGHT, rounded);
+                send(question, chanceIn(question) == Ties.Chance.SLIGHT, rounded);
             }
         });
+        return out.stream().map(Scout::nudged).toList();
     }
 
-    /** @throws Deoptimization.Needed if a nudge has moved some row across */
-    void report(RoundTrip trip, Combine combine) {
-        for (Scout scout : out) {
-            Combined own = combine.of(trip.answersTo(scout.own));
-            if (hasMoved(own, combine.of(trip.answersTo(scout.nudged)))) {
-                throw scout.called.needed();
-            }
-        }
-        out.clear();
+    /** What is needed if a nudge has moved some row across. */
+    Optional<Escalation> finding(Function<Question, Combined> replies) {
+        return out.stream()
+                .filter(scout -> hasMoved(replies.apply(scout.own), replies.apply(scout.nudged)))
+                .map(Scout::called)
+                .findFirst();
     }
 
-    private void send(RoundTrip trip, Question own, boolean products, Set<RowExpr> constants) {
+    private void send(Question own, boolean products, Set<RowExpr> constants) {
         for (int lean = -1; lean <= 1 && (products || !constants.isEmpty()); lean += 2) {
             Fragment fragment = BiasRowSums.nudging(lean, products, constants).apply(own.fragment());
             if (!fragment.equals(own.fragment())) {
                 Question nudged = new Question(fragment, own.sites(), own.origin());
-                trip.ask(nudged);
-                out.add(new Scout(own, nudged, products ? Deoptimization.LEANING_TWINS : Deoptimization.LOUD_TWINS));
+                out.add(new Scout(own, nudged, products ? Escalation.BIASED_ROWS : Escalation.AMPLIFIED));
             }
         }
     }
@@ -112,7 +111,7 @@ final class DiscontinuityProbe {
         List<RowExpr> steps = stepsOf(questions);
         Set<RowExpr> products = among(steps, RowOp.Product.class);
         Weights last = weights.getOrDefault(origin, new Weights(Set.of(), 0));
-        boolean changed = !last.products.equals(products) || steps.size() > Nearness.MOST_STEPS * questions.size();
+        boolean changed = !last.products.equals(products) || steps.size() > MOST_STEPS * questions.size();
         weights.put(origin, new Weights(products, last.changes + (changed ? 1 : 0)));
     }
 

@@ -1,4 +1,4 @@
-package org.larkspur.coordinator.driver;
+package org.larkspur.accuracy;
 
 import java.util.HashMap;
 import java.util.HashSet;

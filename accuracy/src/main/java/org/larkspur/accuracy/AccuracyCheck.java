@@ -1,0 +1,59 @@
+package org.larkspur.accuracy;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.larkspur.language.Progress;
+import org.larkspur.language.Rounding;
+import org.larkspur.planner.PlannedRun;
+import org.larkspur.planner.Question;
+
+/** Runs one plan of a script against a source of replies. */
+public final class AccuracyCheck {
+    private final Function<Rounding, PlannedRun> start;
+    private final ReplySource source;
+
+    /**
+     * @param start starts the script from its first line, with the given rounding
+     * @param source is asked some questions more than once, so a {@link ReplyLog} should stand before the sites
+     */
+    public AccuracyCheck(Function<Rounding, PlannedRun> start, ReplySource source) {
+        this.start = start;
+        this.source = source;
+    }
+
+    /** How many perturbed runs a plan can afford: one of a loop that scans costs passes, and others next to nothing. */
+    public static int perturbedRunsFor(double passes) {
+        return passes <= 20 ? 2 : 1;
+    }
+
+    /** Runs the script beside at least so many perturbed runs. A failure that is not rounding's is thrown. */
+    public Verdict run(double tolerance, int perturbedRuns) throws InterruptedException {
+        Set<Escalation> escalations = EnumSet.noneOf(Escalation.class);
+        while (true) {
+            switch (new CheckedRun(start, source, perturbedRuns, escalations).outcome(tolerance)) {
+                case CheckedRun.Decided(Verdict verdict) -> {
+                    return verdict;
+                }
+                case CheckedRun.Undecided(Escalation needed) -> escalations.add(needed);
+            }
+        }
+    }
+
+    /** Runs the script alone. Nothing vouches for the result. */
+    public Progress.Finished runUnchecked() throws InterruptedException {
+        PlannedRun run = start.apply(Rounding.NONE);
+        int rounds = 0;
+        for (List<Question> questions = run.questions(); !questions.isEmpty(); questions = run.questions()) {
+            CheckedRun.requireFewRounds(++rounds);
+            List<Round.Request> requests = questions.stream()
+                    .map(question -> new Round.Request(question, Asker.OWN))
+                    .toList();
+            run.answer(source.answer(new Round(requests, run.residence(), run::liveRows)).stream()
+                    .map(Combined::reply)
+                    .toList());
+        }
+        return run.result();
+    }
+}

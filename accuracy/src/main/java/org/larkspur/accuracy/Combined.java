@@ -1,0 +1,71 @@
+package org.larkspur.accuracy;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.language.Rounding;
+import org.larkspur.planner.Reply;
+
+/** An aggregate over all its sites, with what a perturbed run needs to know of its rounding. */
+public sealed interface Combined {
+    /** What the script's own run is told. */
+    Reply reply();
+
+    /** What a perturbed run is told. */
+    Reply perturbed(Rounding rounding);
+
+    /** The memory that its cells take. */
+    default long bytes() {
+        return switch (this) {
+            case Exact(Reply.Value(Matrix cells)) -> (long) Double.BYTES * cells.values().length;
+            case Exact _ -> 0;
+            case Summed summed -> 2L * Double.BYTES * summed.total.magnitudes().length;
+            // As a rule it has a copy for each of two perturbed runs.
+            case Tabled tabled -> 4L * Double.BYTES * tabled.total.magnitudes().length;
+        };
+    }
+
+    /** A refusal or an extreme, which no order of summing would change. */
+    record Exact(Reply reply) implements Combined {
+        @Override
+        public Reply perturbed(Rounding rounding) {
+            return reply;
+        }
+    }
+
+    record Summed(Total total) implements Combined {
+        /** The same sum, where each cell may be off by this much more. Perturbed runs are disturbed by that too. */
+        public Summed withError(double[] absolute) {
+            return new Summed(total.withError(absolute));
+        }
+
+        @Override
+        public Reply reply() {
+            return new Reply.Value(total.sum());
+        }
+
+        @Override
+        public Reply perturbed(Rounding rounding) {
+            return new Reply.Value(total.disturbed(rounding));
+        }
+    }
+
+    /** Many jobs use one table of moments, so its perturbed copies are shared too. */
+    record Tabled(Matrix leftPivot, Matrix rightPivot, Total total, Map<Rounding, Reply> copies) implements Combined {
+        public Tabled(Matrix leftPivot, Matrix rightPivot, Total total) {
+            this(leftPivot, rightPivot, total, new ConcurrentHashMap<>());
+        }
+
+        @Override
+        public Reply reply() {
+            return new Reply.Table(new MomentTable(leftPivot, rightPivot, total.sum()));
+        }
+
+        @Override
+        public Reply perturbed(Rounding rounding) {
+            return copies.computeIfAbsent(
+                    rounding, _ -> new Reply.Table(new MomentTable(leftPivot, rightPivot, total.disturbed(rounding))));
+        }
+    }
+}

@@ -1,0 +1,14 @@
+package org.larkspur.accuracy;
+
+import java.util.List;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.language.Progress;
+
+/** Whether a script's result may be returned. */
+public sealed interface Verdict {
+    /** @param estimatedErrors a {@link RelativeError} for each output, in order */
+    record Vouched(Progress.Finished result, List<Double> estimatedErrors) implements Verdict {}
+
+    /** @param reordered whether the plan changed the order of operations, so that the script as written may do better */
+    record Unstable(LarkspurException reason, boolean reordered) implements Verdict {}
+}

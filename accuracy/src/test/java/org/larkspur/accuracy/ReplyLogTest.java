@@ -1,0 +1,79 @@
+package org.larkspur.accuracy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.planner.Question;
+import org.larkspur.planner.Reply;
+import org.larkspur.planner.cost.CallSite;
+import org.larkspur.planner.rewrite.MaterializationPolicy;
+
+class ReplyLogTest {
+    private final List<Question> reachedTheSource = new ArrayList<>();
+    private final Map<ReplyLog.Key, Combined> heard = new HashMap<>();
+
+    /** Each reply is a new number, so a question that is asked twice shows. */
+    private final ReplySource counting = round -> round.requests().stream()
+            .<Combined>map(request -> {
+                reachedTheSource.add(request.question());
+                return new Combined.Exact(new Reply.Value(Matrix.scalar(reachedTheSource.size())));
+            })
+            .toList();
+
+    @Test
+    void onlyWhatIsNewReachesTheSource() throws InterruptedException {
+        ReplyLog log = new ReplyLog(counting, 1 << 20, heard::putAll);
+        assertThat(ask(log, sumOf(1, "north"), sumOf(2, "north"))).containsExactly(1.0, 2.0);
+        assertThat(ask(log, sumOf(3, "north"), sumOf(1, "north"))).containsExactly(3.0, 1.0);
+        assertThat(heard).hasSize(3);
+    }
+
+    @Test
+    void theSameFragmentAtOtherSitesIsAnotherQuestion() throws InterruptedException {
+        ReplyLog log = new ReplyLog(counting, 1 << 20, ReplyLog.Listener.NONE);
+        ask(log, sumOf(1, "north"));
+        assertThat(ask(log, sumOf(1, "south"))).containsExactly(2.0);
+    }
+
+    @Test
+    void aFullLogKeepsItsOldestEntriesAndStillTellsOfTheRest() throws InterruptedException {
+        ReplyLog log = new ReplyLog(counting, 100, heard::putAll);
+        ask(log, sumOf(1, "north"), sumOf(2, "north"));
+        assertThat(heard).hasSize(2);
+        assertThat(ask(log, sumOf(1, "north"), sumOf(2, "north"))).containsExactly(1.0, 3.0);
+    }
+
+    @Test
+    void aLogThatIsRestoredReplaysWithoutItsSource() throws InterruptedException {
+        ask(new ReplyLog(counting, 1 << 20, heard::putAll), sumOf(1, "north"), sumOf(2, "north"));
+        ReplyLog restored = new ReplyLog(counting, 0, ReplyLog.Listener.NONE);
+        heard.forEach(restored::restore);
+        assertThat(ask(restored, sumOf(2, "north"), sumOf(1, "north"))).containsExactly(2.0, 1.0);
+        assertThat(reachedTheSource).hasSize(2);
+    }
+
+    private static Question sumOf(double constant, String site) {
+        Fragment sum = new Fragment.Sums(new Cohort(new DatasetName("loans"), List.of()), RowExpr.constant(constant));
+        return new Question(sum, List.of(new SiteId(site)), CallSite.of(1, sum));
+    }
+
+    private static List<Double> ask(ReplySource source, Question... questions) throws InterruptedException {
+        List<Round.Request> requests = Arrays.stream(questions)
+                .map(question -> new Round.Request(question, Asker.OWN))
+                .toList();
+        return source.answer(new Round(requests, MaterializationPolicy.RECOMPUTE, List::of)).stream()
+                .map(combined -> ((Reply.Value) combined.reply()).cells().get(0, 0))
+                .toList();
+    }
+}

@@ -1,0 +1,55 @@
+package org.larkspur.coordinator.driver;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.larkspur.accuracy.Combined;
+import org.larkspur.accuracy.ReplyLog;
+import org.larkspur.accuracy.ReplySource;
+import org.larkspur.accuracy.Round;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.planner.Question;
+import org.larkspur.planner.rewrite.KeepCarried;
+import org.larkspur.planner.rewrite.MaterializationPolicy;
+
+/** Answers each round of one attempt by a round trip to its sites, and tracks what they keep between rounds. */
+final class SiteReplies implements ReplySource {
+    private final Federation federation;
+    private final Combine combine;
+    private final KeepCarried keeping = new KeepCarried(MaterializationPolicy.RECOMPUTE);
+
+    SiteReplies(Federation federation, Combine combine) {
+        this.federation = federation;
+        this.combine = combine;
+    }
+
+    @Override
+    public List<Combined> answer(Round round) throws InterruptedException {
+        List<Question> questions =
+                round.requests().stream().map(Round.Request::question).toList();
+        List<Fragment> fragments = Stream.concat(round.answered().stream(), round.requests().stream())
+                .map(request -> request.question().fragment())
+                .distinct()
+                .toList();
+        // A replayed round marks its values as kept too. Sites that lack them are then caught up from checkpoints.
+        keeping.follow(round.residence());
+        List<Fragment> cut = keeping.apply(fragments, round.liveRows());
+        if (questions.isEmpty()) {
+            return List.of();
+        }
+        Map<Lineage, Fragment> toSend = new HashMap<>();
+        for (int i = 0; i < cut.size(); i++) {
+            toSend.put(fragments.get(i).lineage(), cut.get(i));
+        }
+        RoundTrip trip = new RoundTrip(questions, toSend);
+        trip.make(federation, keeping);
+        Map<ReplyLog.Key, Combined> combined = new HashMap<>();
+        return questions.stream()
+                .map(question ->
+                        combined.computeIfAbsent(ReplyLog.Key.of(question), _ -> combine.of(trip.answersTo(question))))
+                .toList();
+    }
+}
