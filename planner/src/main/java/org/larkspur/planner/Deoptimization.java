@@ -5,6 +5,8 @@ public enum Deoptimization {
     /** Masks stay weights, no row is skipped for them, and no weight is moved. */
     KEEP_MASKS,
     /** Wide operands are built as the script wrote them, though the sites then cannot stack them. */
+    /** Sums of products are not fused, so the values that a loop carries are kept. */
+    KEEP_PRODUCTS,
     KEEP_OPERANDS;
 
     public Needed needed() {

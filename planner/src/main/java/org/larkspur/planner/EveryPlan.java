@@ -120,6 +120,7 @@ public final class EveryPlan implements ScenarioFragments {
         List<Fragment> fragments = new ArrayList<>();
         passes(lowered).forEach(pass -> Collections.addAll(fragments, pass, fusing.apply(pass)));
         Set<Bound> premises = new LinkedHashSet<>(lowering.premises(lowered));
+        lowered.scans().forEach(scan -> premises.addAll(fusing.premises(scan)));
         if (!lowered.fragment().cohort().equals(demand.fragment().cohort())) {
             demand.fragment().operands().forEach(operand -> premises.add(SkippedRows.finite(operand)));
         }

@@ -64,7 +64,9 @@ public record Forcing(
     public Forcing with(Deoptimization deoptimization) {
         Set<Deoptimization> all = EnumSet.of(deoptimization);
         all.addAll(deoptimizations);
-        return new Forcing(gram, rows, loops, naive, all);
+        boolean mayFuse = !all.contains(Deoptimization.KEEP_PRODUCTS);
+        return new Forcing(
+                gram, rows.filter(forced -> mayFuse || forced != MaterializationPolicy.FUSE), loops, naive, all);
     }
 
     /** Keeps to the script's own order of operations. */

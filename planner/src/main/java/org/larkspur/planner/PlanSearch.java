@@ -81,7 +81,9 @@ final class PlanSearch {
     }
 
     private Optional<Explanation.Choice> chooseResidence() {
-        OptionalInt fusable = forecast.firstDifference(MaterializationPolicy.FUSE, MaterializationPolicy.KEEP);
+        OptionalInt fusable = forcing.deoptimizations().contains(Deoptimization.KEEP_PRODUCTS)
+                ? OptionalInt.empty()
+                : forecast.firstDifference(MaterializationPolicy.FUSE, MaterializationPolicy.KEEP);
         OptionalInt keepable = forecast.firstDifference(MaterializationPolicy.KEEP, MaterializationPolicy.RECOMPUTE);
         Map<MaterializationPolicy, Estimate> prices = new EnumMap<>(MaterializationPolicy.class);
         for (MaterializationPolicy option :

@@ -166,7 +166,8 @@ public final class PlannedRun {
     private Optional<Route> route(Lowering.Lowered lowered) {
         // A twin is too close to the script to need premises of its own.
         if (rounding.isExact() && lowered.isLegal()) {
-            premises.add(lowered, this::fused);
+            premises.add(
+                    lowered, lowering.premises(lowered), Deoptimization.KEEP_MASKS, count -> fused(lowered, count));
         }
         if (lowered.bilinear().isEmpty()) {
             return atSites(lowered, GramPlace.SCAN);
@@ -246,14 +247,17 @@ public final class PlannedRun {
             return Optional.of(splitAtSites(lowered, split.get()));
         }
         List<Question> questions = lowered.scans().stream()
-                .map(scan -> lowering.question(fused(scan), lowered.origin()))
+                .map(scan -> lowering.question(fused(lowered, scan), lowered.origin()))
                 .toList();
         return Optional.of(new Route.Scan(lowered.demand(), lowered.pieces(), lowered.isReshaped(), questions));
     }
 
-    private Fragment fused(Fragment fragment) {
+    private Fragment fused(Lowering.Lowered lowered, Fragment fragment) {
         Fragment fused = plan.residence() == MaterializationPolicy.FUSE ? fusing.apply(fragment) : fragment;
         PlanCheck.sameShape("fusing products", fragment, fused);
+        if (fused != fragment && rounding.isExact()) {
+            premises.add(lowered, fusing.premises(fragment), Deoptimization.KEEP_PRODUCTS, fusing::apply);
+        }
         reordered |= fused != fragment;
         return fused;
     }

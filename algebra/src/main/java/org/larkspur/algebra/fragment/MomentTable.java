@@ -3,6 +3,7 @@ package org.larkspur.algebra.fragment;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.SafeRange;
 
 /**
  * The answer to {@link Fragment.Moments}: {@code t(cbind(L - leftPivot, 1)) %*% (weight * cbind(R - rightPivot, 1))}.
@@ -17,6 +18,9 @@ import org.larkspur.algebra.Matrix;
  */
 public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells, Optional<Matrix> sizes)
         implements Partial {
+    private static final double SMALLEST_CELL = Math.pow(SafeRange.SMALLEST, 3);
+    private static final double LARGEST_CELL = Math.pow(SafeRange.LARGEST, 3);
+
     public MomentTable {
         if (leftPivot.rows() != 1
                 || rightPivot.rows() != 1
@@ -31,6 +35,25 @@ public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells, Opt
 
     public MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells) {
         this(leftPivot, rightPivot, cells, Optional.empty());
+    }
+
+    /**
+     * Whether a cell may owe its value to underflow, or may overflow in a product with two coefficients. A cell is a
+     * sum of products of three factors. A zero is believed unless its row's or its column's sum shows a tiny factor.
+     */
+    public boolean isOutOfRange(int row, int col) {
+        double size = Math.abs(cells.get(row, col));
+        if (size != 0) {
+            return size < SMALLEST_CELL || size > LARGEST_CELL;
+        }
+        double totalWeight = cells.get(cells.rows() - 1, cells.cols() - 1);
+        return isTiny(cells.get(row, cells.cols() - 1))
+                || isTiny(cells.get(cells.rows() - 1, col))
+                || isTiny(totalWeight);
+    }
+
+    private static boolean isTiny(double sum) {
+        return sum != 0 && Math.abs(sum) < SafeRange.SMALLEST;
     }
 
     /** The table with its sides exchanged. */

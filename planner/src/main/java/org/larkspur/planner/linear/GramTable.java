@@ -16,11 +16,27 @@ public final class GramTable {
 
     public GramTable(Coverage coverage, MomentTable table) {
         this.coverage = coverage;
-        this.cells = table.cells().values();
+        this.cells = usableCells(table);
         this.width = table.cells().cols();
         this.left = Axis.of(coverage.left(), table.leftPivot());
         this.right = Axis.of(coverage.right(), table.rightPivot());
         this.symmetric = coverage.key().left().equals(coverage.key().right());
+    }
+
+    /** A cell that is out of range is treated as withheld, so whatever needs it is taken from the rows. */
+    private static double[] usableCells(MomentTable table) {
+        double[] shared = table.cells().values();
+        double[] usable = shared;
+        int cols = table.cells().cols();
+        for (int row = 0; row < table.cells().rows(); row++) {
+            for (int col = 0; col < cols; col++) {
+                if (table.isOutOfRange(row, col)) {
+                    usable = usable == shared ? shared.clone() : usable;
+                    usable[row * cols + col] = Double.NaN;
+                }
+            }
+        }
+        return usable;
     }
 
     public Coverage coverage() {

@@ -18,7 +18,13 @@ import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
 import org.larkspur.planner.rewrite.SiteGroups;
 
-/** Recognizes the aggregates that follow from tables of moments. */
+/**
+ * Recognizes the aggregates that follow from tables of moments.
+ *
+ * <p>The result equals the script's up to rounding if the coefficients are in the safe range ({@link LinearForms}), the
+ * table's cells are too ({@link GramTable}), and it is finite ({@link Bilinear}). Otherwise the aggregate is taken from
+ * the rows. Digits that cancel between cells show in the accuracy check, which then has the script run as written.
+ */
 public final class HoistGram {
     private static final LinearForm ONES = LinearForm.constant(Matrix.scalar(1));
 

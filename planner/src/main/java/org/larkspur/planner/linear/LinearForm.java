@@ -9,12 +9,12 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
 /** A row expression as a sum of terms, with a {@link LinearColumn} for each of its columns in each. */
 record LinearForm(Map<Term, LinearColumn[]> terms, int cols) {
-    private static final double REMNANT = 0x1p-16;
 
     static LinearForm atom(RowExpr atom) {
         return single(new Term(atom, List.of()), atom.cols(), LinearColumn::column);
@@ -76,12 +76,24 @@ record LinearForm(Map<Term, LinearColumn[]> terms, int cols) {
             double slopes = one.total(col, LinearColumn::slopes) + other.total(col, LinearColumn::slopes);
             double levels =
                     Math.abs(one.total(col, LinearColumn::level)) + Math.abs(other.total(col, LinearColumn::level));
-            if (total(col, LinearColumn::slopes) < REMNANT * slopes
-                    || (slopes > 0 && Math.abs(total(col, LinearColumn::level)) < REMNANT * levels)) {
+            if (SafeRange.cancels(total(col, LinearColumn::slopes), slopes)
+                    || (slopes > 0 && SafeRange.cancels(total(col, LinearColumn::level), levels))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Whether no column's coefficients are so large or so small that moving them outside a sum could change it. */
+    boolean isInSafeRange() {
+        for (LinearColumn[] lines : terms.values()) {
+            for (LinearColumn line : lines) {
+                if (!SafeRange.contains(line.slopes()) || !SafeRange.contains(line.slopes() + Math.abs(line.level()))) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     private double total(int col, ToDoubleFunction<LinearColumn> measure) {

@@ -13,7 +13,12 @@ import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
 import org.larkspur.planner.rewrite.SiteGroups;
 
-/** Finds the {@link LinearForm} of a row expression, where it has one. */
+/**
+ * Finds the {@link LinearForm} of a row expression, where it has one.
+ *
+ * <p>A step whose coefficients leave the safe range, or cancel, gets no form: it is computed in the rows, as written.
+ * Only a step over several sites' columns keeps its form then, since no site could compute it.
+ */
 final class LinearForms {
     private static final int MOST_TERMS = 8;
     private static final int MOST_WEIGHTS = 8;
@@ -63,6 +68,7 @@ final class LinearForms {
                     RowOp.Recall _ -> Optional.empty();
         };
         return form.filter(found -> isSmall(found) && (forms.hasRoom() || found.isConstant()))
+                .filter(found -> found.isConstant() || found.isInSafeRange() || !groups.together(node.datasets()))
                 .or(() -> traits.of(node).fitted() ? Optional.empty() : Optional.of(LinearForm.atom(node)));
     }
 

@@ -1,11 +1,16 @@
 package org.larkspur.planner.rewrite;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -13,13 +18,16 @@ import org.larkspur.algebra.rows.RowOp;
 /**
  * Turns {@code X %*% a + c * (X %*% b)} into {@code X %*% (a + c * b)}. A score that a loop updates in this way is then
  * one product however many iterations made it, and need not exist between passes at all.
+ *
+ * <p>The result equals the script's up to rounding if X is finite and nothing overflows: with an infinite cell, the two
+ * products may be Inf and -Inf, whose sum is NaN, where the fused product is infinite. The sites confirm that ({@link
+ * #premises}). Coefficients that leave the safe range or cancel each other are not fused.
  */
 public final class FuseProducts {
-    private final RowMemo<Sum> sums =
-            new RowMemo<>(this::sumOf, sum -> sum.product == null ? 0 : sum.product.factor.values().length);
+    private final RowMemo<Rewritten> nodes = new RowMemo<>(this::rewrite, Rewritten::cells);
 
     public RowExpr apply(RowExpr expr) {
-        return sums.of(expr).expr;
+        return nodes.of(expr).sum.expr;
     }
 
     public Fragment apply(Fragment fragment) {
@@ -27,18 +35,77 @@ public final class FuseProducts {
         return fused.equals(fragment.operands()) ? fragment : fragment.with(fragment.cohort(), fused);
     }
 
-    /** {@code view %*% factor}. */
-    private record Product(RowExpr view, Matrix factor) {}
+    /** What must hold of the rows for {@link #apply} to leave the fragment's value as it is. */
+    public Set<Bound> premises(Fragment fragment) {
+        Set<Bound> bounds = new LinkedHashSet<>();
+        for (RowExpr operand : fragment.operands()) {
+            nodes.of(operand).regrouped.forEach(value -> bounds.add(new Bound(value, SafeRange.LARGEST)));
+        }
+        return bounds;
+    }
 
-    /** {@code scale * expr}. */
-    private record Rest(RowExpr expr, double scale) {}
+    /** @param regrouped the values whose coefficients were merged, anywhere in the node's recipe */
+    private record Rewritten(Sum sum, Set<RowExpr> regrouped) {
+        long cells() {
+            return regrouped.size() + (sum.product == null ? 0 : sum.product.factor.values().length);
+        }
+    }
+
+    private Rewritten rewrite(RowExpr node, List<Rewritten> inputs) {
+        Sum sum = sumOf(node, inputs.stream().map(Rewritten::sum).toList());
+        Set<RowExpr> regrouped = new LinkedHashSet<>();
+        inputs.forEach(input -> regrouped.addAll(input.regrouped));
+        if (sum.fused) {
+            regrouped.add(sum.product.view);
+            if (sum.rest != null && sum.rest.regrouped) {
+                regrouped.add(sum.rest.expr);
+            }
+        }
+        return new Rewritten(sum, regrouped);
+    }
+
+    /** {@code view %*% factor}. */
+    private record Product(RowExpr view, Matrix factor) {
+        /** The sum of the coefficients' magnitudes in one column. */
+        double mass(int col) {
+            double mass = 0;
+            for (int row = 0; row < factor.rows(); row++) {
+                mass += Math.abs(factor.get(row, col));
+            }
+            return mass;
+        }
+
+        boolean isInSafeRange() {
+            return IntStream.range(0, factor.cols()).allMatch(col -> SafeRange.contains(mass(col)));
+        }
+
+        boolean isRemnantOf(Product one, Product other) {
+            return IntStream.range(0, factor.cols())
+                    .anyMatch(col -> SafeRange.cancels(mass(col), one.mass(col) + other.mass(col)));
+        }
+    }
+
+    /**
+     * {@code scale * expr}.
+     *
+     * @param regrouped whether the scale is more than a sign, or stands for several terms
+     */
+    private record Rest(RowExpr expr, double scale, boolean regrouped) {
+        Rest times(double by) {
+            return new Rest(expr, scale * by, regrouped || Math.abs(by) != 1);
+        }
+    }
 
     /**
      * A node as a product plus a rest, either of which may be null.
      *
      * @param fused whether several products went into it; if not, it is left as the script wrote it
      */
-    private record Sum(RowExpr expr, Product product, Rest rest, boolean fused) {}
+    private record Sum(RowExpr expr, Product product, Rest rest, boolean fused) {
+        boolean isInSafeRange() {
+            return product.isInSafeRange() && (rest == null || SafeRange.contains(rest.scale));
+        }
+    }
 
     private Sum sumOf(RowExpr node, List<Sum> inputs) {
         List<RowExpr> rewritten = inputs.stream().map(Sum::expr).toList();
@@ -60,14 +127,15 @@ public final class FuseProducts {
                 };
             default -> Optional.empty();
         };
-        return linear.filter(_ -> sums.hasRoom()).orElseGet(() -> new Sum(plain, null, new Rest(plain, 1), false));
+        return linear.filter(sum -> nodes.hasRoom() && sum.isInSafeRange())
+                .orElseGet(() -> new Sum(plain, null, new Rest(plain, 1, false), false));
     }
 
     private static Optional<Sum> scaled(RowExpr plain, Sum sum, double by) {
-        if (sum.product == null || !Double.isFinite(by)) {
+        if (sum.product == null || !SafeRange.contains(by)) {
             return Optional.empty();
         }
-        Rest rest = sum.rest == null ? null : new Rest(sum.rest.expr, sum.rest.scale * by);
+        Rest rest = sum.rest == null ? null : sum.rest.times(by);
         return Optional.of(build(plain, plus(null, sum.product, by), rest, sum.fused));
     }
 
@@ -82,12 +150,15 @@ public final class FuseProducts {
         }
         Rest rest = left.rest;
         if (right.rest != null) {
-            rest = plus(left.rest, new Rest(right.rest.expr, sign * right.rest.scale));
+            rest = plus(left.rest, right.rest.times(sign));
             if (rest == null) {
                 return Optional.empty();
             }
         }
         Product product = right.product == null ? left.product : plus(left.product, right.product, sign);
+        if (both && product.isRemnantOf(left.product, right.product)) {
+            return Optional.empty();
+        }
         return Optional.of(build(plain, product, rest, both || left.fused || right.fused));
     }
 
@@ -101,15 +172,25 @@ public final class FuseProducts {
         return new Product(right.view, new Matrix(right.factor.rows(), right.factor.cols(), cells));
     }
 
-    /** Null unless the two can be written as one without making the recipe longer. */
+    /** Null unless the two can be written as one without making the recipe longer, and without cancelling. */
     private static Rest plus(Rest left, Rest right) {
-        if (left == null || left.expr.equals(right.expr)) {
-            return new Rest(right.expr, left == null ? right.scale : left.scale + right.scale);
+        if (left == null) {
+            return right;
+        }
+        if (left.expr.equals(right.expr)) {
+            return sumWithoutCancelling(left.scale, right.scale)
+                    .map(scale -> new Rest(right.expr, scale, true))
+                    .orElse(null);
         }
         return scalarOf(left.expr)
                 .flatMap(one -> scalarOf(right.expr)
-                        .map(other -> new Rest(RowExpr.constant(left.scale * one + right.scale * other), 1)))
+                        .flatMap(other -> sumWithoutCancelling(left.scale * one, right.scale * other)))
+                .map(sum -> new Rest(RowExpr.constant(sum), 1, false))
                 .orElse(null);
+    }
+
+    private static Optional<Double> sumWithoutCancelling(double one, double other) {
+        return Optional.of(one + other).filter(sum -> !SafeRange.cancels(sum, Math.abs(one) + Math.abs(other)));
     }
 
     private static Sum build(RowExpr plain, Product product, Rest rest, boolean fused) {

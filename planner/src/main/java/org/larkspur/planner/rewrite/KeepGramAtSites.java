@@ -9,7 +9,12 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
-/** Recognizes {@code t(X) %*% (w * (X %*% p))}, which a site can answer from an X'X that never leaves it. */
+/**
+ * Recognizes {@code t(X) %*% (w * (X %*% p))}, which a site can answer from an X'X that never leaves it.
+ *
+ * <p>It is used only for an aggregate that {@code HoistGram} accepts, so the coefficients are in the safe range. A site
+ * whose table is not, or whose product cancels, computes it from the rows by itself.
+ */
 public final class KeepGramAtSites {
     private KeepGramAtSites() {}
 

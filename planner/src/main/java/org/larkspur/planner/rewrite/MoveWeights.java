@@ -21,6 +21,9 @@ import org.larkspur.algebra.rows.RowOp;
  * {@code t(r) %*% X}. The sites then read X in place, stacked with other jobs, and build no weighted copy of each tile.
  *
  * <p>Each cell has the same terms as before, and the weight is still a factor, so the gate still sees it as one.
+ *
+ * <p>The value equals the script's up to rounding if neither the weight nor the matrix is huge or infinite, which the
+ * sites confirm ({@link #premises}). Column sums need no premise, since their terms are the very same products.
  */
 public final class MoveWeights {
     /** The sites stack nothing narrower. */
@@ -34,6 +37,10 @@ public final class MoveWeights {
     private record Form(RowExpr expr, RowExpr matrix, Optional<RowExpr> weight) {
         static Form plain(RowExpr expr) {
             return new Form(expr, expr, Optional.empty());
+        }
+
+        List<RowExpr> factors() {
+            return List.of(weight.orElseThrow(), matrix);
         }
 
         RowExpr weigh(RowExpr narrow) {
@@ -64,11 +71,18 @@ public final class MoveWeights {
         };
     }
 
-    /** The weights that leave the fragment's scores must be finite. One that changes with the model is asked about each time. */
+    /** A weight that is moved past another factor, and its matrix, must be of a sane size. */
     public Set<Bound> premises(Fragment fragment) {
-        return fragment.operands().stream()
-                .flatMap(operand -> moved.of(operand).stream())
-                .map(weight -> new Bound(weight, SkippedRows.SANE))
+        Set<RowExpr> values = new LinkedHashSet<>();
+        fragment.operands().forEach(operand -> values.addAll(moved.of(operand)));
+        if (fragment instanceof Fragment.Cross(_, RowExpr left, RowExpr right)) {
+            Form first = forms.of(left);
+            Form last = forms.of(right);
+            values.addAll(isWorthMoving(first, last) ? first.factors() : List.of());
+            values.addAll(isWorthMoving(last, first) ? last.factors() : List.of());
+        }
+        return values.stream()
+                .map(value -> new Bound(value, SkippedRows.SANE))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
@@ -106,7 +120,7 @@ public final class MoveWeights {
         Set<RowExpr> all = new LinkedHashSet<>();
         inputs.forEach(all::addAll);
         if (node.op() instanceof RowOp.Product(Matrix factor) && leavesScore(forms.of(node.input(0)), factor)) {
-            all.add(forms.of(node.input(0)).weight.orElseThrow());
+            all.addAll(forms.of(node.input(0)).factors());
         }
         return all;
     }

@@ -21,6 +21,9 @@ import org.larkspur.algebra.rows.RowOp;
  *
  * <p>A filter that depends on the model stays a weight, since it would make a new cohort in every iteration. So
  * does a filter of rows that are filtered already, since the gate must see how few of those it leaves out.
+ *
+ * <p>The value equals the script's if the operands are finite on the rows that are skipped, since zero times NaN is
+ * NaN. {@link SkippedRows} has the sites confirm that.
  */
 public final class PushFilter {
     static final RowExpr ZERO = RowExpr.constant(0);
