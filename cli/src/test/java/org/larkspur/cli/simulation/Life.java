@@ -3,13 +3,10 @@ package org.larkspur.cli.simulation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.Lock;
-import org.larkspur.coordinator.batching.BatchClock;
 import org.larkspur.protocol.link.Scheduler;
 
 /** One process, from its start to its death. Nothing happens to it while it is paused, or once it is dead. */
-final class Life implements Scheduler, BatchClock {
+final class Life implements Scheduler {
     final String node;
 
     private final Timeline timeline;
@@ -62,20 +59,6 @@ final class Life implements Scheduler, BatchClock {
         AtomicBoolean cancelled = new AtomicBoolean();
         repeat(period, task, cancelled);
         return () -> cancelled.set(true);
-    }
-
-    @Override
-    @SuppressWarnings("WaitNotInLoop") // The caller has the loop.
-    public void await(Lock held, Condition changed, long nanos) throws InterruptedException {
-        after(nanos, () -> {
-            held.lock();
-            try {
-                changed.signalAll();
-            } finally {
-                held.unlock();
-            }
-        });
-        changed.await();
     }
 
     private void repeat(Duration period, Runnable task, AtomicBoolean cancelled) {

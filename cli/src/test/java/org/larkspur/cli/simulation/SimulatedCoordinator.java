@@ -56,7 +56,7 @@ final class SimulatedCoordinator {
     void start() {
         life = new Life(name, timeline);
         hub = new Hub(sites, register, life);
-        driver = new Driver(hub, life);
+        driver = new Driver(hub);
         term = 0;
     }
 

@@ -165,10 +165,7 @@ final class SimulatedSite {
                     @Override
                     public void received(ByteString message) {
                         Wire.ToSite parsed = Messages.parse(Wire.ToSite.getDefaultInstance(), message);
-                        // Each step here ends before the next comes, so a scan would wait for a batch in vain.
-                        if (parsed.hasBatch()) {
-                            return;
-                        }
+
                         listener.received(message);
                         if (lane == Lane.MAIN) {
                             finish(parsed);
@@ -204,7 +201,7 @@ final class SimulatedSite {
             case STEP ->
                 awaitReply(message.getStep().getTerm(), message.getStep().getStamp());
             case CLOSE -> highestTerm = Math.max(highestTerm, message.getClose().getTerm());
-            case BATCH -> throw new IllegalStateException("it is never delivered");
+
             case BEAT, KIND_NOT_SET -> {
                 highestTerm = Math.max(highestTerm, message.getBeat().getTerm());
                 flushLog();

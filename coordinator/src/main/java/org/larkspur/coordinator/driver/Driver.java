@@ -13,8 +13,6 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.coordinator.batching.BatchClock;
-import org.larkspur.coordinator.batching.StepBatching;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.language.Progress;
@@ -35,17 +33,13 @@ public final class Driver implements Engine {
     private static final long MOST_BYTES_LOGGED = Runtime.getRuntime().maxMemory() / 1024;
 
     private final Consortium consortium;
-    private final StepBatching batches;
+
     private final Combine combine = new Combine();
     private final PlannerCache rehearsed = new PlannerCache();
 
     public Driver(Consortium consortium) {
-        this(consortium, BatchClock.SYSTEM);
-    }
 
-    public Driver(Consortium consortium, BatchClock clock) {
         this.consortium = consortium;
-        this.batches = new StepBatching(consortium, clock);
     }
 
     @Override
@@ -63,7 +57,7 @@ public final class Driver implements Engine {
         Script script = Script.compile(submission.script());
         Forcing forcing = Forcing.parse(options.force());
         Set<DatasetName> datasets = script.datasets(submission.args(), consortium.catalog());
-        try (Federation federation = batches.escort(consortium.open(attempt, submission, datasets))) {
+        try (Federation federation = consortium.open(attempt, submission, datasets)) {
             onPinned.accept(federation);
             Planner planner = new Planner(script, submission.args(), federation.catalog(), consortium);
             rehearsed.take(submission).ifPresent(planner::learnFrom);

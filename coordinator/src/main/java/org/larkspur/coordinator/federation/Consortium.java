@@ -5,7 +5,6 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.algebra.id.SiteId;
 import org.larkspur.planner.cost.Conditions;
 
 /** All the sites, as the leading coordinator knows them. */
@@ -19,7 +18,4 @@ public interface Consortium extends Conditions {
      * @throws LarkspurException if a site refuses the job, or stays unreachable
      */
     Federation open(AttemptId attempt, Submission submission, Set<DatasetName> datasets) throws InterruptedException;
-
-    /** Tells the sites that so many jobs are about to send them a step each. It does not wait, and may be lost. */
-    default void herald(Set<SiteId> sites, int steps) {}
 }

@@ -1,6 +1,5 @@
 package org.larkspur.coordinator.federation;
 
-import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -177,15 +176,6 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
             trips.close();
             throw e;
         }
-    }
-
-    @Override
-    public void herald(Set<SiteId> sites, int steps) {
-        ByteString notice = Wire.ToSite.newBuilder()
-                .setBatch(Wire.Batch.newBuilder().setSteps(steps))
-                .build()
-                .toByteString();
-        sites.forEach(site -> member(site).send(_ -> notice));
     }
 
     @Override

@@ -95,11 +95,6 @@ public final class Evaluator implements AutoCloseable {
         });
     }
 
-    /** A hint that so many steps are about to come, and had better share a pass. */
-    public void expect(int steps) {
-        passes.expect(steps);
-    }
-
     /** Sends each fragment on its way. The plain aggregates of one cohort go together. */
     private CompletableFuture<Void> start(
             Request request, List<Fragment> fragments, List<Inspection> inspections, Verdict[] verdicts) {

@@ -89,10 +89,6 @@ final class Attempts {
         return !leases.isEmpty();
     }
 
-    void expect(int steps) {
-        evaluator.expect(steps);
-    }
-
     long fence() {
         return fence.term();
     }

@@ -82,7 +82,7 @@ final class Session {
             case BEAT -> beat(message.getBeat());
             case OPEN -> open(message.getOpen());
             case STEP -> steps.take(message.getStep());
-            case BATCH -> attempts.expect(message.getBatch().getSteps());
+
             case CLOSE ->
                 attempts.close(
                         message.getClose().getTerm(),

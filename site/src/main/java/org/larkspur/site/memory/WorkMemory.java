@@ -42,7 +42,7 @@ public final class WorkMemory {
     /** Replies that wait for the boundary log or the link. */
     public final Quota unsent = new Quota(0, 96 * MIB, common, 0);
 
-    public final Quota lightConsumers = new Quota(LARGEST_LIGHT_CONSUMER, 128 * MIB, common, 8 * MIB);
+    public final Quota lightConsumers = new Quota(LARGEST_LIGHT_CONSUMER, 192 * MIB, common, 8 * MIB);
     public final Quota heavyConsumers = new Quota(LARGEST_CONSUMER, 256 * MIB, common, 64 * MIB);
 
     /** Tables of moments that are being built, apart from their consumers. */

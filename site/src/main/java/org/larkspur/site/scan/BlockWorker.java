@@ -22,7 +22,7 @@ final class BlockWorker implements AutoCloseable {
     private final List<Tile> tiles = new ArrayList<>();
     private final List<Group> groups = new ArrayList<>();
     private List<TableStacks> stacks = List.of();
-    private List<ScanTask.Seat> arranged = List.of();
+    private List<ScanTask.Slot> arranged = List.of();
     private int blocksSinceArranged;
     private boolean showsRate;
 
@@ -30,27 +30,27 @@ final class BlockWorker implements AutoCloseable {
         this.meter = meter;
     }
 
-    void sweep(int block, List<ScanTask.Seat> seats) {
+    void sweep(int block, List<ScanTask.Slot> slots) {
         long start = System.nanoTime();
-        ScanTask any = seats.getFirst().ride();
-        List<ScanTask.Seat> riding = open(seats);
+        ScanTask any = slots.getFirst().task();
+        List<ScanTask.Slot> active = open(slots);
         cache.startBlock(block);
         try {
-            if (++blocksSinceArranged == BLOCKS_PER_ARRANGEMENT || !riding.equals(arranged)) {
-                arrange(riding);
+            if (++blocksSinceArranged == BLOCKS_PER_ARRANGEMENT || !active.equals(arranged)) {
+                arrange(active);
             }
             long flops = sweepTiles((long) block * Table.BLOCK_ROWS, any.cohort.rows());
             meter.swept(any.blocks(), showsRate ? flops : 0, System.nanoTime() - start - cache.copyNanos());
             cache.confirmBlock();
         } catch (RuntimeException | Error e) {
-            riding.forEach(seat -> seat.ride().fail(e));
-            rest();
+            active.forEach(slot -> slot.task().fail(e));
+            forgetConsumers();
         }
         cache.endBlock(meter);
     }
 
     /** Lets go of the last consumers, whose memory is given back when their passes end. */
-    void rest() {
+    void forgetConsumers() {
         groups.clear();
         stacks = List.of();
         arranged = List.of();
@@ -62,38 +62,38 @@ final class BlockWorker implements AutoCloseable {
         cache.close();
     }
 
-    /** The seats of the rides that want this block, each with its lane. */
-    private static List<ScanTask.Seat> open(List<ScanTask.Seat> seats) {
-        List<ScanTask.Seat> riding = new ArrayList<>(seats.size());
-        for (ScanTask.Seat seat : seats) {
+    /** The slots of the tasks that want this block, each with its lane. */
+    private static List<ScanTask.Slot> open(List<ScanTask.Slot> slots) {
+        List<ScanTask.Slot> active = new ArrayList<>(slots.size());
+        for (ScanTask.Slot slot : slots) {
             try {
-                if (seat.ride().goesOn()) {
-                    seat.open();
-                    riding.add(seat);
+                if (slot.task().goesOn()) {
+                    slot.open();
+                    active.add(slot);
                 }
             } catch (RuntimeException | Error e) {
-                seat.ride().fail(e);
+                slot.task().fail(e);
             }
         }
-        return riding;
+        return active;
     }
 
-    private void arrange(List<ScanTask.Seat> seats) {
-        rest();
-        Map<CohortName, List<ScanTask.Seat>> byCohort = new LinkedHashMap<>();
-        for (ScanTask.Seat seat : seats) {
-            byCohort.computeIfAbsent(seat.ride().cohort, _ -> new ArrayList<>()).add(seat);
+    private void arrange(List<ScanTask.Slot> slots) {
+        forgetConsumers();
+        Map<CohortName, List<ScanTask.Slot>> byCohort = new LinkedHashMap<>();
+        for (ScanTask.Slot slot : slots) {
+            byCohort.computeIfAbsent(slot.task().cohort, _ -> new ArrayList<>()).add(slot);
         }
         Map<Table, TableStacks> byTable = new IdentityHashMap<>(4);
-        for (List<ScanTask.Seat> ofCohort : byCohort.values()) {
+        for (List<ScanTask.Slot> ofCohort : byCohort.values()) {
             if (groups.size() == tiles.size()) {
                 tiles.add(new Tile(cache));
             }
             groups.add(new Group(ofCohort, tiles.get(groups.size()), byTable));
         }
         stacks = List.copyOf(byTable.values());
-        arranged = seats;
-        showsRate = seats.stream().anyMatch(seat -> seat.ride().countsFlopsExactly);
+        arranged = slots;
+        showsRate = slots.stream().anyMatch(slot -> slot.task().countsFlopsExactly);
     }
 
     /** Returns the arithmetic that it took. */

@@ -2,95 +2,114 @@ package org.larkspur.site.scan;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.larkspur.site.memory.CohortName;
-import org.larkspur.site.memory.Shard;
 
-/** The consumers on one set of rows, and the block that they will see next. It is guarded by the scan's lock. */
+/**
+ * The consumers of one {@link ServiceClass} on one set of rows, and the block that they will see next. Times are in
+ * nanoseconds. It is guarded by the scan's lock.
+ *
+ * <p>It paces itself. At full speed it would read the whole table for the first few jobs that come back from a round
+ * trip, and again for the next few. So while most of the usual work is away it slows down, and those that follow share
+ * the pass ({@code journal/0240}).
+ */
 final class CircularScan {
-    /** Consumers with less than this much of their pass to go are let finish before others board. */
-    private static final double HOME_STRETCH = 0.6;
+    /** A pass takes at least this share of the time that it would take with all the expected work in it. */
+    private static final double LEAST_SHARE_OF_FULL_PASS = 0.5;
 
-    /** But only if that takes about as long as a few round trips. A longer stretch is worth sharing. */
-    private static final long LONGEST_WAIT_NANOS = Duration.ofMillis(250).toNanos();
+    /** A block may have been slow for a reason that has passed, such as code that was not yet compiled. */
+    static final long LONGEST_PAUSE = Duration.ofMillis(50).toNanos();
 
-    private final CohortName rows;
-    private final int blocks;
-    private final List<ScanTask> aboard = new ArrayList<>();
-    private final List<ScanTask> waiting = new ArrayList<>();
+    private final Name name;
+    private final List<ScanTask> tasks = new ArrayList<>();
+    private final long[] pausedUntil;
     private int next;
-    private long lastAdmission;
-    private int blocksSinceAdmission;
+    private long served;
 
-    /** One block, and a seat on it for everyone aboard. */
-    record Leg(int block, List<ScanTask.Seat> seats) {}
-
-    CircularScan(CohortName rows, int blocks) {
-        this.rows = rows;
-        this.blocks = blocks;
-    }
+    record Name(CohortName rows, ServiceClass service) {}
 
     /**
-     * Whether a newcomer should wait for those aboard. A job waits for its slowest site, and a site that has fallen behind
-     * would fall further if the next batch joined the one that it is about to finish ({@code journal/0082}).
+     * One block, and a slot of every consumer that is to see it.
      *
-     * @param done the blocks that the last to board has seen, and {@code nanos} the time that they took
+     * @param slowdown how many times as long as its work the block should take
      */
-    static boolean worthWaiting(int blocks, int done, long nanos) {
-        int toGo = blocks - done;
-        return toGo < HOME_STRETCH * blocks && (double) nanos * toGo / done < LONGEST_WAIT_NANOS;
+    record Turn(CircularScan circle, int block, List<ScanTask.Slot> slots, double slowdown) {}
+
+    /** @param served the time that it is taken to have had already */
+    CircularScan(Name name, int threads, long served, long now) {
+        this.name = name;
+        this.served = served;
+        this.pausedUntil = new long[threads];
+        Arrays.fill(pausedUntil, now);
     }
 
-    CohortName rows() {
-        return rows;
+    /** All three are arithmetic for each row. */
+    static double slowdown(long readFlops, long presentFlops, long absentFlops) {
+        double least = readFlops + LEAST_SHARE_OF_FULL_PASS * (presentFlops + absentFlops);
+        return Math.max(1, least / (readFlops + presentFlops));
+    }
+
+    Name name() {
+        return name;
+    }
+
+    /** The time that all threads together have worked for it. */
+    long served() {
+        return served;
+    }
+
+    /** Gives up the time that it left to others while it was paused, and returns what it is then taken to have had. */
+    long catchUp(long virtualTime) {
+        served = Math.max(served, virtualTime);
+        return served;
     }
 
     boolean isEmpty() {
-        return aboard.isEmpty();
+        return tasks.isEmpty();
     }
 
-    void add(ScanTask ride, long now) {
-        waiting.add(ride);
-        // Workers that lag are given fewer rows instead, and gain by every block that batches share (journal/0167).
-        boolean atWorker = !rows.shard().equals(Shard.WHOLE);
-        if (aboard.isEmpty() || atWorker || !worthWaiting(blocks, blocksSinceAdmission, now - lastAdmission)) {
-            board(now);
-        }
+    void add(ScanTask task) {
+        tasks.add(task);
     }
 
-    boolean hasFreeSeats() {
-        for (ScanTask ride : aboard) {
-            if (!ride.hasFreeSeat()) {
+    boolean hasFreeSlots() {
+        for (ScanTask task : tasks) {
+            if (!task.hasFreeSlot()) {
                 return false;
             }
         }
         return true;
     }
 
+    /** Zero or less if the thread may take a block. */
+    long pauseLeft(int thread, long now) {
+        return pausedUntil[thread] - now;
+    }
+
     void cancel() {
-        aboard.forEach(ride -> ride.fail(new CancellationException()));
+        tasks.forEach(task -> task.fail(new CancellationException()));
     }
 
-    Leg turn(int thread, long now) {
-        List<ScanTask.Seat> seats = new ArrayList<>(aboard.size());
-        for (ScanTask ride : aboard) {
-            seats.add(ride.sit(thread));
+    /** @param absentFlops see {@link RecentPasses#expectedFlops} */
+    Turn nextTurn(int thread, long absentFlops) {
+        ScanTask oldest = tasks.getFirst();
+        List<ScanTask.Slot> slots = new ArrayList<>(tasks.size());
+        long flops = 0;
+        for (ScanTask task : tasks) {
+            slots.add(task.takeSlot(thread));
+            flops += task.flopsPerRow;
         }
-        Leg leg = new Leg(rows.shard().firstBlock(rows.rows()) + next, seats);
-        next = (next + 1) % blocks;
-        blocksSinceAdmission++;
-        aboard.removeIf(ride -> !ride.hasBlocksToGo());
-        if (aboard.isEmpty()) {
-            board(now);
-        }
-        return leg;
+        int block = name.rows().shard().firstBlock(name.rows().rows()) + next;
+        next = (next + 1) % oldest.blocks();
+        tasks.removeIf(task -> !task.hasBlocksToGo());
+        return new Turn(this, block, slots, slowdown(oldest.readFlops, flops, absentFlops));
     }
 
-    private void board(long now) {
-        aboard.addAll(waiting);
-        waiting.clear();
-        lastAdmission = now;
-        blocksSinceAdmission = 0;
+    /** The thread has worked so long on its turn. */
+    void charge(Turn turn, int thread, long nanos, long now) {
+        served += nanos;
+        pausedUntil[thread] = now + Math.min(LONGEST_PAUSE, (long) ((turn.slowdown() - 1) * nanos));
     }
 }

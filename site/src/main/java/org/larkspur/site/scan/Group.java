@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.Map;
 import org.larkspur.site.store.Table;
 
-/** The consumers of one cohort, on one thread. A consumer's failure ends its own ride only. */
+/** The consumers of one cohort, on one thread. A consumer's failure ends its own task only. */
 final class Group {
     private final Tile tile;
     private final Step[] steps;
     private final ScanTask[] owners;
-    private final List<ScanTask.Seat> surveying;
+    private final List<ScanTask.Slot> surveying;
 
     /** Null if every consumer still has to find the cohort's rows. */
     private final Membership known;
@@ -21,23 +21,23 @@ final class Group {
     private final long flopsPerRow;
     private int rowsSoFar;
 
-    Group(List<ScanTask.Seat> seats, Tile tile, Map<Table, TableStacks> stacks) {
+    Group(List<ScanTask.Slot> slots, Tile tile, Map<Table, TableStacks> stacks) {
         this.tile = tile;
         TileSchedule routine = new TileSchedule(tile, stacks);
         List<ScanTask> ownerOfStep = new ArrayList<>();
-        for (ScanTask.Seat seat : seats) {
-            seat.lane().join(routine);
-            ownerOfStep.addAll(Collections.nCopies(routine.steps().size() - ownerOfStep.size(), seat.ride()));
+        for (ScanTask.Slot slot : slots) {
+            slot.lane().join(routine);
+            ownerOfStep.addAll(Collections.nCopies(routine.steps().size() - ownerOfStep.size(), slot.task()));
         }
         steps = routine.steps().toArray(Step[]::new);
         owners = ownerOfStep.toArray(ScanTask[]::new);
-        surveying = seats.stream().filter(seat -> seat.surveyor() != null).toList();
-        known = seats.stream()
-                .filter(seat -> seat.surveyor() == null)
-                .map(seat -> seat.ride().membership)
+        surveying = slots.stream().filter(slot -> slot.surveyor() != null).toList();
+        known = slots.stream()
+                .filter(slot -> slot.surveyor() == null)
+                .map(slot -> slot.task().membership)
                 .findFirst()
                 .orElse(null);
-        flopsPerRow = seats.stream().mapToLong(seat -> seat.ride().flopsPerRow).sum();
+        flopsPerRow = slots.stream().mapToLong(slot -> slot.task().flopsPerRow).sum();
     }
 
     void startBlock() {
@@ -63,14 +63,14 @@ final class Group {
     }
 
     /** A survey sets the bits only once nothing can fail any more. */
-    private void survey(ScanTask.Seat seat, Tile allRows, int firstWord) {
+    private void survey(ScanTask.Slot slot, Tile allRows, int firstWord) {
         try {
-            if (!seat.ride().failed()) {
+            if (!slot.task().failed()) {
                 allRows.selectAll();
-                seat.surveyor().survey(allRows, firstWord, bits);
+                slot.surveyor().survey(allRows, firstWord, bits);
             }
         } catch (RuntimeException | Error e) {
-            drop(seat.ride(), e);
+            drop(slot.task(), e);
         }
     }
 
@@ -88,10 +88,10 @@ final class Group {
     }
 
     /** Its products and sums go on until the block ends, in arrays that nobody will read. */
-    private void drop(ScanTask ride, Throwable cause) {
-        ride.fail(cause);
+    private void drop(ScanTask task, Throwable cause) {
+        task.fail(cause);
         for (int i = 0; i < steps.length; i++) {
-            if (owners[i] == ride) {
+            if (owners[i] == task) {
                 steps[i] = _ -> {};
             }
         }

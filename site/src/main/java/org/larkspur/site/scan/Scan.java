@@ -11,9 +11,6 @@ public interface Scan extends AutoCloseable {
      */
     CompletableFuture<PassResult> ride(Request request, Cohort cohort, ScanConsumer consumer);
 
-    /** A hint that so many consumers are about to come. It may hold others back for a moment, and changes no answer. */
-    default void expect(int consumers) {}
-
     /** Whether a consumer may be divided among processes, whose lanes then cannot agree on anything during a pass. */
     default boolean divides() {
         return false;

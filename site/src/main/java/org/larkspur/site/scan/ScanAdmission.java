@@ -11,14 +11,12 @@ import org.larkspur.site.memory.Quota;
 import org.larkspur.site.memory.WorkMemory;
 
 /**
- * Decides who rides when there is not room for all. Light consumers, such as gradients, and heavy ones, such as tables of
+ * Decides which consumers join the scan when there is not room for all. Light consumers, such as gradients, and heavy ones, such as tables of
  * moments, have separate queues and allowances, so neither kind waits behind the other. Within a queue the order is that
  * of fair queuing: by the arithmetic that the analyst will have had. So cheap consumers go first, and nobody starves.
  */
 final class ScanAdmission {
     private static final long MOST_FLOPS_PER_ROW = 1L << 25;
-
-    private static final long LIGHT_FLOPS_PER_ROW = 1L << 14;
 
     private static final int MOST_WAITING = 1 << 14;
 
@@ -26,7 +24,7 @@ final class ScanAdmission {
     private final Queue heavy;
 
     ScanAdmission(WorkMemory memory) {
-        light = new Queue(1L << 21, memory.lightConsumers);
+        light = new Queue(1L << 22, memory.lightConsumers);
         heavy = new Queue(1L << 23, memory.heavyConsumers);
     }
 
@@ -43,33 +41,31 @@ final class ScanAdmission {
     }
 
     /** @throws Declined if the queue is full */
-    void enqueue(ScanTask ride) {
-        queueOf(ride).add(ride);
+    void enqueue(ScanTask task) {
+        queueOf(task).add(task);
     }
 
-    /** Hands over the waiting rides for which there is room now. */
-    void admit(Consumer<ScanTask> board) {
-        light.admit(board);
-        heavy.admit(board);
+    /** Hands over the waiting tasks for which there is room now. */
+    void admit(Consumer<ScanTask> join) {
+        light.admit(join);
+        heavy.admit(join);
     }
 
-    void leave(ScanTask ride) {
-        queueOf(ride).count(ride, -1);
-        queueOf(ride).memory.giveBack(ride.bytes());
+    void leave(ScanTask task) {
+        queueOf(task).count(task, -1);
+        queueOf(task).memory.giveBack(task.bytes());
     }
 
-    /** Those on board and those waiting. */
+    /** Those admitted and those waiting. */
     int consumers() {
-        return light.aboard + light.waiting.size() + heavy.aboard + heavy.waiting.size();
+        return light.admitted + light.waiting.size() + heavy.admitted + heavy.waiting.size();
     }
 
-    private Queue queueOf(ScanTask ride) {
-        return ride.flopsPerRow <= LIGHT_FLOPS_PER_ROW && ride.bytes() <= WorkMemory.LARGEST_LIGHT_CONSUMER
-                ? light
-                : heavy;
+    private Queue queueOf(ScanTask task) {
+        return task.service != ServiceClass.HEAVY && task.bytes() <= WorkMemory.LARGEST_LIGHT_CONSUMER ? light : heavy;
     }
 
-    private record Ticket(ScanTask ride, long turn) {}
+    private record Ticket(ScanTask task, long turn) {}
 
     private static final class Queue {
         private final long mostFlops;
@@ -79,45 +75,45 @@ final class ScanAdmission {
         private long now;
         private long flops;
 
-        private int aboard;
+        private int admitted;
 
         Queue(long mostFlops, Quota memory) {
             this.mostFlops = mostFlops;
             this.memory = memory;
         }
 
-        void add(ScanTask ride) {
+        void add(ScanTask task) {
             if (waiting.size() >= MOST_WAITING) {
                 throw Declined.because(Refusal.TOO_LARGE);
             }
-            AnalystId analyst = ride.request.analyst();
-            long turn = Math.max(now, lastTurn.getOrDefault(analyst, 0L)) + ride.flopsPerRow + 1;
+            AnalystId analyst = task.request.analyst();
+            long turn = Math.max(now, lastTurn.getOrDefault(analyst, 0L)) + task.flopsPerRow + 1;
             lastTurn.put(analyst, turn);
-            waiting.add(new Ticket(ride, turn));
+            waiting.add(new Ticket(task, turn));
         }
 
-        void admit(Consumer<ScanTask> board) {
-            while (!waiting.isEmpty() && makeRoom(waiting.peek().ride())) {
+        void admit(Consumer<ScanTask> join) {
+            while (!waiting.isEmpty() && makeRoom(waiting.peek().task())) {
                 Ticket next = waiting.poll();
                 now = Math.max(now, next.turn());
-                lastTurn.remove(next.ride().request.analyst(), next.turn());
-                count(next.ride(), 1);
-                board.accept(next.ride());
+                lastTurn.remove(next.task().request.analyst(), next.turn());
+                count(next.task(), 1);
+                join.accept(next.task());
             }
         }
 
-        /** The first aboard fits in the quota's floor. A cancelled ride boards only to get off again. */
-        private boolean makeRoom(ScanTask ride) {
-            if (aboard == 0 || ride.request.cancelled()) {
-                memory.take(ride.bytes());
+        /** The first to be admitted fits in the quota's floor. A cancelled task is admitted only to leave again. */
+        private boolean makeRoom(ScanTask task) {
+            if (admitted == 0 || task.request.cancelled()) {
+                memory.take(task.bytes());
                 return true;
             }
-            return flops + ride.flopsPerRow <= mostFlops && memory.tryTake(ride.bytes());
+            return flops + task.flopsPerRow <= mostFlops && memory.tryTake(task.bytes());
         }
 
-        void count(ScanTask ride, int sign) {
-            aboard += sign;
-            flops += sign * ride.flopsPerRow;
+        void count(ScanTask task, int sign) {
+            admitted += sign;
+            flops += sign * task.flopsPerRow;
         }
     }
 }

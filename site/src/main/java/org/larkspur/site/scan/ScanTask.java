@@ -5,18 +5,26 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.site.memory.CohortName;
+import org.larkspur.site.store.Table;
 
-/** One consumer's pass. The counts of blocks and the seats' occupancy are guarded by the scan's lock. */
+/** One consumer's pass. The counts of blocks and the slots' occupancy are guarded by the scan's lock. */
 final class ScanTask {
     final Request request;
     final CohortName cohort;
     final Membership membership;
     final long flopsPerRow;
     final boolean countsFlopsExactly;
+
+    /** The arithmetic that takes as long as reading a row. */
+    final long readFlops;
+
     final CompletableFuture<PassResult> done = new CompletableFuture<>();
 
+    /** Set as it enters the scan. */
+    ServiceClass service;
+
     private final ScanConsumer consumer;
-    private final Seat[] seats;
+    private final Slot[] slots;
     private final long bytesPerLane;
     private int blocksToGo;
     private int occupied;
@@ -24,12 +32,12 @@ final class ScanTask {
     private volatile Throwable failure;
 
     /** Where one thread at a time works for the consumer. */
-    final class Seat {
+    final class Slot {
         private boolean taken;
         private ScanConsumer.Lane lane;
         private CohortSurvey.Surveyor surveyor;
 
-        ScanTask ride() {
+        ScanTask task() {
             return ScanTask.this;
         }
 
@@ -52,7 +60,13 @@ final class ScanTask {
         }
     }
 
-    ScanTask(Request request, CohortName cohort, Membership membership, ScanConsumer consumer, int threads) {
+    ScanTask(
+            Request request,
+            CohortName cohort,
+            Membership membership,
+            ScanConsumer consumer,
+            int threads,
+            double flopsPerCellRead) {
         this.request = request;
         this.cohort = cohort;
         this.membership = membership;
@@ -61,12 +75,22 @@ final class ScanTask {
         flopsPerRow =
                 consumer.flopsPerRow() + filters.map(RowProgram::flopsPerRow).orElse(0L);
         countsFlopsExactly = consumer.countsFlopsExactly();
+        readFlops = (long) (flopsPerCellRead
+                * request.snapshot().tables().values().stream()
+                        .filter(table -> table.holding().keys().equals(cohort.keys()))
+                        .mapToInt(Table::cols)
+                        .max()
+                        .orElseThrow());
         bytesPerLane =
                 consumer.bytesPerLane() + filters.map(RowProgram::bytesPerFrame).orElse(0L);
         ScanAdmission.checkLimits(flopsPerRow, bytesPerLane);
-        seats = new Seat[ScanAdmission.lanesFor(bytesPerLane, threads)];
-        Arrays.setAll(seats, _ -> new Seat());
+        slots = new Slot[ScanAdmission.lanesFor(bytesPerLane, threads)];
+        Arrays.setAll(slots, _ -> new Slot());
         blocksToGo = blocks();
+    }
+
+    CircularScan.Name circle() {
+        return new CircularScan.Name(cohort.unfiltered(), service);
     }
 
     int blocks() {
@@ -74,32 +98,32 @@ final class ScanTask {
     }
 
     long bytes() {
-        return bytesPerLane * seats.length;
+        return bytesPerLane * slots.length;
     }
 
-    boolean hasFreeSeat() {
-        return occupied < seats.length;
+    boolean hasFreeSlot() {
+        return occupied < slots.length;
     }
 
-    /** Takes a seat for the next block: the thread's own if it can, whose lane is still in its cache. */
-    Seat sit(int thread) {
-        int index = thread % seats.length;
-        while (seats[index].taken) {
-            index = (index + 1) % seats.length;
+    /** Takes a slot for the next block: the thread's own if it can, whose lane is still in its cache. */
+    Slot takeSlot(int thread) {
+        int index = thread % slots.length;
+        while (slots[index].taken) {
+            index = (index + 1) % slots.length;
         }
-        seats[index].taken = true;
+        slots[index].taken = true;
         occupied++;
         blocksToGo = cutShort ? 0 : blocksToGo - 1;
-        return seats[index];
+        return slots[index];
     }
 
     boolean hasBlocksToGo() {
         return blocksToGo > 0;
     }
 
-    /** Gives a seat up, and returns whether the pass is over. */
-    boolean rise(Seat seat) {
-        seat.taken = false;
+    /** Gives a slot up, and returns whether the pass is over. */
+    boolean release(Slot slot) {
+        slot.taken = false;
         return --occupied == 0 && blocksToGo == 0;
     }
 
@@ -124,7 +148,7 @@ final class ScanTask {
         cutShort = true;
     }
 
-    /** Merges the lanes and tells the consumer's owner. No thread reads the tables for this ride any more. */
+    /** Merges the lanes and tells the consumer's owner. No thread reads the tables for this task any more. */
     void finish() {
         PassResult pass = null;
         try {
@@ -135,7 +159,7 @@ final class ScanTask {
         } catch (RuntimeException | Error e) {
             fail(e);
         }
-        Arrays.fill(seats, null);
+        Arrays.fill(slots, null);
         membership.release();
         if (failure == null) {
             done.complete(pass);
@@ -145,12 +169,12 @@ final class ScanTask {
     }
 
     private void finishLanes() {
-        for (Seat seat : seats) {
-            if (seat.surveyor != null) {
-                seat.surveyor.finish();
+        for (Slot slot : slots) {
+            if (slot.surveyor != null) {
+                slot.surveyor.finish();
             }
-            if (seat.lane != null) {
-                seat.lane.finish();
+            if (slot.lane != null) {
+                slot.lane.finish();
             }
         }
     }

@@ -2,7 +2,7 @@ package org.larkspur.site.scan;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,25 +16,27 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.RowMemory;
-import org.larkspur.site.scan.CircularScan.Leg;
+import org.larkspur.site.scan.CircularScan.Turn;
 
 /**
- * Reads blocks in a circle for as long as anyone rides. A thread takes the next block together with everyone on board,
- * so a consumer boards at any block and has seen them all one pass later. Tables with different keys or versions are
- * separate circles, which take turns.
+ * The threads that read a site's blocks. A thread takes the next block of a {@link CircularScan} together with all its
+ * consumers, so a consumer joins at any block and has seen them all one pass later. Where there are several circular
+ * scans, the one that has had the least time goes next.
  */
 public final class SharedScan implements Scan {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
     private final ScanAdmission admission;
-    private final Map<CohortName, CircularScan> circles = new HashMap<>();
-    private final Deque<CircularScan> turns = new ArrayDeque<>();
+    private final Map<CircularScan.Name, CircularScan> circles = new LinkedHashMap<>();
     private final Deque<ScanTask> ended = new ArrayDeque<>();
-    private final BatchBarrier barrier = new BatchBarrier();
+    private final RecentPasses recent = new RecentPasses();
     private final ScanMeter meter = new ScanMeter();
     private final CohortCache cohorts;
     private final List<Thread> threads;
     private boolean closed;
+
+    /** The time that the circular scan that went last had had. A new one starts from here. */
+    private long virtualTime;
 
     /** @param memory pays for the consumers and the cohorts' bitmaps */
     public SharedScan(int threadCount, RowMemory memory) {
@@ -53,37 +55,22 @@ public final class SharedScan implements Scan {
         try {
             CohortName name = request.nameOf(cohort);
             membership = Membership.of(request, cohort, name, cohorts);
-            ScanTask ride = new ScanTask(request, name, membership, consumer, threads.size());
+            ScanTask task = new ScanTask(request, name, membership, consumer, threads.size(), meter.flopsPerCellRead());
             boolean pointless = membership
                     .known()
                     .filter(pass -> pass.rows() == 0 || pass.refusal().isPresent())
                     .isPresent();
-            if (pointless || ride.blocks() == 0) {
-                excuse();
-                ride.finish();
+            if (pointless || task.blocks() == 0) {
+                task.finish();
             } else {
-                enqueue(ride);
+                enqueue(task);
             }
-            return ride.done;
+            return task.done;
         } catch (RuntimeException e) {
             if (membership != null) {
                 membership.release();
             }
             return CompletableFuture.failedFuture(e);
-        }
-    }
-
-    @Override
-    public void expect(int consumers) {
-        lock.lock();
-        try {
-            long now = System.nanoTime();
-            // Otherwise notices in a row could keep a consumer from ever admission.
-            admit(now);
-            barrier.expect(consumers, now);
-            changed.signal();
-        } finally {
-            lock.unlock();
         }
     }
 
@@ -120,127 +107,116 @@ public final class SharedScan implements Scan {
         return new RowCursor(request, base, roots, firstRow, rows, meter);
     }
 
-    /** A job whose cohort has no rows here would otherwise keep its batch waiting in every iteration. */
-    private void excuse() {
-        lock.lock();
-        try {
-            barrier.arrive();
-            changed.signal();
-        } finally {
-            lock.unlock();
-        }
-    }
-
-    private void enqueue(ScanTask ride) {
+    private void enqueue(ScanTask task) {
         lock.lock();
         try {
             if (closed) {
                 throw new CancellationException();
             }
-            admission.enqueue(ride);
-            barrier.arrive();
-            changed.signal();
+            int earlierPasses = recent.begin(task.request.kept(), System.nanoTime());
+            task.service = ServiceClass.of(task.flopsPerRow, task.readFlops, earlierPasses);
+            admission.enqueue(task);
+            changed.signalAll();
         } finally {
             lock.unlock();
         }
     }
 
     private void work(int thread) {
-        try (BlockWorker blockWorker = new BlockWorker(meter)) {
-            while (doNext(blockWorker, thread)) {}
+        try (BlockWorker worker = new BlockWorker(meter)) {
+            while (doNext(worker, thread)) {}
         }
     }
 
     /** A method of its own, so that a thread that waits does not hold its last consumers, whose memory is given back. */
-    private boolean doNext(BlockWorker blockWorker, int thread) {
-        Optional<Runnable> chore = take(blockWorker, thread);
-        chore.ifPresent(Runnable::run);
-        return chore.isPresent();
+    private boolean doNext(BlockWorker worker, int thread) {
+        Optional<Runnable> work = take(worker, thread);
+        work.ifPresent(Runnable::run);
+        return work.isPresent();
     }
 
     /**
-     * Waits for a ride to finish or a block to sweep. A batch's rides all end on one block, and it cannot leave until each
-     * has been through the gate, so every thread helps with that first. Empty once the scan is closed and has no consumers.
+     * Waits for a pass to take through the gate, or else for a block to scan. Empty once the scan is closed and has no
+     * consumers.
      */
-    private Optional<Runnable> take(BlockWorker blockWorker, int thread) {
+    private Optional<Runnable> take(BlockWorker worker, int thread) {
         lock.lock();
         try {
-            while (true) {
-                long mustering = admit(System.nanoTime());
-                if (!ended.isEmpty()) {
-                    return Optional.of(ended.remove()::finish);
-                }
-                for (CircularScan circle : turns) {
-                    if (circle.hasFreeSeats()) {
-                        Leg leg = nextLeg(circle, thread);
-                        return Optional.of(() -> sweep(blockWorker, leg));
+            while (ended.isEmpty()) {
+                admission.admit(this::join);
+                long now = System.nanoTime();
+                long pause = Long.MAX_VALUE;
+                CircularScan next = null;
+                for (CircularScan circle : circles.values()) {
+                    if (circle.pauseLeft(thread, now) > 0) {
+                        pause = Math.min(pause, circle.pauseLeft(thread, now));
+                    } else if (circle.hasFreeSlots() && (next == null || circle.served() < next.served())) {
+                        next = circle;
                     }
                 }
-                if (closed && admission.consumers() == 0) {
+                if (next != null) {
+                    Turn turn = nextTurn(next, thread, now);
+                    return Optional.of(() -> scan(worker, thread, turn));
+                } else if (closed && admission.consumers() == 0) {
                     changed.signalAll();
                     return Optional.empty();
+                } else if (pause == Long.MAX_VALUE) {
+                    worker.forgetConsumers();
                 }
-                blockWorker.rest();
-                await(mustering);
+                await(pause);
             }
+            return Optional.of(ended.remove()::finish);
         } finally {
             lock.unlock();
         }
     }
 
-    /** Returns how much longer those who wait must wait for their batch, or zero. */
-    private long admit(long now) {
-        long mustering = barrier.nanosLeft(now);
-        if (mustering == 0) {
-            admission.admit(this::board);
-        }
-        return mustering;
-    }
-
-    /** For a change, and for at most so many nanoseconds unless they are zero. */
     @SuppressWarnings("WaitNotInLoop") // The caller has the loop.
     private void await(long nanos) {
         try {
-            changed.awaitNanos(nanos == 0 ? Long.MAX_VALUE : nanos);
+            changed.awaitNanos(nanos);
         } catch (InterruptedException ignored) {
             // Only closing the scan ends its threads.
         }
     }
 
-    private void board(ScanTask ride) {
-        CircularScan circle =
-                circles.computeIfAbsent(ride.cohort.unfiltered(), rows -> new CircularScan(rows, ride.blocks()));
-        if (circle.isEmpty()) {
-            turns.add(circle);
+    private void join(ScanTask task) {
+        CircularScan circle = circles.get(task.circle());
+        if (circle == null) {
+            circle = new CircularScan(task.circle(), threads.size(), virtualTime, System.nanoTime());
+            circles.put(circle.name(), circle);
         }
-        circle.add(ride, System.nanoTime());
+        circle.add(task);
     }
 
-    private Leg nextLeg(CircularScan circle, int thread) {
+    private Turn nextTurn(CircularScan circle, int thread, long now) {
         if (closed) {
             circle.cancel();
         }
-        Leg leg = circle.turn(thread, System.nanoTime());
-        turns.remove(circle);
+        virtualTime = circle.catchUp(virtualTime);
+        Turn turn = circle.nextTurn(thread, recent.expectedFlops(circle.name(), now));
         if (circle.isEmpty()) {
-            circles.remove(circle.rows());
-        } else {
-            turns.add(circle);
+            circles.remove(circle.name());
         }
-        if (!turns.isEmpty()) {
+        if (!circles.isEmpty()) {
             changed.signal();
         }
-        return leg;
+        return turn;
     }
 
-    private void sweep(BlockWorker blockWorker, Leg leg) {
-        blockWorker.sweep(leg.block(), leg.seats());
+    private void scan(BlockWorker worker, int thread, Turn turn) {
+        long start = System.nanoTime();
+        worker.sweep(turn.block(), turn.slots());
+        long now = System.nanoTime();
         lock.lock();
         try {
-            for (ScanTask.Seat seat : leg.seats()) {
-                if (seat.ride().rise(seat)) {
-                    admission.leave(seat.ride());
-                    ended.add(seat.ride());
+            turn.circle().charge(turn, thread, now - start, now);
+            for (ScanTask.Slot slot : turn.slots()) {
+                ScanTask task = slot.task();
+                if (task.release(slot)) {
+                    admission.leave(task);
+                    recent.end(task.request.kept(), task.circle(), task.flopsPerRow, now);
+                    ended.add(task);
                     changed.signal();
                 }
             }

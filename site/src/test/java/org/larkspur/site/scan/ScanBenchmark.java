@@ -29,7 +29,8 @@ import org.larkspur.site.warmup.SiteWarmUp;
 
 /**
  * One lender in a burst: logistic jobs with their own columns, on cohorts of Zipf popularity (or one each), each sending its next
- * step as soon as the last is answered. Arguments: rows, threads, jobs, cohorts, rounds.
+ * step as soon as the last is answered. Arguments: rows, threads, jobs, cohorts, rounds, the gradients in each step, and
+ * 1 to impute and winsorise the columns or else 0.
  */
 public final class ScanBenchmark {
     private static final int COLS = 400;
@@ -44,8 +45,12 @@ public final class ScanBenchmark {
     private final Semaphore steps = new Semaphore(0);
     private final int rows;
     private final int threads;
+    private final int gradients;
+    private final boolean cleaned;
 
-    private ScanBenchmark(int rows, int threads) throws IOException {
+    private ScanBenchmark(int rows, int threads, int gradients, boolean cleaned) throws IOException {
+        this.gradients = gradients;
+        this.cleaned = cleaned;
         this.rows = rows;
         this.threads = threads;
         Matrix defaults = table(rows, 1, (_, _) -> random.nextDouble() < 0.05 ? 1 : 0);
@@ -57,11 +62,13 @@ public final class ScanBenchmark {
         int[] given = Arrays.stream(args).mapToInt(Integer::parseInt).toArray();
         SiteWarmUp.run(Files.createTempDirectory("spill"), () -> false);
         System.out.printf("warmed up in %.1f processor seconds%n", processorSeconds());
-        new ScanBenchmark(given[0], given[1]).run(given[2], given[3], given[4]);
+        new ScanBenchmark(given[0], given[1], given[5], given[6] == 1).run(given[2], given[3], given[4]);
     }
 
     private double cell(int col) {
-        if (col < DENSE) {
+        if (cleaned && col < DENSE && random.nextInt(50) == 0) {
+            return Double.NaN;
+        } else if (col < DENSE) {
             return col % 6 == 0 ? Math.exp(random.nextGaussian()) : random.nextGaussian();
         }
         return col < DENSE + SEGMENTS ? random.nextDouble() : random.nextDouble() < 0.05 ? 1 : 0;
@@ -71,7 +78,7 @@ public final class ScanBenchmark {
         for (int job = 0; job < jobs; job++) {
             start(job, cohorts >= jobs ? job + 1 : zipf(cohorts, (job + 0.5) / jobs), cohorts);
         }
-        int perRound = jobs * Math.ceilDiv(ROWS_PER_ROUND * threads, rows);
+        int perRound = jobs * Math.ceilDiv(ROWS_PER_ROUND * threads, rows * gradients);
         for (int round = 0; round < rounds; round++) {
             double passes = evaluator.gauges().passes();
             double start = processorSeconds();
@@ -109,7 +116,8 @@ public final class ScanBenchmark {
         Cohort cohort = rank == 1 ? EVERYONE : where(zip(loans.select(DENSE + rank % SEGMENTS), BinaryOp.LESS, share));
         int width = random.nextInt(300, DENSE + 1);
         int first = random.nextInt(DENSE - width + 1);
-        RowExpr features = loans.select(IntStream.range(first, first + width).toArray());
+        RowExpr features = (cleaned ? clean(loans) : loans)
+                .select(IntStream.range(first, first + width).toArray());
         if (job % 3 == 0) {
             RowExpr centred = features.zip(BinaryOp.SUBTRACT, RowExpr.constant(Matrix.filled(1, width, 0.01)));
             features = RowExpr.concat(List.of(zip(centred, BinaryOp.DIVIDE, 1.1), RowExpr.ONE));
@@ -117,8 +125,14 @@ public final class ScanBenchmark {
         step(job, cohort, features, share, new SplittableRandom(job));
     }
 
-    /** The flops are counted as a pooled run would count them: 4 for each cell of the cohort's rows. */
-    private void step(int job, Cohort cohort, RowExpr features, double share, SplittableRandom own) {
+    private static RowExpr clean(RowExpr loans) {
+        RowExpr dense = loans.select(IntStream.range(0, DENSE).toArray());
+        RowExpr filled = dense.map(UnaryOp.IS_NAN).choose(RowExpr.constant(Matrix.filled(1, DENSE, 0.1)), dense);
+        return filled.zip(BinaryOp.MAX, RowExpr.constant(Matrix.filled(1, DENSE, -3)))
+                .zip(BinaryOp.MIN, RowExpr.constant(Matrix.filled(1, DENSE, 3)));
+    }
+
+    private static List<Fragment> evaluation(int job, Cohort cohort, RowExpr features, SplittableRandom own) {
         RowExpr labels = RowExpr.source(LABELS, 1);
         RowExpr scores = zip(
                 features.times(table(features.cols(), 1, (_, _) -> own.nextDouble(-0.05, 0.05))), BinaryOp.SUBTRACT, 3);
@@ -131,6 +145,16 @@ public final class ScanBenchmark {
             fragments.add(
                     new Fragment.Sums(cohort, softplus.zip(BinaryOp.SUBTRACT, labels.zip(BinaryOp.MULTIPLY, scores))));
         }
+
+        return fragments;
+    }
+
+    /** The flops are counted as a pooled run would count them: 4 for each cell of the cohort's rows. */
+    private void step(int job, Cohort cohort, RowExpr features, double share, SplittableRandom own) {
+        List<Fragment> fragments = new ArrayList<>();
+        for (int i = 0; i < gradients; i++) {
+            fragments.addAll(evaluation(job, cohort, features, own));
+        }
         evaluator
                 .evaluate(attempt(job), new AnalystId("a" + job), snapshot, THRESHOLD, new Work(fragments, Set.of()))
                 .thenAccept(verdicts -> {
@@ -139,7 +163,7 @@ public final class ScanBenchmark {
                                 "job " + job + " ended: " + verdicts.getFirst().answer());
                         return;
                     }
-                    flops.add(4.0 * COLS * rows * share);
+                    flops.add(4.0 * COLS * rows * share * gradients);
                     steps.release();
                     step(job, cohort, features, share, own);
                 });

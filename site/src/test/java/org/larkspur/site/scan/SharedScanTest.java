@@ -117,11 +117,21 @@ class SharedScanTest {
     }
 
     @Test
-    void aConsumerWhoseBatchNeverComesStillSeesEachRowOnce() {
-        Counter alone = new Counter();
-        scan.expect(Integer.MAX_VALUE);
-        ride(alone).join();
-        assertThat(alone.counts()).containsOnly(1);
+    void aShortJobEndsLongBeforeTheCostlyPassThatItMeets() {
+        Brake costly = new Brake();
+        costly.flops = 1000;
+        CompletableFuture<PassResult> slow = ride(costly);
+        costly.reached.join();
+        Counter cheap = new Counter();
+        CompletableFuture<Integer> costlyRowsMeanwhile =
+                ride(cheap).thenApply(_ -> IntStream.of(costly.counts()).sum());
+        // The block at which the costly pass stands counts against its share.
+        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> costly.released.complete(null));
+
+        assertThat(costlyRowsMeanwhile.join()).isLessThan(ROWS);
+        slow.join();
+        assertThat(cheap.counts()).containsOnly(1);
+        assertThat(costly.counts()).containsOnly(1);
     }
 
     @Test
@@ -140,16 +150,42 @@ class SharedScanTest {
     }
 
     @Test
-    void aNewcomerWaitsOnlyForAPassThatIsNearlyOverAndSoonWillBe() {
-        long millisecond = 1_000_000;
-        assertThat(CircularScan.worthWaiting(100, 50, 100 * millisecond)).isTrue();
-        assertThat(CircularScan.worthWaiting(100, 30, 10 * millisecond)).isFalse();
-        assertThat(CircularScan.worthWaiting(100, 50, 300 * millisecond)).isFalse();
-        assertThat(CircularScan.worthWaiting(100, 95, 3000 * millisecond)).isTrue();
-        assertThat(CircularScan.worthWaiting(100, 0, 0)).isFalse();
+    void consumersAreClassedByTheirCostBesideReadingAndByTheirJobsAge() {
+        assertThat(ServiceClass.of(1_700, 32_000, 0)).isEqualTo(ServiceClass.SHORT);
+        assertThat(ServiceClass.of(1_700, 32_000, 100)).isEqualTo(ServiceClass.ITERATING);
+        assertThat(ServiceClass.of(20_000, 32_000, 0)).isEqualTo(ServiceClass.WIDE);
+        assertThat(ServiceClass.of(170_000, 32_000, 0)).isEqualTo(ServiceClass.HEAVY);
+        assertThat(ServiceClass.of(170_000, 1_000_000, 0)).isEqualTo(ServiceClass.SHORT);
     }
 
-    /** Whether each waited or boarded depends on the machine's speed, and the rows that it sees must not. */
+    @Test
+    void aPassSlowsDownOnlyWhileMostOfItsUsualWorkIsAway() {
+        assertThat(CircularScan.slowdown(100, 50, 0)).isEqualTo(1);
+        assertThat(CircularScan.slowdown(100, 1000, 300)).isEqualTo(1);
+        assertThat(CircularScan.slowdown(100, 100, 3900)).isGreaterThan(10);
+    }
+
+    @Test
+    void anAttemptIsExpectedBackUntilItComesOrEndsOrStaysAway() {
+        RecentPasses recent = new RecentPasses();
+        Request request = request("anyone");
+        KeptValues attempt = request.kept();
+        var wide = new CircularScan.Name(request.nameOf(EVERYONE), ServiceClass.WIDE);
+
+        assertThat(recent.begin(attempt, 0)).isZero();
+        recent.end(attempt, wide, 700, 10);
+        assertThat(recent.expectedFlops(wide, 20)).isEqualTo(700);
+        assertThat(recent.expectedFlops(new CircularScan.Name(wide.rows(), ServiceClass.SHORT), 20))
+                .isZero();
+        assertThat(recent.expectedFlops(wide, 10 + RecentPasses.EXPECTED_BACK_WITHIN))
+                .isZero();
+        assertThat(recent.begin(attempt, 30)).isOne();
+        assertThat(recent.expectedFlops(wide, 40)).isZero();
+        recent.end(attempt, wide, 700, 50);
+        attempt.close();
+        assertThat(recent.expectedFlops(wide, 60)).isZero();
+    }
+
     @Test
     void consumersWhoComeAtEveryBlockSeeEachRowOnce() {
         for (int block = 0; block < BLOCKS; block++) {
