@@ -1,0 +1,81 @@
+"""Three ways to round. Where they disagree, a script has no one answer."""
+
+import numpy as np
+
+
+class Double:
+    """NumPy's own arithmetic: the centralized computation that a result is held to."""
+
+    type = np.float64
+
+    def sum(self, terms: np.ndarray, axis: int) -> np.ndarray:
+        # NumPy sums pairwise only along the contiguous axis.
+        return np.ascontiguousarray(terms if axis else terms.T).sum(axis=1).reshape((-1, 1) if axis else (1, -1))
+
+    def product(self, left: np.ndarray, right: np.ndarray) -> np.ndarray:
+        if np.isfinite(left).all() and np.isfinite(right).all():
+            return left @ right
+        # A BLAS may skip a term whose factor is zero, and zero times NaN is NaN.
+        return np.einsum("ik,kj->ij", left, right)
+
+    def library(self, result):
+        """The result of a function that IEEE 754 does not require to be correctly rounded."""
+        return result
+
+    def factored(self, matrix: np.ndarray) -> np.ndarray:
+        """The matrix that LAPACK is given."""
+        return matrix.astype(float)
+
+    def solve(self, matrix: np.ndarray, sides: np.ndarray) -> np.ndarray:
+        return np.linalg.solve(self.factored(matrix), sides.astype(float))
+
+
+class Extended(Double):
+    """At least eleven more bits, and no overflow. Decompositions other than `solve` stay in double precision."""
+
+    type = np.longdouble
+
+    def product(self, left, right):
+        return left @ right
+
+    def solve(self, matrix, sides):
+        solution = super().solve(matrix, sides).astype(self.type)
+        for _ in range(3):
+            solution = solution + super().solve(matrix, sides - matrix @ solution)
+        return solution
+
+
+class Reordered(Double):
+    """Another correct engine: it adds in another order, and its library functions differ in the last bit."""
+
+    def __init__(self, seed: int):
+        self._random = np.random.default_rng(seed)
+        self._multiplier = np.uint64(self._random.integers(1 << 62) * 2 + 1)
+        self._orders = {}
+
+    def sum(self, terms, axis):
+        return super().sum(terms.take(self._order(terms.shape[axis]), axis), axis)
+
+    def product(self, left, right):
+        order = self._order(len(right))
+        return super().product(left.take(order, 1), right.take(order, 0))
+
+    def library(self, result):
+        """Equal results stay equal, and whole numbers, such as exp(0), stay exact."""
+        result = np.asarray(result, dtype=float)
+        bits = result.view(np.uint64)
+        quarter = (bits * self._multiplier) >> np.uint64(62)
+        moved = (bits + (quarter == 0) - (quarter == 1)).view(float)
+        return np.where(np.isfinite(result) & (result != np.floor(result)), moved, result)[()]
+
+    def factored(self, matrix):
+        """A factorization is exact for some matrix that is a rounding away."""
+        signs = self._random.choice([-1, 0, 1], matrix.shape)
+        if matrix.shape[0] == matrix.shape[1]:
+            signs = np.triu(signs) + np.triu(signs, 1).T
+        return matrix + signs * np.spacing(matrix)
+
+    def _order(self, length: int) -> np.ndarray:
+        if length not in self._orders:
+            self._orders[length] = self._random.permutation(length)
+        return self._orders[length]

@@ -1,0 +1,156 @@
+"""Runs many random scripts on clusters of their own, and keeps what went wrong."""
+
+import multiprocessing
+import subprocess
+import tempfile
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from ..harness.api import Api
+from ..harness.cluster import Cluster
+from ..harness.command import ROOT, CommandFailed
+from . import books
+from .loops import random_loop
+from .scripts import random_script
+from .shrink import shrink
+from .verdict import Kind, Reference, Verdict, judge
+
+# A family's generator, and how many of its consecutive seeds share a book.
+FAMILIES = {"scripts": (random_script, 200), "loops": (random_loop, 25)}
+BOOKS_PER_CLUSTER = 25
+FINDINGS = (Kind.WRONG, Kind.BROKEN, Kind.NEEDLESS)
+JOB_SECONDS = 300
+
+
+@dataclass(frozen=True)
+class Engine:
+    """What is under test, and how it is driven."""
+
+    checkout: Path = ROOT
+    force: dict[str, str] = field(default_factory=dict)
+    at_once: int = 8
+
+    @contextmanager
+    def serving(self, datasets: set[str]) -> Iterator["Session"]:
+        with tempfile.TemporaryDirectory(prefix="differential-") as scratch:
+            data, run = Path(scratch, "data"), Path(scratch, "run")
+            books.write_datasets(data, datasets)
+            command = [self.checkout / "bin" / "larkspur", "cluster"]
+            try:
+                up = [*command, "up", "--dir", run, "--data", data, "--rtt-ms", "0"]
+                if (done := subprocess.run(up, stdin=subprocess.DEVNULL, capture_output=True, text=True)).returncode:
+                    raise CommandFailed(done.stdout + done.stderr)
+                yield Session(run, self.force)
+            finally:
+                subprocess.run([*command, "down", "--dir", run], stdin=subprocess.DEVNULL, capture_output=True)
+
+
+_connections: dict[Path, Api] = {}
+
+
+@dataclass(frozen=True)
+class Session:
+    """A running cluster. It can be sent to other processes, each of which connects as an analyst of its own."""
+
+    folder: Path
+    force: dict[str, str]
+
+    def verdict(self, script: str, reference: Reference | None = None) -> Verdict:
+        if self.folder not in _connections:
+            _connections[self.folder] = Cluster(self.folder).analyst(multiprocessing.current_process().pid)
+        options = {"force": self.force} if self.force else {}
+        outcome = _connections[self.folder].run(script, {}, timeout=JOB_SECONDS, **options)
+        return judge(reference or Reference(script), outcome)
+
+    def shrunk(self, script: str, verdict: Verdict) -> str:
+        def still_fails(candidate: str) -> bool:
+            reference = Reference(candidate)
+            if not reference.double:
+                return False
+            again = self.verdict(candidate, reference)
+            same_error = verdict.kind == Kind.WRONG or again.detail[:30] == verdict.detail[:30]
+            return again.kind == verdict.kind and again.stable >= verdict.stable and same_error
+
+        return shrink(script, still_fails)
+
+
+@dataclass(frozen=True)
+class Trial:
+    name: str
+    script: str
+    verdict: Verdict
+
+
+def script_of(family: str, seed: int) -> str:
+    generator, per_book = FAMILIES[family]
+    return generator(seed, books.book(seed // per_book))
+
+
+def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Trial]:
+    """In the order in which they end. On each cluster, up to `shrinks` findings of each kind are shrunk."""
+    per_book = FAMILIES[family][1]
+    for at in range(0, len(seeds), per_book * BOOKS_PER_CLUSTER):
+        part = seeds[at : at + per_book * BOOKS_PER_CLUSTER]
+        used = map(books.book, {seed // per_book for seed in part})
+        tables = ("codes", "labels", *books.FEATURES, *(books.MIXED if family == "scripts" else ()))
+        with engine.serving({book.dataset(table) for book in used for table in tables}) as session:
+            with multiprocessing.get_context("fork").Pool(engine.at_once) as pool:
+                found, shrinking = Counter(), []
+                for trial in pool.imap_unordered(_try, [(session, family, seed) for seed in part]):
+                    found[trial.verdict.kind] += 1
+                    if trial.verdict.kind in FINDINGS and found[trial.verdict.kind] <= shrinks:
+                        shrinking.append((session, trial))
+                    else:
+                        yield trial
+                yield from pool.imap_unordered(_shrink, shrinking)
+
+
+def _try(task: tuple[Session, str, int]) -> Trial:
+    session, family, seed = task
+    script = script_of(family, seed)
+    return Trial(f"{family}-{seed}", script, session.verdict(script))
+
+
+def _shrink(task: tuple[Session, Trial]) -> Trial:
+    session, trial = task
+    shorter = session.shrunk(trial.script, trial.verdict)
+    verdict = session.verdict(shorter)
+    # A plan can depend on what other jobs have asked. The first verdict stands, whether or not it comes again.
+    if verdict.kind != trial.verdict.kind:
+        return trial
+    return Trial(
+        trial.name, shorter, Verdict(verdict.kind, trial.verdict.stable, trial.verdict.predicted, verdict.detail)
+    )
+
+
+class Tally:
+    def __init__(self):
+        self.kinds, self.stable, self.predicted = Counter(), 0, 0
+
+    def add(self, verdict: Verdict) -> None:
+        self.kinds[verdict.kind] += 1
+        self.stable += verdict.stable
+        self.predicted += verdict.predicted
+
+    @property
+    def returned(self) -> int:
+        return sum(self.kinds[kind] for kind in (Kind.RIGHT, Kind.EXACT, Kind.WRONG))
+
+    @property
+    def needless_share(self) -> float:
+        """Of the scripts that have a stable reference and pass the gate."""
+        return self.kinds[Kind.NEEDLESS] / max(self.stable, 1)
+
+    def __str__(self) -> str:
+        total = self.kinds.total()
+        return "\n".join(
+            [
+                *(f"{self.kinds[kind]:>8}  {kind.value}" for kind in Kind),
+                f"{total} run, {self.returned} returned ({self.returned / max(total, 1):.1%}), {self.predicted} predicted, "
+                f"{self.kinds[Kind.WRONG]} wrong, {self.kinds[Kind.BROKEN]} broken; "
+                f"{self.kinds[Kind.NEEDLESS]} of {self.stable} stable ones refused ({self.needless_share:.2%})",
+            ]
+        )

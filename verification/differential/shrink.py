@@ -1,0 +1,86 @@
+"""Makes a failing script shorter for as long as it fails in the same way."""
+
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from . import books
+from .arithmetic import Double
+from .draft import literal, literal_matrix
+from .functions import Undefined
+from .interpreter import Interpreter
+from .syntax import Node, parse, parse_expression, show
+
+_EXPRESSIONS = ("unary", "binary", "call", "index")
+_MOST_TRIALS = 1200
+
+
+def shrink(script: str, still_fails: Callable[[str], bool]) -> str:
+    best, tried = parse(script), {script}
+    while True:
+        candidates = {show(_without_dead_code(each)) + "\n" for each in _smaller(best, _constants(best))} - tried
+        for candidate in sorted(candidates, key=lambda text: (len(text), text)):
+            tried.add(candidate)
+            if _cost(parse(candidate)) < _cost(best) and still_fails(candidate):
+                best = parse(candidate)
+                break
+            if len(tried) > _MOST_TRIALS:
+                return show(best) + "\n"
+        else:
+            return show(best) + "\n"
+
+
+def _cost(tree: Node) -> tuple[int, float]:
+    nodes = list(tree.walk())
+    return len(nodes), sum(float(node.value) for node in nodes if node.kind == "number" and node.value.isdigit())
+
+
+def _smaller(node: Node, constants: dict[str, Node]) -> Iterator[Node]:
+    """Every tree that differs in one place."""
+    if node.kind in _EXPRESSIONS and node.value != "write":
+        yield from (
+            child.children[0] if child.kind == "named" else child for child in node.children if child.kind != "span"
+        )
+    if node.kind == "assign" and node.value in constants:
+        yield node._replace(children=(constants[node.value],))
+    if node.kind == "number" and node.value.isdigit() and int(node.value) >= 8:
+        yield Node("number", str(int(node.value) * 2 // 3))
+    for at, child in enumerate(node.children):
+        replaced = lambda *others: node._replace(children=(*node.children[:at], *others, *node.children[at + 1 :]))
+        if node.kind == "block":
+            yield replaced()
+            yield from (replaced(*body.children) for body in child.children if body.kind == "block")
+        yield from map(replaced, _smaller(child, constants))
+
+
+def _constants(tree: Node) -> dict[str, Node]:
+    """The last value of each small variable, as a literal."""
+    interpreter = Interpreter(books.read, Double())
+    try:
+        interpreter.run(tree)
+    except Undefined:
+        return {}
+    small = {name: value for name, value in interpreter.variables.items() if 0 < np.size(value) <= 24}
+    return {
+        name: parse_expression(literal_matrix(value, 17) if np.ndim(value) else literal(value, 17))
+        for name, value in small.items()
+        if np.isfinite(value).all()
+    }
+
+
+def _without_dead_code(tree: Node) -> Node:
+    used = {node.value for node in tree.walk() if node.kind in ("name", "call")}
+    used |= {name for node in tree.walk() if node.kind == "function" for _, name in node.value[2]}
+
+    def is_live(node: Node) -> bool:
+        if node.kind in ("assign", "update"):
+            return node.value in used
+        if node.kind in ("unpack", "function"):
+            return not used.isdisjoint(node.value if node.kind == "unpack" else node.value[:1])
+        return True
+
+    def pruned(node: Node) -> Node:
+        return node._replace(children=tuple(pruned(child) for child in node.children if is_live(child)))
+
+    smaller = pruned(tree)
+    return tree if smaller == tree else _without_dead_code(smaller)

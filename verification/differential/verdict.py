@@ -1,0 +1,108 @@
+"""Judges what the engine did with a script."""
+
+from dataclasses import dataclass
+from enum import Enum
+from functools import cached_property
+
+import numpy as np
+
+from ..harness.api import Outcome
+from ..harness.error import TOLERANCE, relative_error
+from . import books
+from .arithmetic import Double, Extended, Reordered
+from .functions import Undefined
+from .interpreter import Interpreter
+from .syntax import parse
+
+STABLE = 1e-12
+REORDERINGS = 6
+PRIVACY_CODES = ("TOO_FEW_ROWS", "ROW_DATA_RELEASE")
+
+
+class Kind(Enum):
+    RIGHT = "within 1e-9 of NumPy"
+    EXACT = "within 1e-9 of extended precision, where NumPy is noisy"
+    WRONG = "wrong"
+    UNSTABLE = "refused as unstable, and the reference is unstable or not finite"
+    NEEDLESS = "refused as unstable, though the reference is stable to 1e-12"
+    GATED = "refused by the privacy rules"
+    BROKEN = "failed in another way"
+
+
+class Reference:
+    """A script's answers in each arithmetic, computed when they are needed. None stands for no answer."""
+
+    def __init__(self, script: str):
+        self._program = parse(script)
+
+    @cached_property
+    def double(self) -> dict | None:
+        return self._answer(Double())
+
+    @cached_property
+    def extended(self) -> dict | None:
+        return self._answer(Extended())
+
+    @cached_property
+    def noise(self) -> float:
+        """How far apart correct engines in double precision are. Any value past the tolerance will do."""
+        noise = 0.0
+        for seed in range(REORDERINGS):
+            if noise <= TOLERANCE:
+                noise = max(noise, distance(self._answer(Reordered(seed)), self.double))
+        return noise
+
+    @cached_property
+    def is_stable(self) -> bool:
+        return self.noise <= STABLE and distance(self.extended, self.double) <= STABLE
+
+    def _answer(self, arithmetic: Double) -> dict | None:
+        interpreter = Interpreter(books.read, arithmetic)
+        try:
+            interpreter.run(self._program)
+        except Undefined:
+            return None
+        return interpreter.outputs
+
+
+def distance(outputs: dict | None, reference: dict | None) -> float:
+    """The worst relative error of any output. Infinite if one is missing or not finite."""
+    if outputs is None or reference is None or outputs.keys() != reference.keys():
+        return np.inf
+    with np.errstate(all="ignore"):
+        return max((relative_error(outputs[name], reference[name]) for name in reference), default=0.0)
+
+
+@dataclass(frozen=True)
+class Verdict:
+    kind: Kind
+    stable: bool
+    predicted: bool = False
+    detail: str = ""
+
+
+def judge(reference: Reference, outcome: Outcome) -> Verdict:
+    if outcome.completed:
+        kind, detail = _judge_result(reference, outcome.outputs)
+        claimed = max((outcome.job.get("estimated_error") or {}).values(), default=0)
+        predicted = bool(outcome.stats.get("predicted_iterations"))
+        return Verdict(kind, reference.is_stable, predicted, f"{detail}; said to be within {claimed:.1e}")
+    detail = f"{outcome.code or outcome.job['state']}: {outcome.error.get('message')}"
+    if outcome.code in PRIVACY_CODES:
+        return Verdict(Kind.GATED, False, detail=detail)
+    if outcome.code != "NUMERICALLY_UNSTABLE":
+        # A script that has no answer, or an answer that rounding decides, may well stop on the way.
+        is_own_fault = outcome.code == "SCRIPT_ERROR" and reference.noise > TOLERANCE
+        return Verdict(Kind.UNSTABLE if is_own_fault else Kind.BROKEN, False, detail=detail)
+    return Verdict(Kind.NEEDLESS if reference.is_stable else Kind.UNSTABLE, reference.is_stable, detail=detail)
+
+
+def _judge_result(reference: Reference, outputs: dict) -> tuple[Kind, str]:
+    """Being nearer to the exact answer excuses a result only where double precision has no one answer of its own."""
+    error = distance(outputs, reference.double)
+    if error <= TOLERANCE:
+        return Kind.RIGHT, f"{error:.1e} from NumPy"
+    from_exact = distance(outputs, reference.extended)
+    detail = f"{error:.1e} from NumPy, {from_exact:.1e} from extended precision; NumPy moves by {reference.noise:.1e}"
+    is_noisy = reference.noise > STABLE and distance(reference.double, reference.double) == 0
+    return Kind.EXACT if from_exact <= TOLERANCE and is_noisy else Kind.WRONG, detail
