@@ -1,6 +1,6 @@
 """python3 -m verification.faults.large_table --dir FOLDER
 
-Plants rot in a real table of over 8 GiB, whose blocks a site checks as it reads them and not afterwards. It needs
+Plants rot in a real table of over 8 GiB, which may not fit in memory, and whose rebuild takes a while. It needs
 18 GB of disk, and exits 1 if an answer is wrong or the rot goes unnoticed.
 """
 
@@ -51,13 +51,12 @@ def trial(cluster: Cluster, expected: dict, name: str, rotten_row: int | None) -
             job = api.wait(api.submit(*WORK.submission()).body["id"], PATIENCE)
         error = worst_error(api.outputs(job), expected) if job["state"] == "COMPLETED" else np.inf
     found = output.read_text().count("The store is damaged") - found_before
-    checked_afterwards = cluster.metric(SITE, "larkspur_site_verified_bytes_total")
     print(
         f"{name}: {job['state']} in attempt {job['attempt']} after {time.monotonic() - started:.0f} s, off by "
-        f"{error:.1e}; rot was found {found} times, and {checked_afterwards:.0f} bytes were checked afterwards",
+        f"{error:.1e}; rot was found {found} times",
         flush=True,
     )
-    return error <= TOLERANCE and found == (rotten_row is not None) and checked_afterwards == 0
+    return error <= TOLERANCE and found == (rotten_row is not None) and job["attempt"] == 1
 
 
 def main() -> int:

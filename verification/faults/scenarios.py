@@ -69,7 +69,7 @@ def site_rot(stage: Stage) -> None:
 
 
 def rot_then_death(stage: Stage) -> None:
-    """Cells change on a lender's disk, and it is killed just after it has answered from them. At three lenders."""
+    """Cells change on a lender's disk, and it is killed as soon as it has had time to read them. At three lenders."""
     stage.await_round_trips(stage.burst(), 10)
     stage.saboteur.publish(stage.book.publishers[0])
     for site in [lender for lender in stage.book.size.lenders if lender != stage.book.publishers[0]][:3]:

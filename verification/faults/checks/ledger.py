@@ -3,7 +3,7 @@
 from collections import Counter
 
 from ..record import Order, Record
-from ..work import Probe, sites_of
+from ..work import Probe
 from .findings import Findings
 
 LASTING = ("state", "attempt", "versions", "outputs", "printed", "error")
@@ -86,9 +86,5 @@ def _may_fail(record: Record, order: Order) -> bool:
 
 
 def _may_start_over(record: Record, order: Order) -> bool:
-    """Only if its leader may have gone, or if it may have computed on rot."""
-    sites = sites_of(order.work, record.book)
-    return any(
-        (fault.node.startswith("coordinator") or (fault.kind == "rot" and fault.node in sites)) and order.met(fault)
-        for fault in record.faults
-    )
+    """Only if its leader may have gone."""
+    return any(fault.node.startswith("coordinator") and order.met(fault) for fault in record.faults)

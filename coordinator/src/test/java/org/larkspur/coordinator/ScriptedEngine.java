@@ -22,7 +22,6 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
-import org.larkspur.coordinator.federation.CorruptionDetected;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.jobs.JobRequest;
 import org.larkspur.planner.Explanation;
@@ -77,11 +76,6 @@ public final class ScriptedEngine implements Engine {
             case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
             case "crash" -> throw new AssertionError("a secret");
             case "hold" -> hold(attempt);
-            case "spoil" -> {
-                if (attempt.number() <= argument(submission, "times")) {
-                    throw new CorruptionDetected(new SiteId("lender-01"));
-                }
-            }
             default -> {}
         }
         int rows = argument(submission, "rows");
@@ -123,9 +117,6 @@ public final class ScriptedEngine implements Engine {
         public Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) {
             return Map.of();
         }
-
-        @Override
-        public void verify() {}
 
         @Override
         public Traffic traffic() {

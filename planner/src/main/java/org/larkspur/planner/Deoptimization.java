@@ -5,9 +5,9 @@ public enum Deoptimization {
     /** Masks stay weights, no row is skipped for them, and no weight is moved. */
     KEEP_MASKS,
     /** Wide operands are built as the script wrote them, though the sites then cannot stack them. */
+    KEEP_OPERANDS,
     /** Sums of products are not fused, so the values that a loop carries are kept. */
-    KEEP_PRODUCTS,
-    KEEP_OPERANDS;
+    KEEP_PRODUCTS;
 
     public Needed needed() {
         return new Needed(this);

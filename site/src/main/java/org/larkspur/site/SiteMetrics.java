@@ -40,10 +40,6 @@ final class SiteMetrics {
                 workforce(WorkerGauges::passesInGateway));
         counter("workers.fetched.bytes", "Blocks sent to workers", workforce(WorkerGauges::fetchedBytes));
         counter("scanned.bytes", "Read from the store by the scan", scan(ScanGauges::scannedBytes));
-        counter(
-                "verified.bytes",
-                "Read from the store to vouch for answers",
-                site -> site.store().verifiedBytes());
         counter("passes", "Blocks read, in passes over their tables", scan(ScanGauges::passes));
         counter(
                 "boundary.lines",

@@ -1,7 +1,6 @@
 package org.larkspur.cli.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.cli.links.Questions.LOANS;
 import static org.larkspur.cli.links.Questions.firstColumnOf;
 import static org.larkspur.cli.links.Questions.scalar;
@@ -21,11 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.fragment.Answer;
-import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
-import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.coordinator.federation.CorruptionDetected;
 import org.larkspur.coordinator.federation.Federation;
 
 /** A bit flips under a running site, and the file's size and time stay as they were. */
@@ -34,11 +29,18 @@ class CorruptionTest {
     private static final Answer SUM = scalar(TestSite.sum(0, 0));
     private static final Work MOMENTS = new Work(List.of(Questions.MOMENTS), Set.of());
 
+    /** The bits that turn the first cell from 1 into 1.5, and into infinity. */
+    private static final int SMALL_CHANGE = 51;
+
+    private static final int LARGE_CHANGE = 62;
+
     private Simulation world;
 
     @BeforeEach
     void build(@TempDir Path root) throws Exception {
-        world = new Simulation(root).started();
+        world = new Simulation(root);
+        world.lender1.takeRowsFromAFile();
+        world.started();
     }
 
     @AfterEach
@@ -47,152 +49,131 @@ class CorruptionTest {
     }
 
     @Test
-    void anAttemptThatReadCorruptionIsSpoiledAndTheNextIsRight() throws Exception {
-        Federation reader = world.open("reader", LOANS);
-        Federation idle = world.open("idle", LOANS);
-        corruption(world.lender1);
-        assertThat(world.ask(reader, firstColumnOf(LOANS)).getFirst()).isNotEqualTo(SUM);
+    void noAnswerComesFromACorruptBlockAndTheAttemptCarriesOnAfterTheRebuild() throws Exception {
+        Federation job = world.open("job", LOANS);
+        flip(SMALL_CHANGE);
 
-        Future<?> verifying = verifying(reader);
-        rebuildOnceFound(world.lender1);
+        Future<List<Answer>> asking = askUntilFound(job, firstColumnOf(LOANS));
+        world.restart(world.lender1);
 
-        assertThatThrownBy(() -> world.finish(verifying)).isInstanceOf(CorruptionDetected.class);
-        assertThat(world.ask(idle, firstColumnOf(LOANS))).containsExactly(SUM, SUM);
-        world.finish(verifying(idle));
+        assertThat(world.finish(asking)).containsExactly(SUM, SUM);
+        assertThat(releases()).isOne();
     }
 
     @Test
-    void corruptionThatTheScrubFindsSpoilsItsReadersThroughAnyNumberOfRestarts() throws Exception {
-        Federation reader = world.open("reader", LOANS);
-        corruption(world.lender1);
-        world.ask(reader, firstColumnOf(LOANS));
+    void aSiteThatDiesAndLosesTheCorruptFileHasToldNobodyAnything() throws Exception {
+        Federation job = world.open("job", LOANS);
+        flip(SMALL_CHANGE);
 
-        world.lender1.store.upkeep(1 << 20);
-        rebuildOnceFound(world.lender1);
+        Future<List<Answer>> asking = askUntilFound(job, firstColumnOf(LOANS));
+        world.kill(world.lender1);
+        Files.delete(tableFile());
         world.restart(world.lender1);
-        world.advance(1);
 
-        assertThatThrownBy(() -> world.ask(reader, firstColumnOf(LOANS))).isInstanceOf(CorruptionDetected.class);
+        assertThat(world.finish(asking)).containsExactly(SUM, SUM);
+    }
+
+    @Test
+    void corruptionThatGoesAwayByItselfIsNoticedAllTheSame() throws Exception {
+        Federation job = world.open("job", LOANS);
+        flip(SMALL_CHANGE);
+
+        Future<List<Answer>> asking = askUntilFound(job, firstColumnOf(LOANS));
+        flip(SMALL_CHANGE);
+        world.advance(5);
+
+        assertThat(asking).isNotDone();
+        world.restart(world.lender1);
+        assertThat(world.finish(asking)).containsExactly(SUM, SUM);
+    }
+
+    @Test
+    void aCorruptCellThatWouldDominateItsSumCausesNoRefusal() throws Exception {
+        Federation job = world.open("job", LOANS);
+        flip(LARGE_CHANGE);
+
+        Future<List<Answer>> asking = askUntilFound(job, firstColumnOf(LOANS));
+        world.restart(world.lender1);
+
+        assertThat(world.finish(asking)).containsExactly(SUM, SUM);
     }
 
     @Test
     void aTableOfMomentsFromCorruptBlocksNeverLeaves() throws Exception {
         Federation job = world.open("job", LOANS);
-        corruption(world.lender1);
+        flip(SMALL_CHANGE);
 
-        Future<List<Answer>> asking = world.asking(job, MOMENTS);
-        rebuildOnceFound(world.lender1);
-
+        Future<List<Answer>> asking = askUntilFound(job, MOMENTS);
+        world.restart(world.lender1);
         List<Answer> tables = world.finish(asking);
+
         assertThat(tables.getFirst()).as("both lenders hold the same cells").isEqualTo(tables.getLast());
-        assertThat(world.lender1.lines().stream()
-                        .filter(line -> line.get("kind").asText().equals("aggregate")))
-                .hasSize(1);
+        assertThat(releases()).isOne();
     }
 
     @Test
-    void onlyAnswersThatWereNotVerifiedAsTheyCameCostARoundTrip() throws Exception {
+    void aLoopIsCheckedInEveryPassAndNotOnlyInItsFirst() throws Exception {
         Federation job = world.open("job", LOANS);
-        world.ask(job, MOMENTS);
-        world.finish(verifying(job));
-        assertThat(job.traffic().roundTrips()).isEqualTo(2);
+        for (int trip = 0; trip < 4; trip++) {
+            assertThat(world.ask(job, firstColumnOf(LOANS))).containsExactly(SUM, SUM);
+        }
+        flip(SMALL_CHANGE);
 
-        world.ask(job, firstColumnOf(LOANS));
-        world.finish(verifying(job));
-        assertThat(job.traffic().roundTrips()).isEqualTo(4);
+        Future<List<Answer>> asking = askUntilFound(job, firstColumnOf(LOANS));
+        world.restart(world.lender1);
+
+        assertThat(world.finish(asking)).containsExactly(SUM, SUM);
     }
 
     @Test
-    void aTableSparesTheLastRoundTripOfTheAnswersBeforeIt() throws Exception {
+    void corruptionThatTheScrubOrAStartFindsCostsNoAttempt() throws Exception {
         Federation job = world.open("job", LOANS);
         world.ask(job, firstColumnOf(LOANS));
-        world.ask(job, MOMENTS);
-        world.finish(verifying(job));
-        assertThat(job.traffic().roundTrips()).isEqualTo(3);
+        flip(SMALL_CHANGE);
+        world.lender1.store.upkeep(1 << 20);
+        assertThat(world.lender1.store.intact()).isFalse();
+        world.restart(world.lender1);
+
+        flip(SMALL_CHANGE);
+        world.restart(world.lender1);
+        world.advance(3);
+
+        assertThat(world.ask(job, firstColumnOf(LOANS))).containsExactly(SUM, SUM);
     }
 
-    @Test
-    void aTableThatIsKnownToBeSoundDoesNotVouchForCorruptionThatWasReadSince() throws Exception {
-        world.ask(world.open("builder", LOANS), MOMENTS);
-        Federation reader = world.open("reader", LOANS);
-        corruption(world.lender1);
-        assertThat(world.ask(reader, firstColumnOf(LOANS)).getFirst()).isNotEqualTo(SUM);
-
-        Future<?> asking = world.asking(reader, MOMENTS);
-        rebuildOnceFound(world.lender1);
-
-        assertThatThrownBy(() -> world.finish(asking)).isInstanceOf(CorruptionDetected.class);
-    }
-
-    @Test
-    void aSiteThatHasForgottenAnAttemptStillChecksItsEarlierAnswers() throws Exception {
-        world.ask(world.open("builder", LOANS), MOMENTS);
-        Federation reader = world.open("reader", LOANS);
-        corruption(world.lender1);
-        assertThat(world.ask(reader, firstColumnOf(LOANS)).getFirst()).isNotEqualTo(SUM);
-        world.setPaused(Simulation.FIRST, true);
-        world.advance(200);
-        world.setPaused(Simulation.FIRST, false);
-        world.advance(10);
-        assertThat(world.lender1.store.intact()).isTrue();
-
-        Future<?> asking = world.begin(() -> {
-            Questions.ask(reader, MOMENTS);
-            reader.verify();
-            return null;
-        });
+    /** Returns once the site has met the corruption, and has had time to answer all the same. */
+    private Future<List<Answer>> askUntilFound(Federation job, Work work) throws Exception {
+        long before = releases();
+        Future<List<Answer>> asking = world.asking(job, work);
         world.until(() -> asking.isDone() || !world.lender1.store.intact());
-
-        assertThat(asking).isNotDone();
-        rebuildOnceFound(world.lender1);
-        assertThatThrownBy(() -> world.finish(asking)).isInstanceOf(CorruptionDetected.class);
-    }
-
-    @Test
-    void aLoopOverTablesIsVerifiedAtItsEnd() throws Exception {
-        Federation job = world.open("job", LOANS);
-        for (int trip = 0; trip < 3; trip++) {
-            world.ask(job, MOMENTS);
-        }
-        corruption(world.lender1);
-        RowExpr first = Questions.X.select(0);
-        world.ask(
-                job, new Work(List.of(new Fragment.Moments(Cohort.allOf(LOANS), first, first, RowExpr.ONE)), Set.of()));
-
-        Future<?> verifying = verifying(job);
-        rebuildOnceFound(world.lender1);
-
-        assertThatThrownBy(() -> world.finish(verifying)).isInstanceOf(CorruptionDetected.class);
-    }
-
-    private Future<?> verifying(Federation job) {
-        return world.begin(() -> {
-            job.verify();
-            return null;
-        });
-    }
-
-    /** These sites have no source files, so the test puts the bit back for them. */
-    private void rebuildOnceFound(TestSite site) throws Exception {
-        world.until(() -> !site.store.intact());
-        world.kill(site);
-        corruption(site);
-        world.restart(site);
         world.advance(1);
+        assertThat(asking).isNotDone();
+        assertThat(releases()).isEqualTo(before);
+        return asking;
     }
 
-    /** The first cell turns from 1 into 1.5, or back. */
-    static void corruption(TestSite site) throws IOException {
-        try (Stream<Path> tables = Files.list(site.root.resolve("state/tables"))) {
-            Path table = tables.findAny().orElseThrow();
-            FileTime written = Files.getLastModifiedTime(table);
-            try (RandomAccessFile file = new RandomAccessFile(table.toFile(), "rw")) {
-                file.seek(6);
-                int sound = file.read();
-                file.seek(6);
-                file.write(sound ^ 8);
-            }
-            Files.setLastModifiedTime(table, written);
+    private long releases() throws IOException {
+        return world.lender1.lines().stream()
+                .filter(line -> line.get("kind").asText().equals("aggregate"))
+                .count();
+    }
+
+    private Path tableFile() throws IOException {
+        try (Stream<Path> tables = Files.list(world.lender1.root.resolve("state/tables"))) {
+            return tables.findAny().orElseThrow();
         }
+    }
+
+    /** Flips one bit of the first cell, or flips it back. */
+    private void flip(int bit) throws IOException {
+        Path table = tableFile();
+        FileTime written = Files.getLastModifiedTime(table);
+        try (RandomAccessFile file = new RandomAccessFile(table.toFile(), "rw")) {
+            file.seek(bit / Byte.SIZE);
+            int sound = file.read();
+            file.seek(bit / Byte.SIZE);
+            file.write(sound ^ (1 << (bit % Byte.SIZE)));
+        }
+        Files.setLastModifiedTime(table, written);
     }
 }

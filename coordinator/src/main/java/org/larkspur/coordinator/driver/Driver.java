@@ -8,8 +8,6 @@ import org.larkspur.accuracy.AccuracyCheck;
 import org.larkspur.accuracy.ReplyLog;
 import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.Verdict;
-import org.larkspur.algebra.ErrorCode;
-import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
@@ -63,18 +61,7 @@ public final class Driver implements Engine {
             rehearsed.take(submission).ifPresent(planner::learnFrom);
             ReplyLog log =
                     new ReplyLog(new SiteReplies(federation, combine), MOST_BYTES_LOGGED, ReplyLog.Listener.NONE);
-            JobResult result;
-            try {
-                result = checked(planner, forcing, log, options.tolerance());
-            } catch (LarkspurException failure) {
-                // One flipped bit can make a row dominate a cell, or a result infinite.
-                if (failure.code() == ErrorCode.TOO_FEW_ROWS || failure.code() == ErrorCode.NUMERICALLY_UNSTABLE) {
-                    federation.verify();
-                }
-                throw failure;
-            }
-            federation.verify();
-            return result;
+            return checked(planner, forcing, log, options.tolerance());
         }
     }
 

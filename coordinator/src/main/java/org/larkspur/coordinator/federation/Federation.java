@@ -24,14 +24,6 @@ public interface Federation extends AutoCloseable {
      */
     Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) throws InterruptedException;
 
-    /**
-     * Returns once every site has found the blocks behind its answers sound, after it read them. That takes a round
-     * trip, unless all the answers were verified as they came.
-     *
-     * @throws Spoiled if a site has found corruption, as may any exchange
-     */
-    void verify() throws InterruptedException;
-
     /** Safe to call from any thread. */
     Traffic traffic();
 

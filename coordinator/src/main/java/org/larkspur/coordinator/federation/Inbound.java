@@ -66,7 +66,7 @@ final class Inbound implements Link.Listener {
             case REFUSED -> new SiteReply.Refused(Refusal.valueOf(reply.getRefused()));
             case SHARE -> new SiteReply.Shared(new DataVersion(reply.getVersion()), reply.getShare());
             case BUSY -> new SiteReply.Busy();
-            case SPOILED -> new SiteReply.Corrupt();
+
             case OUTCOME_NOT_SET -> throw new IllegalArgumentException("a reply that says nothing");
         };
     }

@@ -77,11 +77,6 @@ final class JoinedSites implements Federation {
     }
 
     @Override
-    public void verify() throws InterruptedException {
-        pinned.verify();
-    }
-
-    @Override
     public Catalog catalog() {
         return pinned.catalog();
     }

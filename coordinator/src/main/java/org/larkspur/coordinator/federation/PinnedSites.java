@@ -1,8 +1,6 @@
 package org.larkspur.coordinator.federation;
 
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +27,7 @@ import org.larkspur.protocol.codec.WorkEncoder;
 
 /** An open attempt. It believes a site's answers only at the pinned version, and only in the shapes that were asked. */
 final class PinnedSites implements Federation {
-    private static final int MOST_VERIFIED_TRIPS = 3;
+
     private static final int CELLS_WORTH_COUNTING = 1 << 16;
 
     private final RoundTrips trips;
@@ -39,9 +37,6 @@ final class PinnedSites implements Federation {
     private final Catalog catalog;
     private final Space space = Space.current();
     private final WorkEncoder encoder = new WorkEncoder();
-    private final List<String> datasets;
-    private final Set<SiteId> unverified = new HashSet<>();
-    private int verifiedTrips;
 
     /** @param datasets the catalog has no others, since their maps might need sites that are not pinned */
     PinnedSites(
@@ -53,7 +48,7 @@ final class PinnedSites implements Federation {
         this.trips = trips;
         this.recentMoments = recentMoments;
         this.analyst = analyst;
-        this.datasets = datasets.stream().map(DatasetName::name).sorted().toList();
+
         Map<SiteId, DataVersion> bySite = new LinkedHashMap<>();
         pinned.forEach((site, announcement) -> bySite.put(site, announcement.version()));
         this.versions = Collections.unmodifiableMap(bySite);
@@ -78,31 +73,6 @@ final class PinnedSites implements Federation {
     /** @param reuses masked products, which the job may use only if this returns */
     Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work, Map<SiteId, List<Wire.Reuse>> reuses)
             throws InterruptedException {
-        // A check that goes with a table of moments covers the earlier answers too, and so spares a short job the round
-        // trip at its end. A job that asks for table after table has its one check there.
-        boolean isShort = verifiedTrips < MOST_VERIFIED_TRIPS;
-        Set<SiteId> verifying = new HashSet<>();
-        work.forEach((site, own) -> {
-            if (isShort && own.fragments().stream().anyMatch(Fragment.Moments.class::isInstance)) {
-                verifying.add(site);
-            } else if (!own.fragments().isEmpty()) {
-                unverified.add(site);
-            }
-        });
-        verifiedTrips += verifying.isEmpty() ? 0 : 1;
-        return exchange(work, reuses, verifying);
-    }
-
-    @Override
-    public void verify() throws InterruptedException {
-        Map<SiteId, Work> nothing = new HashMap<>();
-        unverified.forEach(site -> nothing.put(site, new Work(List.of(), Set.of())));
-        exchange(nothing, Map.of(), Set.copyOf(unverified));
-    }
-
-    private Map<SiteId, List<Answer>> exchange(
-            Map<SiteId, Work> work, Map<SiteId, List<Wire.Reuse>> reuses, Set<SiteId> verifying)
-            throws InterruptedException {
         if (!versions.keySet().containsAll(work.keySet())) {
             throw new IllegalArgumentException(
                     "work for " + work.keySet() + ", but only " + versions.keySet() + " are pinned");
@@ -120,7 +90,6 @@ final class PinnedSites implements Federation {
                     .setAnalyst(analyst.name())
                     .setVersion(versions.get(site).name())
                     .setInFull(inFull)
-                    .addAllVerify(verifying.contains(site) ? datasets : List.of())
                     .addAllReuses(reuses.getOrDefault(site, List.of()));
             return encoded.get(site).message(head, mirror);
         });
@@ -130,9 +99,6 @@ final class PinnedSites implements Federation {
         complete.outcomes()
                 .forEach((site, outcome) ->
                         answers.put(site, checked(site, work.get(site).fragments(), outcome)));
-        // A step that was refused whole has checked nothing.
-        unverified.removeIf(
-                site -> verifying.contains(site) && complete.outcomes().get(site) instanceof SiteReply.Answered);
         return answers;
     }
 
@@ -185,7 +151,7 @@ final class PinnedSites implements Federation {
                 }
                 yield answers;
             }
-            case SiteReply.Opened _, SiteReply.Shared _, SiteReply.Busy _, SiteReply.Corrupt _, SiteReply.CopyLost _ ->
+            case SiteReply.Opened _, SiteReply.Shared _, SiteReply.Busy _, SiteReply.CopyLost _ ->
                 throw RoundTripFailures.misbehaved(site);
         };
     }

@@ -76,11 +76,8 @@ final class Pinning {
                 switch (outcome) {
                     case SiteReply.Opened(Announcement announcement) -> pinned.put(site, announcement);
                     case SiteReply.Refused(Refusal refusal) -> throw refusal.by(site);
-                    case SiteReply.Answered _,
-                            SiteReply.Shared _,
-                            SiteReply.Busy _,
-                            SiteReply.Corrupt _,
-                            SiteReply.CopyLost _ -> throw RoundTripFailures.misbehaved(site);
+                    case SiteReply.Answered _, SiteReply.Shared _, SiteReply.Busy _, SiteReply.CopyLost _ ->
+                        throw RoundTripFailures.misbehaved(site);
                 }
             });
         }

@@ -77,7 +77,7 @@ final class RoundTrips {
      * A site that is busy is asked again under the same try, while the others work. A new try would have them all compute
      * again, and would end only if all happened to have room at once.
      *
-     * <p>No outcome in the result is {@link SiteReply.Busy}, {@link SiteReply.Corrupt} or {@link SiteReply.CopyLost}.
+     * <p>No outcome in the result is {@link SiteReply.Busy} or {@link SiteReply.CopyLost}.
      */
     ReplyCollector.Complete make(Set<SiteId> sites, Request request) throws InterruptedException {
         return make(sites, request, false);
@@ -125,11 +125,9 @@ final class RoundTrips {
 
     /** Unless it stands, the sites whose tables must come in full next time are added. */
     private static boolean stands(ReplyCollector.Complete complete, Set<SiteId> inFull) {
-        List<SiteId> corrupt = sitesThatSaid(SiteReply.Corrupt.class, complete);
-        if (!corrupt.isEmpty()) {
-            throw new CorruptionDetected(corrupt.getFirst());
-        }
-        List<SiteId> lost = sitesThatSaid(SiteReply.CopyLost.class, complete);
+        List<SiteId> lost = complete.outcomes().keySet().stream()
+                .filter(site -> complete.outcomes().get(site) instanceof SiteReply.CopyLost)
+                .toList();
         if (!lost.isEmpty() && !inFull.addAll(lost)) {
             throw RoundTripFailures.misbehaved(lost.getFirst());
         }
@@ -192,16 +190,5 @@ final class RoundTrips {
         for (int tick = Math.min(asks, MAX_BACKOFF_TICKS); tick > 0; tick--) {
             hub.awaitTick();
         }
-    }
-
-    private static List<SiteId> sitesThatSaid(
-            Class<? extends SiteReply.Outcome> kind, ReplyCollector.Complete complete) {
-        List<SiteId> sites = new ArrayList<>();
-        complete.outcomes().forEach((site, outcome) -> {
-            if (kind.isInstance(outcome)) {
-                sites.add(site);
-            }
-        });
-        return sites;
     }
 }

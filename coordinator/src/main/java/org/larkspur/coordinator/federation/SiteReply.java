@@ -26,9 +26,6 @@ record SiteReply(SiteId site, Stamp stamp, Outcome outcome, int bytes) {
 
     record Busy() implements Outcome {}
 
-    /** The site found corruption in data from which it had answered the attempt. */
-    record Corrupt() implements Outcome {}
-
     /** The site confirmed a table of moments of which the coordinator no longer has a copy. */
     record CopyLost() implements Outcome {}
 }

@@ -1,13 +1,11 @@
 package org.larkspur.coordinator.jobs;
 
 import java.util.Map;
-import java.util.Optional;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.driver.JobResult;
-import org.larkspur.coordinator.federation.CorruptionDetected;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.LeaderTerm;
@@ -27,11 +25,11 @@ final class Attempt {
     private final JobDocuments archive;
     private final Engine engine;
     private final JobLimits limits;
-    private final JobMemory memory;
+
     private final JobMemory.Account account;
     private volatile Federation federation;
     private volatile boolean abandoned;
-    private volatile boolean spoiled;
+
     private Thread thread;
 
     Attempt(
@@ -46,7 +44,7 @@ final class Attempt {
         this.archive = archive;
         this.engine = engine;
         this.limits = limits;
-        this.memory = memory;
+
         this.account = memory.open();
     }
 
@@ -71,14 +69,6 @@ final class Attempt {
     void abandon() {
         abandoned = true;
         thread.interrupt();
-    }
-
-    /** The job's next attempt, if this one has ended without ending the job. */
-    Optional<Attempt> successor() {
-        return spoiled && !abandoned
-                ? Optional.of(new Attempt(
-                        new AttemptId(id.job(), id.number() + 1), leaderTerm, archive, engine, limits, memory))
-                : Optional.empty();
     }
 
     boolean waitsForMemory() {
@@ -109,9 +99,6 @@ final class Attempt {
                     report.stats().roundTrips());
         } catch (NotLeading e) {
             throw e;
-        } catch (CorruptionDetected e) {
-            LOG.warn("job {}: {}", id, e.getMessage());
-            spoiled = true;
         } catch (LarkspurException e) {
             fail(Failure.of(e));
         } catch (Throwable e) {
@@ -133,8 +120,7 @@ final class Attempt {
         if (id.number() > limits.attempts()) {
             throw new LarkspurException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the leader or a site's data was lost in each of this job's %d attempts"
-                            .formatted(limits.attempts()),
+                    "the leader was lost in each of this job's %d attempts".formatted(limits.attempts()),
                     "The job may be the cause. Ask the operator before submitting it again.");
         }
     }

@@ -154,17 +154,7 @@ final class Dispatcher {
                     new AttemptId(job.job.id(), job.job.attempt() + 1), leaderTerm, archive, engine, limits, memory);
             job.deadline = deadlines.schedule(
                     () -> fail(job.job.id(), outOfTime()), limits.runTime().toMillis(), TimeUnit.MILLISECONDS);
-            job.attempt.start(() -> carryOn(job));
-        }
-    }
-
-    private synchronized void carryOn(Tracked job) {
-        Optional<Attempt> next = job.attempt.successor();
-        if (next.isPresent()) {
-            job.attempt = next.get();
-            job.attempt.start(() -> carryOn(job));
-        } else {
-            release(job);
+            job.attempt.start(() -> release(job));
         }
     }
 

@@ -108,9 +108,6 @@ final class SyntheticConsortium implements Consortium {
         }
 
         @Override
-        public void verify() {}
-
-        @Override
         public Traffic traffic() {
             return new Traffic(0, 0, 0);
         }

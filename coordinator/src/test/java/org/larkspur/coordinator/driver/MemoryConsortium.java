@@ -129,9 +129,6 @@ final class MemoryConsortium implements Consortium {
             }
 
             @Override
-            public void verify() {}
-
-            @Override
             public Traffic traffic() {
                 return new Traffic(roundTrips, 0, 0);
             }

@@ -105,20 +105,6 @@ class JobLimitsTest {
         }
     }
 
-    @Test
-    void aSpoiledAttemptIsFollowedByAnotherUpToTheSameLimit() throws IOException {
-        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 3, DAY, 1000))) {
-            Analyst ada = cluster.leader().ada();
-
-            JsonNode twice = ada.awaitEnd(ada.submit("{'script': 'spoil', 'args': {'times': 2}}"));
-            JsonNode always = ada.awaitEnd(ada.submit("{'script': 'spoil', 'args': {'times': 99}}"));
-
-            assertThat(twice.get("state").asText()).isEqualTo("COMPLETED");
-            assertThat(twice.get("attempt").asInt()).isEqualTo(3);
-            assertThat(always.at("/error/code").asText()).isEqualTo("LIMIT_EXCEEDED");
-        }
-    }
-
     private Coordinators start(JobLimits limits) throws IOException {
         return new Coordinators(folder, 1, limits, Retention.STANDARD);
     }

@@ -75,7 +75,7 @@ public final class MoveWeights {
     public Set<Bound> premises(Fragment fragment) {
         Set<RowExpr> values = new LinkedHashSet<>();
         fragment.operands().forEach(operand -> values.addAll(moved.of(operand)));
-        if (fragment instanceof Fragment.Cross(_, RowExpr left, RowExpr right)) {
+        if (fragment instanceof Fragment.Cross(Cohort _, RowExpr left, RowExpr right)) {
             Form first = forms.of(left);
             Form last = forms.of(right);
             values.addAll(isWorthMoving(first, last) ? first.factors() : List.of());

@@ -1,6 +1,7 @@
 package org.larkspur.spark.gateway;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.Map;
@@ -79,14 +80,22 @@ final class BlockServer implements GatewayEndpoint {
             try (Pin pin = store.pin(version).orElse(null)) {
                 for (StoredTable table : pin == null ? List.<StoredTable>of() : remember(pin.snapshot())) {
                     if (table.digest().equals(digest)) {
-                        byte[] bytes = table.block(block).toArray(ValueLayout.JAVA_BYTE);
-                        fetchedBytes.addAndGet(bytes.length);
-                        return bytes;
+                        return bytesOf(table, block);
                     }
                 }
             }
         }
         throw new IOException("no version holds that table");
+    }
+
+    private byte[] bytesOf(StoredTable table, int block) throws IOException {
+        try {
+            byte[] bytes = table.block(block).toArray(ValueLayout.JAVA_BYTE);
+            fetchedBytes.addAndGet(bytes.length);
+            return bytes;
+        } catch (UncheckedIOException corrupt) {
+            throw corrupt.getCause();
+        }
     }
 
     private List<StoredTable> remember(Snapshot snapshot) {

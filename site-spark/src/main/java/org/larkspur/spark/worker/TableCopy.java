@@ -1,6 +1,5 @@
 package org.larkspur.spark.worker;
 
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.site.store.BlockBuffer;
@@ -10,7 +9,6 @@ import org.larkspur.spark.wire.TableMetadata;
 
 /** A worker's blocks under a dataset's name. Two datasets with the same content share the file. */
 record TableCopy(TableMetadata card, BlockFile file) implements Table {
-    private static final int CACHE_LINE = 64;
 
     @Override
     public Holding holding() {
@@ -20,14 +18,6 @@ record TableCopy(TableMetadata card, BlockFile file) implements Table {
     @Override
     public ColumnStatistics statistics(int column) {
         return card.statistics().get(column);
-    }
-
-    @Override
-    public MemorySegment block(int index) {
-        try (BlockBuffer buffer = new BlockBuffer()) {
-            MemorySegment checked = read(index, buffer);
-            return Arena.ofAuto().allocate(checked.byteSize(), CACHE_LINE).copyFrom(checked);
-        }
     }
 
     @Override

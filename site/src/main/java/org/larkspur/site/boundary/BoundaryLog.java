@@ -44,7 +44,7 @@ public final class BoundaryLog implements AutoCloseable {
     private final long fileBytes;
     private final BlockingQueue<Entry> waiting = new ArrayBlockingQueue<>(MAX_WAITING + 1);
     private final Thread writer;
-    private final Instant lastWrittenBeforeOpening;
+
     private boolean closed;
     private boolean rotating;
     private volatile LogHead head;
@@ -61,7 +61,7 @@ public final class BoundaryLog implements AutoCloseable {
         this.folders = List.of(new LogFolder(folder), new LogFolder(secondCopy));
         this.fileBytes = fileBytes;
         this.head = new Reconciliation(folders.getFirst(), folders.getLast()).run();
-        this.lastWrittenBeforeOpening = folders.getFirst().timeOfLastLine();
+
         for (LogFolder copy : folders) {
             requireSealed(copy);
         }
@@ -106,11 +106,6 @@ public final class BoundaryLog implements AutoCloseable {
             return anchor.seq() == 0 || anchor.equals(now);
         }
         return folders.stream().anyMatch(folder -> holds(folder, anchor));
-    }
-
-    /** Nothing left the site between then and this start. */
-    public Instant lastWrittenBeforeOpening() {
-        return lastWrittenBeforeOpening;
     }
 
     /** Whether the last attempt to write failed. */

@@ -1,16 +1,13 @@
 package org.larkspur.site.boundary;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,7 +16,6 @@ import java.util.stream.Stream;
 record LogFolder(Path path) {
     private static final String SUFFIX = ".jsonl";
     private static final Pattern FILE_NAME = Pattern.compile("\\d{18}\\.jsonl");
-    private static final Pattern TIME = Pattern.compile("\"time\":\"([^\"]+)\"");
 
     Path file(long firstSeq) {
         return path.resolve(String.format(Locale.ROOT, "%018d%s", firstSeq, SUFFIX));
@@ -40,19 +36,6 @@ record LogFolder(Path path) {
                 .filter(FILE_NAME.asMatchPredicate())
                 .map(name -> Long.parseLong(name.replace(SUFFIX, "")))
                 .collect(Collectors.toCollection(TreeSet::new));
-    }
-
-    /** To the end of its millisecond. The epoch if there is no line. */
-    Instant timeOfLastLine() throws IOException {
-        for (Path file : files().reversed()) {
-            for (byte[] line : split(Files.readAllBytes(file)).reversed()) {
-                Matcher time = TIME.matcher(new String(line, StandardCharsets.UTF_8));
-                if (time.find()) {
-                    return Instant.parse(time.group(1)).plusMillis(1);
-                }
-            }
-        }
-        return Instant.EPOCH;
     }
 
     Path seal() {

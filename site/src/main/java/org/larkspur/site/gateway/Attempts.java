@@ -53,13 +53,11 @@ final class Attempts {
 
     record Busy<T>() implements Outcome<T> {}
 
-    record Spoiled<T>() implements Outcome<T> {}
-
     /** A deposed leader is told nothing but the fence, which is in every heartbeat. */
     record Fenced<T>() implements Outcome<T> {}
 
     private final Fence fence;
-    private final TaintedAttempts spoiled;
+
     private final SiteStore store;
     private final PolicyFile policy;
     private final Evaluator evaluator;
@@ -68,15 +66,10 @@ final class Attempts {
     private final WorkMemory memory;
     private final Admission admission;
 
-    Attempts(
-            Fence fence,
-            TaintedAttempts spoiled,
-            SiteStore store,
-            PolicyFile policy,
-            Evaluator evaluator,
-            AwakeClock clock) {
+    Attempts(Fence fence, SiteStore store, PolicyFile policy, Evaluator evaluator, AwakeClock clock) {
+
         this.fence = fence;
-        this.spoiled = spoiled;
+
         this.store = store;
         this.policy = policy;
         this.evaluator = evaluator;
@@ -132,11 +125,6 @@ final class Attempts {
 
     /** Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart. */
     synchronized Outcome<CompletableFuture<List<Verdict>>> step(long term, Purpose purpose, DecodedWork request) {
-        return leads(term) && isSpoiled(purpose.stamp().attempt()) ? new Spoiled<>() : build(term, purpose, request);
-    }
-
-    /** A step that rests on no earlier answer, as a masked product's, and that corruption therefore cannot have spoiled. */
-    synchronized Outcome<CompletableFuture<List<Verdict>>> build(long term, Purpose purpose, DecodedWork request) {
         if (!leads(term)) {
             return new Fenced<>();
         }
@@ -200,23 +188,9 @@ final class Attempts {
         return Optional.empty();
     }
 
-    /** One that was opened since the store was last checked has had no answer from before. */
-    private boolean isSpoiled(AttemptId attempt) {
-        return spoiled.contains(attempt) && !wasOpenedSinceStart(attempt);
-    }
-
-    private boolean wasOpenedSinceStart(AttemptId attempt) {
-        return leases.containsKey(attempt) && leases.get(attempt).subject().isPresent();
-    }
-
     /** @param areAll no other attempt can come back for a version that it pinned before this site restarted */
     synchronized void renew(long term, List<AttemptId> running, boolean areAll) {
         if (leads(term)) {
-            if (areAll && spoiled.awaitsNames()) {
-                spoiled.name(running.stream()
-                        .filter(attempt -> !wasOpenedSinceStart(attempt))
-                        .toList());
-            }
             if (areAll && leases.keySet().containsAll(running)) {
                 store.endGrace();
             }
@@ -227,15 +201,6 @@ final class Attempts {
     synchronized void close(long term, AttemptId attempt) {
         if (leads(term)) {
             end(attempt);
-        }
-    }
-
-    /** If a block has rotted, there is no telling since when, nor who has read it. */
-    synchronized void spoilIfCorrupt() {
-        if (store.hasRotted()) {
-            spoiled.addAll(leases.keySet().stream()
-                    .filter(attempt -> leases.get(attempt).hasUnverifiedAnswers())
-                    .toList());
         }
     }
 

@@ -1,15 +1,8 @@
 package org.larkspur.site.gateway;
 
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import org.larkspur.algebra.Lineage;
-import org.larkspur.algebra.id.DataVersion;
-import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.executor.Evaluator;
-import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.scan.ScanGauges;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.Snapshot;
@@ -23,7 +16,7 @@ final class Condition {
     private final SiteStore store;
     private final BoundaryLog log;
     private final Evaluator evaluator;
-    private final VerifiedAnswers verified = new VerifiedAnswers();
+
     private volatile boolean rolledBack;
 
     Condition(SiteStore store, BoundaryLog log, Evaluator evaluator) {
@@ -47,31 +40,6 @@ final class Condition {
     /** An unfit site falls silent. Its jobs then wait, as in any outage, and fail by name if it is not mended. */
     boolean mayServe() {
         return !rolledBack && store.intact();
-    }
-
-    /** Completes once {@link #mayServe} speaks for all that has been read of these datasets so far. */
-    CompletableFuture<Void> verify(DataVersion version, Set<DatasetName> datasets) {
-        return store.verify(version, datasets);
-    }
-
-    /** The same for what lies behind some verdicts, or behind all earlier ones if there are none. */
-    CompletableFuture<List<Verdict>> verify(
-            DataVersion version, Set<DatasetName> datasets, List<Lineage> fragments, List<Verdict> verdicts) {
-        List<Lineage> names = VerifiedAnswers.namesOf(version, fragments, verdicts);
-        return !names.isEmpty() && verified.containsAll(names)
-                ? CompletableFuture.completedFuture(verdicts)
-                : verifyAfresh(version, datasets, fragments, verdicts);
-    }
-
-    /** For what lies behind some verdicts and behind all earlier ones, even if these are known to be sound. */
-    CompletableFuture<List<Verdict>> verifyAfresh(
-            DataVersion version, Set<DatasetName> datasets, List<Lineage> fragments, List<Verdict> verdicts) {
-        return verify(version, datasets).thenApply(_ -> {
-            if (!store.hasRotted()) {
-                verified.addAll(VerifiedAnswers.namesOf(version, fragments, verdicts));
-            }
-            return verdicts;
-        });
     }
 
     /** Writing on after a rollback would bury the loss under new lines. */

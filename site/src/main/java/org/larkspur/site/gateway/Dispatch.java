@@ -90,10 +90,6 @@ final class Dispatch {
         return control(Release.control(to, refusal, bytesOf(stamped(stamp).setRefused(refusal))));
     }
 
-    static Dispatch spoiled(String to, Purpose purpose) {
-        return control(to, "spoiled", purpose, stamped(purpose.stamp()).setSpoiled(Wire.Nothing.getDefaultInstance()));
-    }
-
     static Dispatch busy(String to, Purpose purpose) {
         return control(to, "busy", purpose, stamped(purpose.stamp()).setBusy(Wire.Nothing.getDefaultInstance()));
     }

@@ -50,8 +50,7 @@ public final class Gateway implements AutoCloseable {
         this.unsent = evaluator.workMemory().unsent;
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
-        TaintedAttempts spoiled = new TaintedAttempts(markFolder, store.damage(), log.lastWrittenBeforeOpening());
-        this.attempts = new Attempts(new Fence(markFolder), spoiled, store, policy, evaluator, clock);
+        this.attempts = new Attempts(new Fence(markFolder), store, policy, evaluator, clock);
         this.condition = new Condition(store, log, evaluator);
         store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
     }
@@ -75,7 +74,6 @@ public final class Gateway implements AutoCloseable {
         closed = true;
         calls.values().forEach(call -> call.session().close());
         stopDialling.run();
-        attempts.spoilIfCorrupt();
         attempts.closeAll();
         joins.close();
     }
@@ -85,7 +83,7 @@ public final class Gateway implements AutoCloseable {
             return;
         }
         clock.tick();
-        attempts.spoilIfCorrupt();
+
         attempts.expire();
         calls.forEach((coordinator, call) -> {
             if (call.session().isOver()) {

@@ -28,7 +28,7 @@ final class Lease {
     private final Set<DatasetName> read = new HashSet<>();
     private long renewedAt;
     private boolean lapsed;
-    private volatile boolean unverified;
+
     private volatile boolean ended;
 
     /** @param subject names the script and its arguments, unless the site has restarted or let the lease lapse since */
@@ -53,18 +53,6 @@ final class Lease {
 
     long renewedAt() {
         return renewedAt;
-    }
-
-    /**
-     * Whether it has been given answers that did not wait for their blocks to be checked. One that came back after the site
-     * had forgotten it may have been.
-     */
-    boolean hasUnverifiedAnswers() {
-        return unverified || subject.isEmpty();
-    }
-
-    void noteUnverifiedAnswers() {
-        unverified = true;
     }
 
     boolean hasEnded() {

@@ -3,7 +3,6 @@ package org.larkspur.site.gateway;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,8 +11,6 @@ import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AttemptId;
-import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.protocol.Wire;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.gate.Verdict;
@@ -66,23 +63,16 @@ final class MaskedSteps {
         running.put(attempt, assignment);
         BooleanSupplier wanted =
                 () -> assignment.equals(running.get(attempt)) && !lease.hasEnded() && !outbox.isClosed();
-        Set<DatasetName> read = RowExpr.datasetsOf(assignment.side().roots());
-        // The product is kept at the coordinator for later jobs, so it cannot wait to be verified with this one.
-        joins.multiply(assignment, verdicts.thenApply(List::getFirst), wanted)
-                .thenCompose(
-                        share -> site.verify(lease.snapshot().version(), read).thenApply(_ -> share))
-                .whenComplete((share, failure) -> {
-                    boolean due = wanted.getAsBoolean();
-                    running.remove(attempt, assignment);
-                    if (!site.mayServe()) {
-                        outbox.close();
-                    } else if (due) {
-                        outbox.post(
-                                failure == null
-                                        ? Dispatch.share(coordinator, assignment, share)
-                                        : excuse(assignment, failure));
-                    }
-                });
+        joins.multiply(assignment, verdicts.thenApply(List::getFirst), wanted).whenComplete((share, failure) -> {
+            boolean due = wanted.getAsBoolean();
+            running.remove(attempt, assignment);
+            if (!site.mayServe()) {
+                outbox.close();
+            } else if (due) {
+                outbox.post(
+                        failure == null ? Dispatch.share(coordinator, assignment, share) : excuse(assignment, failure));
+            }
+        });
     }
 
     private Dispatch excuse(Assignment assignment, Throwable failure) {

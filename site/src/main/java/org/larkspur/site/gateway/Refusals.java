@@ -31,7 +31,7 @@ record Refusals(String coordinator, Outbox outbox) {
             }
             case Attempts.Refused<T>(Refusal refusal) -> refuse(purpose, refusal);
             case Attempts.Busy<T> _ -> outbox.post(Dispatch.busy(coordinator, purpose));
-            case Attempts.Spoiled<T> _ -> outbox.post(Dispatch.spoiled(coordinator, purpose));
+
             case Attempts.Fenced<T> _ ->
                 LOG.debug("{} no longer leads, so {} is not served", coordinator, purpose.stamp());
         }

@@ -1,18 +1,14 @@
 package org.larkspur.site.gateway;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
-import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
@@ -64,7 +60,7 @@ final class Steps {
         if (objection.isPresent()) {
             refusals.refuse(purpose, objection.get());
         } else if (step.hasDeal()) {
-            refusals.granted(attempts.build(step.getTerm(), purpose, decoded.get()), purpose)
+            refusals.granted(attempts.step(step.getTerm(), purpose, decoded.get()), purpose)
                     .ifPresent(grant ->
                             masked.start(Assignment.of(purpose, step.getDeal(), work), grant.lease(), grant.value()));
         } else {
@@ -77,7 +73,7 @@ final class Steps {
         boolean inFull = step.getInFull();
         List<Wire.Reuse> reuses = step.getReusesList();
         refusals.granted(attempts.step(step.getTerm(), purpose, work), purpose)
-                .ifPresent(grant -> verifiedIfAsked(step, purpose, fragments, grant)
+                .ifPresent(grant -> grant.value()
                         .thenAccept(verdicts -> {
                             if (!grant.lease().hasEnded()) {
                                 answer(purpose, fragments, verdicts, inFull, reuses);
@@ -89,25 +85,6 @@ final class Steps {
                             }
                             return null;
                         }));
-    }
-
-    private CompletableFuture<List<Verdict>> verifiedIfAsked(
-            Wire.Step step,
-            Purpose purpose,
-            List<Lineage> fragments,
-            Attempts.Granted<CompletableFuture<List<Verdict>>> grant) {
-        if (step.getVerifyCount() == 0) {
-            grant.lease().noteUnverifiedAnswers();
-            return grant.value();
-        }
-        Set<DatasetName> datasets =
-                new HashSet<>(grant.lease().snapshot().tables().keySet());
-        datasets.removeIf(dataset -> !step.getVerifyList().contains(dataset.name()));
-        if (grant.lease().hasUnverifiedAnswers()) {
-            return grant.value()
-                    .thenCompose(verdicts -> site.verifyAfresh(purpose.version(), datasets, fragments, verdicts));
-        }
-        return grant.value().thenCompose(verdicts -> site.verify(purpose.version(), datasets, fragments, verdicts));
     }
 
     private Optional<DecodedWork> decode(Wire.Step step) {
@@ -139,7 +116,9 @@ final class Steps {
 
     /** An exception's message might quote a value, so not even the site's own log gets it. */
     private void failed(Purpose purpose, Throwable failure) {
-        if (failure instanceof CancellationException) {
+        if (!site.mayServe()) {
+            outbox.close();
+        } else if (failure instanceof CancellationException) {
             outbox.post(Dispatch.busy(coordinator, purpose));
         } else {
             LOG.error(

@@ -137,8 +137,6 @@ final class KeptProduct {
     }
 
     private void read(long position, double[] into) {
-        MemorySegment block = rows.block((int) (position / Table.BLOCK_ROWS));
-        long offset = position % Table.BLOCK_ROWS * rows.cols() * Double.BYTES;
-        MemorySegment.copy(block, ValueLayout.JAVA_DOUBLE, offset, into, 0, rows.cols());
+        MemorySegment.copy(rows.uncheckedRow(position), ValueLayout.JAVA_DOUBLE, 0, into, 0, rows.cols());
     }
 }

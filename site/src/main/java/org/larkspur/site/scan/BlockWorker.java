@@ -41,7 +41,7 @@ final class BlockWorker implements AutoCloseable {
             }
             long flops = sweepTiles((long) block * Table.BLOCK_ROWS, any.cohort.rows());
             meter.swept(any.blocks(), showsRate ? flops : 0, System.nanoTime() - start - cache.copyNanos());
-            cache.confirmBlock();
+
         } catch (RuntimeException | Error e) {
             active.forEach(slot -> slot.task().fail(e));
             forgetConsumers();

@@ -40,7 +40,7 @@ public final class RowCursor implements AutoCloseable {
         int inBlock = (int) (next % Table.BLOCK_ROWS);
         int count = (int) Math.min(end - next, Tile.ROWS - inBlock % Tile.ROWS);
         if (inBlock == 0) {
-            cache.confirmBlock();
+
             cache.endBlock(meter);
         }
         cache.startBlock((int) (next / Table.BLOCK_ROWS));
@@ -48,9 +48,7 @@ public final class RowCursor implements AutoCloseable {
         tile.selectAll();
         frame.run(tile);
         next += count;
-        if (next == end) {
-            cache.confirmBlock();
-        }
+
         return count;
     }
 

@@ -54,15 +54,6 @@ final class TileCache implements AutoCloseable {
         }
     }
 
-    /** Lets the tables check the block that has just been read. That reads it again, and so may fail as a read can. */
-    void confirmBlock() {
-        for (Slot slot : slots.subList(0, inUse)) {
-            if (!slot.buffer.holds(slot.cells)) {
-                slot.table.doneWith(block);
-            }
-        }
-    }
-
     /** Lets go of the block, and reports what was read of it. */
     void endBlock(ScanMeter meter) {
         long bytes = 0;

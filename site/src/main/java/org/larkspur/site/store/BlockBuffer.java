@@ -11,11 +11,6 @@ public final class BlockBuffer implements AutoCloseable {
     private Arena arena;
     private MemorySegment room = MemorySegment.NULL;
 
-    /** Whether these cells are the copy, which cannot corruption with the disk. */
-    public boolean holds(MemorySegment cells) {
-        return cells.address() == room.address();
-    }
-
     /** The copy lasts until the next is made. */
     public MemorySegment copyOf(MemorySegment cells) {
         pagesFor(cells.byteSize()).copyFrom(cells);

@@ -106,10 +106,11 @@ final class Fingerprints implements AutoCloseable {
                 columns.stream().mapToInt(table.footer().columns()::indexOf).toArray();
         double[] row = new double[positions.length];
         try (Fingerprints rows = new Fingerprints(own);
+                BlockBuffer buffer = new BlockBuffer();
                 DataOutputStream out =
                         new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(target), 1 << 16))) {
             for (int block = 0; !rows.ended; block++) {
-                double[] cells = table.block(block).toArray(ValueLayout.JAVA_DOUBLE);
+                double[] cells = table.read(block, buffer).toArray(ValueLayout.JAVA_DOUBLE);
                 for (int first = 0; first < cells.length; first += width, rows.advance()) {
                     int from = first;
                     Arrays.setAll(row, col -> cells[from + positions[col]]);

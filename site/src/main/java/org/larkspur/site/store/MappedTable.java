@@ -23,18 +23,13 @@ final class MappedTable implements StoredTable {
     }
 
     @Override
-    public MemorySegment block(int index) {
-        return file.block(index);
+    public MemorySegment uncheckedRow(long row) {
+        return file.uncheckedRow(row);
     }
 
     @Override
     public MemorySegment read(int index, BlockBuffer buffer) {
         return file.read(index, buffer);
-    }
-
-    @Override
-    public void doneWith(int block) {
-        file.checkIfRead(block);
     }
 
     @Override

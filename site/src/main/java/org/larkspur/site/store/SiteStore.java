@@ -9,8 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
@@ -28,12 +26,12 @@ public final class SiteStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
 
     private final StoreSettings settings;
-    private final DamageMark damage;
+
     private final TableDirectory shelf;
     private final VersionArchive archive;
     private final TableImporter intake;
     private final Versions versions = new Versions();
-    private final Verifier verifier = new Verifier();
+
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     /** Held by whoever changes the disks. Pinning never takes it. */
     private final ReentrantLock disks = new ReentrantLock();
@@ -74,7 +72,7 @@ public final class SiteStore implements AutoCloseable {
 
     private SiteStore(StoreSettings settings) throws IOException {
         this.settings = settings;
-        this.damage = new DamageMark(settings.archiveFolder());
+
         this.shelf = new TableDirectory(settings.folder(), settings.keyDigestSecret());
         this.archive = new VersionArchive(settings.archiveFolder());
         this.intake = new TableImporter(shelf, archive, settings.keyDigestSecret());
@@ -129,41 +127,11 @@ public final class SiteStore implements AutoCloseable {
     }
 
     /**
-     * False once a table has been tampered with or has failed a checksum. Whatever was computed from this store is
-     * then suspect, and it must be opened anew. Cheap enough to ask before every release.
+     * False once a table has been tampered with or has failed a checksum. The store must then be opened anew, which
+     * rebuilds the table. Cheap enough to ask before every release.
      */
     public boolean intact() {
-        return !hasRotted() && shelf.untouched();
-    }
-
-    /** Whether a block has failed its checksum. Unlike tampering, that may have gone unnoticed for a while. */
-    public boolean hasRotted() {
-        return shelf.hasRotted();
-    }
-
-    /**
-     * Completes once {@link #intact} speaks for all that has been read of these datasets so far. Keep the version
-     * pinned until then. Datasets that it lacks are passed over.
-     */
-    public CompletableFuture<Void> verify(DataVersion version, Set<DatasetName> datasets) {
-        return CompletableFuture.allOf(versions.publications().stream()
-                .filter(publication -> publication.version().equals(version))
-                .flatMap(publication -> publication.parts().stream())
-                .filter(part -> datasets.contains(part.dataset()))
-                .flatMap(part -> shelf.held(part.table()).stream())
-                .filter(file -> !file.checksEachRead())
-                .map(verifier::verify)
-                .toArray(CompletableFuture[]::new));
-    }
-
-    /** What was found when the store was opened, now or at an earlier start that got no further. */
-    public DamageMark damage() {
-        return damage;
-    }
-
-    /** What {@link #verify} has read so far. */
-    public long verifiedBytes() {
-        return verifier.verifiedBytes();
+        return !shelf.hasCorruptBlock() && shelf.untouched();
     }
 
     /** Deletes the versions that nothing pins, and checks the next few bytes of the rest. Waits for no publisher. */
@@ -186,7 +154,7 @@ public final class SiteStore implements AutoCloseable {
     /** Unmaps every table, so the scan must have stopped. */
     @Override
     public void close() {
-        verifier.close();
+
         disks.lock();
         try {
             closed = true;
@@ -244,7 +212,7 @@ public final class SiteStore implements AutoCloseable {
     private void clearIfDamaged(Part part) throws IOException {
         Optional<Path> damaged = shelf.damaged(part.table());
         if (damaged.isPresent()) {
-            damage.note(damaged.get());
+            LOG.warn("{} is damaged, and will be rebuilt", damaged.get());
             if (Files.isRegularFile(archive.locate(part.source()))) {
                 Files.write(damaged.get(), new byte[0]);
             }

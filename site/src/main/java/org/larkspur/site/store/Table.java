@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import org.larkspur.algebra.catalog.Holding;
 
 /** One dataset of one version, in ascending key order. Datasets with the same keys are cut into the same blocks. */
@@ -10,18 +11,23 @@ public interface Table {
     Holding holding();
 
     /**
-     * A block's cells, row after row, as little-endian doubles, mapped from the store and aligned to 64 bytes. Only the
-     * last block is short. A missing value is NaN.
+     * A block's cells, row after row, as little-endian doubles aligned to 64 bytes. Only the last block is short. A
+     * missing value is NaN. They have passed their checksum, and last until the buffer is used again.
      */
-    MemorySegment block(int index);
+    MemorySegment read(int index, BlockBuffer buffer);
 
-    /** A block for a scan, which goes on to the next. It is either in place, or a checked copy in that buffer. */
-    default MemorySegment read(int index, BlockBuffer buffer) {
-        return block(index);
+    /** As {@link #read}, in memory of its own. */
+    default MemorySegment block(int index) {
+        try (BlockBuffer buffer = new BlockBuffer()) {
+            return MemorySegment.ofArray(read(index, buffer).toArray(ValueLayout.JAVA_DOUBLE));
+        }
     }
 
-    /** A reader has finished with a block in place, and has told nobody yet what it found. It may have rotted meanwhile. */
-    default void doneWith(int block) {}
+    /** One row, possibly without its block's check. It may serve as the gate's sample, but never as part of an answer. */
+    default MemorySegment uncheckedRow(long row) {
+        long rowBytes = (long) cols() * Double.BYTES;
+        return block((int) (row / BLOCK_ROWS)).asSlice(row % BLOCK_ROWS * rowBytes, rowBytes);
+    }
 
     /** Computed at import, for the site's own use: they never leave it. */
     ColumnStatistics statistics(int column);

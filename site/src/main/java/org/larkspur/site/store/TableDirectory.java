@@ -79,12 +79,7 @@ final class TableDirectory implements AutoCloseable {
         }
     }
 
-    /** Empty if the table has been dropped. */
-    Optional<TableFile> held(TableId id) {
-        return Optional.ofNullable(mapped.get(id));
-    }
-
-    boolean hasRotted() {
+    boolean hasCorruptBlock() {
         for (TableFile file : mapped.values()) {
             if (file.corrupt()) {
                 return true;

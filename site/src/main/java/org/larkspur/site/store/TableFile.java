@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
@@ -11,14 +12,13 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.site.disk.Edition;
 
-/** A table's file, mapped whole: its cells from the first byte on, and then its {@link Footer}. */
+/**
+ * A table's file, mapped whole: its cells from the first byte on, and then its {@link Footer}.
+ *
+ * <p>Whoever computes from a block gets a private copy that has passed its checksum. A check in place would not see the
+ * bytes that the reader saw, since a page may be dropped and come off the disk again at any time.
+ */
 final class TableFile implements AutoCloseable {
-    /**
-     * A larger table is likely to come off the disk in each pass. A check afterwards would be a pass of its own, and
-     * would not see the bytes that the scan saw.
-     */
-    static final long MOST_BYTES_CHECKED_AFTERWARDS = 8L << 30;
-
     private final Path path;
     private final Optional<Edition> edition;
     private final Arena arena;
@@ -65,32 +65,22 @@ final class TableFile implements AutoCloseable {
         return bytes.byteSize();
     }
 
-    /** Whether {@link #block} checks what it returns. */
-    boolean checksEachRead() {
-        return size() > MOST_BYTES_CHECKED_AFTERWARDS;
-    }
-
-    /** A block that fails its check is still returned: the site then sends nothing more. */
-    MemorySegment block(int index) {
-        checkIfRead(index);
-        return cells(index);
-    }
-
-    /** As {@link #block}, for a scan. */
+    /**
+     * A checked copy of a block, in that buffer.
+     *
+     * @throws UncheckedIOException if the block is corrupt. The site then sends nothing more until it is rebuilt.
+     */
     MemorySegment read(int index, BlockBuffer buffer) {
-        if (residence.includes(index)) {
-            return block(index);
+        MemorySegment copy = residence.includes(index) ? buffer.copyOf(cells(index)) : disk.read(index, buffer);
+        if (!check(copy, index)) {
+            throw new UncheckedIOException(new IOException("block " + index + " of " + path + " is corrupt"));
         }
-        MemorySegment copy = disk.read(index, buffer);
-        check(copy, index);
         return copy;
     }
 
-    /** Before a read, and after it too: a page may be dropped and come off the disk again while the block is in use. */
-    void checkIfRead(int index) {
-        if (checksEachRead()) {
-            check(index);
-        }
+    /** A row in place, which nothing has checked. */
+    MemorySegment uncheckedRow(long row) {
+        return bytes.asSlice(row * footer.rowBytes(), footer.rowBytes());
     }
 
     /** Whether a block has ever failed its checksum. */
@@ -98,7 +88,7 @@ final class TableFile implements AutoCloseable {
         return corrupt;
     }
 
-    /** On several threads, since jobs are waiting. */
+    /** On several threads, since the site is waiting to start. */
     void checkAll() {
         IntStream.range(0, footer.checksums().length).parallel().forEach(this::check);
     }
@@ -107,10 +97,12 @@ final class TableFile implements AutoCloseable {
         check(cells(index), index);
     }
 
-    private void check(MemorySegment cells, int index) {
-        if (Checksum.of(cells.asByteBuffer()) != footer.checksums()[index]) {
+    private boolean check(MemorySegment cells, int index) {
+        boolean sound = Checksum.of(cells.asByteBuffer()) == footer.checksums()[index];
+        if (!sound) {
             corrupt = true;
         }
+        return sound;
     }
 
     private MemorySegment cells(int index) {

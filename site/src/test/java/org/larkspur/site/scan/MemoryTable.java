@@ -22,6 +22,7 @@ import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -86,7 +87,7 @@ public final class MemoryTable implements Table {
     }
 
     @Override
-    public MemorySegment block(int index) {
+    public MemorySegment read(int index, BlockBuffer buffer) {
         long rowBytes = (long) cols() * Double.BYTES;
         return cells.asSlice(
                 rowBytes * BLOCK_ROWS * index, rowBytes * Math.min(BLOCK_ROWS, rows() - (long) index * BLOCK_ROWS));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.larkspur.site.scan.Lender.*;
 
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.BinaryOp;
-import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.rows.Cohort;
@@ -32,7 +30,6 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
-import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -205,45 +202,6 @@ class SharedScanTest {
             assertThat(early.counts()).containsOnly(1);
             assertThat(late.counts()).containsOnly(1);
         }
-    }
-
-    @Test
-    void aTableCanCheckEachBlockAfterItsLastReadAndBeforeThePassEnds() {
-        Table stored = snapshot.tables().get(LOANS);
-        AtomicIntegerArray readsAtCheck = new AtomicIntegerArray(BLOCKS);
-        AtomicIntegerArray reads = new AtomicIntegerArray(BLOCKS);
-        Table checked = new Table() {
-            @Override
-            public Holding holding() {
-                return stored.holding();
-            }
-
-            @Override
-            public MemorySegment block(int index) {
-                return stored.block(index);
-            }
-
-            @Override
-            public void doneWith(int block) {
-                readsAtCheck.set(block, reads.get(block));
-            }
-
-            @Override
-            public ColumnStatistics statistics(int column) {
-                return stored.statistics(column);
-            }
-        };
-
-        ride(new Counter() {
-                    @Override
-                    void before(Tile tile) {
-                        tile.cells(checked);
-                        reads.incrementAndGet(tile.block());
-                    }
-                })
-                .join();
-
-        assertThat(IntStream.range(0, BLOCKS).map(readsAtCheck::get)).containsOnly(Table.BLOCK_ROWS / Tile.ROWS);
     }
 
     @Test

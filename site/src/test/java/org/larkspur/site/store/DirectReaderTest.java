@@ -50,7 +50,7 @@ class DirectReaderTest {
             MemorySegment readAhead = reader.read(DirectReader.AHEAD, buffer);
             goRound(0);
             Files.write(file, new byte[cells.length]);
-            assertThat(buffer.holds(readAhead)).isTrue();
+            assertThat(readAhead.address()).isEqualTo(buffer.first(0).address());
             assertThat(readAhead.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(expected(DirectReader.AHEAD));
         }
     }

@@ -131,8 +131,6 @@ class RecoveryTest {
         Files.write(disks.state().resolve("drafts/loans.runs"), new byte[100]);
         Files.write(disks.marks().resolve("archive/half-copied.csv"), new byte[100]);
         assertServesTheFirstVersion();
-        // The gateway clears this mark, once it knows whom the damage may have reached.
-        Files.delete(disks.marks().resolve("damaged"));
         assertThat(disks.files(disks.root())).isEqualTo(files);
     }
 

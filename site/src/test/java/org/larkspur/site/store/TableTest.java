@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.SiteId;
@@ -31,12 +32,13 @@ class TableTest {
     @Test
     void rowsComeBackInKeyOrderInAlignedBlocks() throws Exception {
         try (SiteStore store =
-                new Disks(root).open(rows(LongStream.range(0, 2500).map(i -> i * 7 % 2500), key -> key))) {
+                        new Disks(root).open(rows(LongStream.range(0, 2500).map(i -> i * 7 % 2500), key -> key));
+                BlockBuffer buffer = new BlockBuffer()) {
             Table table = store.current().tables().get(LOANS);
             assertThat(table.blocks()).isEqualTo(3);
             assertThat(table.block(2).byteSize()).isEqualTo((2500 - 2048) * 16);
             for (int row = 0; row < 2500; row++) {
-                MemorySegment block = table.block(row / 1024);
+                MemorySegment block = table.read(row / 1024, buffer);
                 assertThat(block.address() % 64).isZero();
                 assertThat(block.getAtIndex(ValueLayout.JAVA_DOUBLE, row % 1024 * 2))
                         .isEqualTo((double) row);
@@ -98,13 +100,16 @@ class TableTest {
     void rowsAndOffsetsBeyondTheLargestInt() throws IOException {
         long rows = 3_000_000_001L;
         int[] checksums = new int[(int) Math.ceilDiv(rows, Table.BLOCK_ROWS)];
+        ByteBuffer lastBlock =
+                ByteBuffer.allocate((int) (rows % Table.BLOCK_ROWS) * 8).order(ByteOrder.LITTLE_ENDIAN);
+        checksums[checksums.length - 1] = Checksum.of(lastBlock.putDouble(lastBlock.capacity() - 8, 42));
         var statistics = List.of(new ColumnStatistics(0, 0, 0, 0, 0, 0));
         Footer footer =
                 new Footer(new TableId("large"), List.of("a"), rows, 0, KeyDigest.EMPTY, 0, statistics, checksums);
         Path path = root.resolve("large");
         try (FileChannel file = FileChannel.open(
                 path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, StandardOpenOption.SPARSE)) {
-            file.write(ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN).putDouble(0, 42), (rows - 1) * 8);
+            file.write(lastBlock, rows * 8 - lastBlock.capacity());
             file.write(footer.encode(), rows * 8);
         }
         try (TableFile file = TableFile.map(path).orElseThrow()) {
