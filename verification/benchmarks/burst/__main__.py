@@ -13,7 +13,7 @@ from ...harness.data import LoanData
 from . import figures
 from .burst import run_burst
 from .jobs import Job, Logistic
-from .mixes import MIXES, mix
+from .mixes import CLEANED, MISSING_SHARE, MIXES, mix
 from .plot import plot_of_waits
 from .pooled import pooled_batch
 
@@ -26,7 +26,7 @@ def parse_options() -> argparse.Namespace:
     add = parser.add_argument
     add("--rows", type=int, default=2_100_000, help="the stand-in has 2100000, and the mixes need about 200000")
     add("--seed", type=int, default=1, help="decides the data and the jobs")
-    add("--mix", choices=MIXES, default="burst")
+    add("--mix", choices=(*MIXES, CLEANED), default="burst")
     add("--jobs", type=int, help="default: 200, or 80 for the descent mix")
     add("--iterations", type=int, default=300, help="of each logistic job")
     add("--coordinators", type=int, default=3)
@@ -57,7 +57,8 @@ def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
     arrivals = mix(options.mix, options.seed, options.jobs, options.iterations)
     jobs = [arrival.job for arrival in arrivals]
     print("generating the data ...", flush=True)
-    data = LoanData.generate(options.data or scratch / "data", options.rows, options.seed)
+    missing = MISSING_SHARE if options.mix == CLEANED else 0
+    data = LoanData.generate(options.data or scratch / "data", options.rows, options.seed, missing=missing)
     if fewest_rows_at_gate(data, jobs) < GATE_ROWS:
         sys.exit(f"larkspur bench: {options.rows} rows leave some lender under {GATE_ROWS} defaults in a cohort")
     print("running the pooled batch ...", flush=True)

@@ -27,6 +27,16 @@ class Slice:
         self._space = np.ones(len(self._loans) * (DENSE_COLUMNS + 1))
         self._points, self._sums = points, sums
 
+    def present_sums(self) -> np.ndarray:
+        """Rows: how many cells of each dense column are not missing, their sum, and the sum of their squares."""
+        dense = self._loans[:, :DENSE_COLUMNS]
+        return np.vstack([(~np.isnan(dense)).sum(axis=0), np.nansum(dense, axis=0), np.nansum(dense**2, axis=0)])
+
+    def clean(self, means: np.ndarray, reach: np.ndarray) -> None:
+        dense = self._loans[:, :DENSE_COLUMNS]
+        np.copyto(dense, means, where=np.isnan(dense))
+        np.clip(dense, means - reach, means + reach, out=dense)
+
     def select(self, cohort: Cohort, columns: list[int]) -> None:
         """The working matrix becomes the cohort's rows of these columns, and a column of ones."""
         self._rows = np.flatnonzero(cohort.mask(self._loans))

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from .cohorts import Cohort
 
 DENSE_COLUMNS = 360
+WINSORISED_DEVIATIONS = 3
 
 
 @dataclass(frozen=True)
@@ -16,6 +17,7 @@ class Design:
     standardized: bool
     intercept: bool
     selection: str  # removeEmpty, weights (a 0/1 factor in each sum) or zeroed (rows multiplied by it)
+    cleaned: bool = False  # the dense columns are first imputed with their means over all rows, and then winsorised
 
     @property
     def columns(self) -> list[int]:

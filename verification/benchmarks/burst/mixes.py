@@ -1,6 +1,6 @@
 """The frozen mixes. A seed decides every parameter; each style has the same share under every seed."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
 
 from . import cohorts
@@ -8,6 +8,8 @@ from .cohorts import Cohort
 from .jobs import DENSE_COLUMNS, Design, Job, Logistic, Pca, Ridge, Style
 
 MIXES = ("burst", "unshared", "staggered", "descent")
+CLEANED = "cleaned"  # a further mix, on data with missing cells
+MISSING_SHARE = 0.05
 FEWEST_COLUMNS = 300
 STAGGERED_GAP_SECONDS = 0.3
 
@@ -19,7 +21,7 @@ class Arrival:
 
 
 def mix(name: str, seed: int, count: int, iterations: int) -> list[Arrival]:
-    """`burst` and `staggered` hold the same jobs. `descent` is nothing but plain gradient descent."""
+    """`burst`, `staggered` and `cleaned` hold the same jobs. `descent` is nothing but plain gradient descent."""
     random = Random(seed)
     rows = (cohorts.all_different if name == "unshared" else cohorts.draw_by_zipf)(count, random)
     pairs = list(zip(rows, _column_ranges(count, random)))
@@ -30,6 +32,8 @@ def mix(name: str, seed: int, count: int, iterations: int) -> list[Arrival]:
         jobs = _ridge(pairs[:ridge], random) + _pca(pairs[ridge:pca], random)
         jobs += _logistic(pairs[pca:], iterations, random, plain=False)
     random.shuffle(jobs)
+    if name == CLEANED:
+        jobs = [replace(job, design=replace(job.design, cleaned=True)) for job in jobs]
     # Sorted uniform times are those of a Poisson process with this many arrivals in the window.
     window = STAGGERED_GAP_SECONDS * count if name == "staggered" else 0
     return [Arrival(job, at) for job, at in zip(jobs, sorted(random.uniform(0, window) for _ in jobs))]

@@ -20,7 +20,7 @@ from ...harness.command import ROOT
 from ...harness.data import LoanData
 from .cohorts import Cohort
 from .cores import Cores, Slice
-from .jobs import DENSE_COLUMNS, Design, Job, Logistic, Pca, Ridge
+from .jobs import DENSE_COLUMNS, WINSORISED_DEVIATIONS, Design, Job, Logistic, Pca, Ridge
 from .usage import machine_seconds
 
 BLOCK_ROWS = (64, 96, 192, 384, 768)
@@ -167,6 +167,13 @@ def _tune(cores: Cores) -> dict[int, tuple[float, int]]:
     return {width: min(timed(width, rows) for rows in BLOCK_ROWS * 3) for width in STACK_WIDTHS}
 
 
+def _clean(cores: Cores, rows: int) -> None:
+    """Once for all the jobs. An imputed cell adds nothing to its column's squares about the mean."""
+    present, sums, squares = sum(cores.each(Slice.present_sums))
+    means = sums / present
+    cores.each(Slice.clean, means, WINSORISED_DEVIATIONS * np.sqrt((squares - present * means**2) / (rows - 1)))
+
+
 def _foreign_seconds(cores: Cores) -> float:
     return machine_seconds() - sum(cores.each(Slice.cpu_seconds)) - time.process_time()
 
@@ -179,6 +186,8 @@ def _run(data: LoanData, jobs: list[Job]) -> dict:
         return tuned[min(STACK_WIDTHS, key=lambda width: abs(np.log(width / stacked)))][1]
 
     foreign, started = _foreign_seconds(cores), time.perf_counter()
+    if jobs[0].design.cleaned:
+        _clean(cores, len(data["loans"]))
     answers = pooled_answers(cores, jobs, best_block_rows)
     seconds = time.perf_counter() - started
 

@@ -1,10 +1,20 @@
 """Writes each job as its analyst would."""
 
-from .jobs import Design, Job, Logistic, Pca, Ridge, Style
+from .jobs import DENSE_COLUMNS, WINSORISED_DEVIATIONS, Design, Job, Logistic, Pca, Ridge, Style
 
 CONVERGED = 1e-13
 MOST_CG_ITERATIONS = 1000
 MATRIX = "Matrix[Double]"
+
+CLEANING = [
+    f"features = loans[, 1:{DENSE_COLUMNS}]",
+    "missing = is.nan(features)",
+    "features = replace(target = features, pattern = NaN, replacement = 0)",
+    "means = colSums(features) / (nrow(features) - colSums(missing))",
+    "features = features + missing * means",
+    f"reach = {WINSORISED_DEVIATIONS} * colSds(features)",
+    "features = min(max(features, means - reach), means + reach)",
+]
 
 
 def submission(job: Job) -> tuple[str, dict]:
@@ -51,8 +61,9 @@ def _weighted(design: Design, rows: str) -> str:
 
 def _design(design: Design, labelled: bool) -> list[str]:
     """Defines X, n, and where they apply y and inside."""
-    parts = [f"loans[, {first}:{last}]" for first, last in design.ranges]
-    lines = ["loans = read($X)", f"X = {parts[0]}" if len(parts) == 1 else f"X = cbind({', '.join(parts)})"]
+    parts = [f"{'features' if design.cleaned else 'loans'}[, {first}:{last}]" for first, last in design.ranges]
+    lines = ["loans = read($X)"] + CLEANING * design.cleaned
+    lines.append(f"X = {parts[0]}" if len(parts) == 1 else f"X = cbind({', '.join(parts)})")
     lines += ["y = read($Y)"] * labelled
     tall = ["X"] + ["y"] * labelled
     masked = _masked(design)

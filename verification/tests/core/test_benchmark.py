@@ -16,7 +16,7 @@ from ...benchmarks.burst import figures
 from ...benchmarks.burst.burst import run_burst
 from ...benchmarks.burst.cohorts import shared_cohorts
 from ...benchmarks.burst.jobs import Logistic, Pca, Ridge
-from ...benchmarks.burst.mixes import MIXES, mix
+from ...benchmarks.burst.mixes import CLEANED, MISSING_SHARE, MIXES, mix
 from ...benchmarks.burst.pooled import pooled_batch
 from ...benchmarks.burst.scripts import submission
 from ...harness.command import ROOT
@@ -54,7 +54,12 @@ def test_cohorts_run_from_all_rows_to_a_tenth_each_on_its_own_column(book, seed)
 
 def plain_numpy(job, book) -> dict:
     inside = job.design.cohort.mask(book["loans"])
-    x = book["loans"][inside][:, job.design.columns]
+    x = book["loans"][:, job.design.columns]
+    if job.design.cleaned:
+        x = np.where(np.isnan(x), np.nanmean(x, axis=0), x)
+        means, reach = x.mean(axis=0), 3 * x.std(axis=0, ddof=1)
+        x = np.clip(x, means - reach, means + reach)
+    x = x[inside]
     x = references.standardize(x) if job.design.standardized else x
     x = references.with_ones(x) if job.design.intercept else x
     match job:
@@ -68,9 +73,11 @@ def plain_numpy(job, book) -> dict:
             return {"beta": beta} | ({"losses": losses} if job.monitored else {})
 
 
-def test_the_pooled_batch_agrees_with_one_job_at_a_time(tmp_path, seed):
-    book = LoanData.generate(tmp_path, 8_000, seed)
-    jobs = [arrival.job for arrival in mix("burst", seed, count=100, iterations=20)]
+@pytest.mark.parametrize("name, count, missing", [("burst", 100, 0), (CLEANED, 15, MISSING_SHARE)])
+def test_the_pooled_batch_agrees_with_one_job_at_a_time(tmp_path, seed, name, count, missing):
+    book = LoanData.generate(tmp_path, 8_000, seed, missing=missing)
+    assert np.isnan(book["loans"][:, :360]).mean() == pytest.approx(missing, abs=0.005)
+    jobs = [arrival.job for arrival in mix(name, seed, count=count, iterations=20)]
     answers = pooled_batch(book, jobs, reuse=False).answers
     errors = [worst_error(answer, plain_numpy(job, book)) for job, answer in zip(jobs, answers, strict=True)]
     assert max(errors) < 1e-11

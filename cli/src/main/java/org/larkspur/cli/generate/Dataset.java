@@ -11,7 +11,14 @@ record Dataset(String name, List<Column> columns) {
         double draw(Borrower borrower, SplittableRandom noise, double[] row);
     }
 
-    record Column(String name, Recipe recipe) {}
+    record Column(String name, Recipe recipe) {
+        Column withGaps(double share) {
+            return new Column(
+                    name,
+                    (borrower, noise, row) ->
+                            noise.nextDouble() < share ? Double.NaN : recipe.draw(borrower, noise, row));
+        }
+    }
 
     int width() {
         return columns.size();

@@ -37,6 +37,12 @@ public final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--seed", defaultValue = "1", paramLabel = "S", description = "The same seed gives the same data.")
     private long seed;
 
+    @Option(
+            names = "--missing",
+            paramLabel = "SHARE",
+            description = "Leave this share of the loans' dense cells empty.")
+    private double missing;
+
     @Option(names = "--out", paramLabel = "DATA", description = "Gets one folder for each site.")
     private Path out;
 
@@ -71,7 +77,7 @@ public final class GenerateCommand implements Callable<Integer> {
         if (slice.length != 2 || slice[0] < 1 || slice[0] > slice[1]) {
             throw new ParameterException(command.commandLine(), "--slice takes I and N, with I from 1 to N");
         }
-        LoanBook book = new LoanBook(rows, seed);
+        LoanBook book = new LoanBook(rows, seed, missing);
         if (out != null) {
             new DataFolder(book, csv ? FileFormat.CSV : FileFormat.PARQUET).write(out);
         }

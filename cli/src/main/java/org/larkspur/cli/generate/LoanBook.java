@@ -38,6 +38,11 @@ public final class LoanBook {
     private final List<Dataset> partnerDatasets;
 
     public LoanBook(long rows, long seed) {
+        this(rows, seed, 0);
+    }
+
+    /** @param missingShare of the cells in the dense columns of {@code loans} */
+    LoanBook(long rows, long seed, double missingShare) {
         if (rows < FEWEST_ROWS) {
             throw new IllegalArgumentException("a loan book has at least " + FEWEST_ROWS + " rows");
         }
@@ -51,7 +56,10 @@ public final class LoanBook {
         long[] sizes = IntStream.range(0, LENDERS).mapToLong(this::rowsOf).toArray();
         SplittableRandom design = new SplittableRandom(seed).split();
         lenderDatasets = List.of(
-                loans(design), Outcomes.defaults(sizes, design), Outcomes.margins(design), Outcomes.exposures(design));
+                loans(design, missingShare),
+                Outcomes.defaults(sizes, design),
+                Outcomes.margins(design),
+                Outcomes.exposures(design));
         partnerDatasets = PARTNER_DATASETS.stream()
                 .map(name -> new Dataset(name, DenseColumns.of(List.of(name), 40, design)))
                 .toList();
@@ -93,8 +101,11 @@ public final class LoanBook {
         return firstRows[lender + 1] - firstRows[lender];
     }
 
-    private Dataset loans(SplittableRandom design) {
+    private Dataset loans(SplittableRandom design, double missingShare) {
         List<Column> columns = new ArrayList<>(DenseColumns.of(FAMILIES, 36, design));
+        if (missingShare > 0) {
+            columns.replaceAll(column -> column.withGaps(missingShare));
+        }
         columns.addAll(CodedColumns.forCohorts());
         columns.addAll(CodedColumns.oneHot(columns.size(), rowsOf(LENDERS - 1)));
         return new Dataset("loans", columns);
