@@ -110,6 +110,22 @@ def leader_lost(stage: Stage) -> None:
         _hold(stage, fault, seconds)
 
 
+def resumed(stage: Stage) -> None:
+    """Leaders are killed late in long jobs whose versions have been replaced. The second dies together with a lender."""
+    saboteur, site = stage.saboteur, stage.book.publishers[0]
+    carriers = stage.burst() + [stage.analysts.place(Chain(220))]
+    stage.await_round_trips(carriers, 10)
+    saboteur.publish(site)
+    stage.await_round_trips(carriers, 170)
+    _hold(stage, saboteur.strike("kill", saboteur.leader()), 5)
+    stage.await_end(carriers)
+    carriers = stage.carriers(2, ITERATIONS)
+    stage.await_round_trips(carriers, 10)
+    saboteur.publish(site)
+    stage.await_round_trips(carriers, 170)
+    _lift_all(stage, [(saboteur.strike("kill", node), "kept") for node in (saboteur.leader(), site)])
+
+
 def coordinator_disks(stage: Stage) -> None:
     """All coordinators are killed at once. Then one comes back on an empty, and on an old disk, as another dies."""
     saboteur = stage.saboteur
@@ -365,6 +381,7 @@ SCENARIOS = {
     "coordinator-disks": Scenario(coordinator_disks),
     "workers-lost": Scenario(workers_lost, coordinators=1, workers=3),
     "leader-lost": Scenario(leader_lost),
+    "resumed": Scenario(resumed),
     "joins": Scenario(joins, masked_joins=True),
     "coordinator-restored": Scenario(coordinator_restored),
     "near-miss": Scenario(near_miss, coordinators=1),

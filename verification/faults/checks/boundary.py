@@ -13,10 +13,14 @@ THRESHOLD = 50
 STEPS_BESIDE_THE_LOOP = 2
 ITERATIONS_A_CHECKPOINT = 90  # of a Chain, whose 8 columns grow its recipe as much as 600 do that of a vector
 FIRST_STEP_OF_A_BUILD = 1_000_000
+TRIES_PER_LEADER = 100_000  # each leader of an attempt numbers its tries in a range of its own
+SECONDS_TO_STORE_A_REPLY = 5
 LEASE_SECONDS = 30
 SECONDS_BETWEEN_RENEWALS = 2
 BYTES_A_CELL_AT_MOST = 32
 BYTES_OF_ENVELOPE = 4096
+
+Steps = dict[int, dict[int, float]]  # when each step was first answered, by the attempt's leader and the step
 
 
 def check(record: Record, findings: Findings) -> None:
@@ -39,7 +43,8 @@ def check(record: Record, findings: Findings) -> None:
         if order.completed:
             stamps.check_result(order, sites_of(order.work, record.book), _stages_by_site(record, order))
             _check_rows_behind_result(record, order, findings)
-            _check_that_it_carried_on(record, order, stamps.last_step(order), findings)
+            _check_that_it_carried_on(record, order, stamps.steps(order.job_id, order.result["attempt"]), findings)
+            _check_that_it_was_resumed(record, order, stamps.steps(order.job_id, 1), findings)
         elif order.code == "TOO_FEW_ROWS" and order.job_id not in refused:
             findings.violate("whole-log", f"no site has logged its refusal of {order}")
     for site, complaint in record.failed_audits.items():
@@ -128,12 +133,47 @@ def _check_rows_behind_result(record: Record, order: Order, findings: Findings) 
             findings.violate("fifty-rows", f"{order} completed, though it rests on {rows} rows of {site}")
 
 
-def _check_that_it_carried_on(record: Record, order: Order, steps: int, findings: Findings) -> None:
-    """A site that has lost a vector may cost one step, in which it is told the recipe. Starting over costs many."""
+def _check_that_it_carried_on(record: Record, order: Order, steps: Steps, findings: Findings) -> None:
+    """A site that has lost a vector may cost one step, in which it is told the recipe. Starting over costs many.
+
+    A new leader costs as much, and the steps whose replies the last one had no time to store.
+    """
+    made = sum(step > 0 for times in steps.values() for step in times)
+    unstored = sum(_unstored(record, steps[leader]) for leader in sorted(steps)[:-1])
+    if order.result["stats"]["round_trips"] < made - unstored:
+        findings.violate("stats", f"{order} reports {order.result['stats']}, and its sites logged {made} steps")
     if isinstance(order.work, Carrier | Chain):
-        stages = _stages_by_site(record, order).total()
-        if steps > order.work.iterations + STEPS_BESIDE_THE_LOOP + _losses(record, order).total() + stages:
-            findings.violate("carries-on", f"{order} took {steps} steps for {order.work.iterations} iterations")
+        rebuilds = _losses(record, order).total() + _stages_by_site(record, order).total()
+        rebuilds += max(steps, default=0) * (1 + _checkpoints(order))
+        if made > order.work.iterations + STEPS_BESIDE_THE_LOOP + rebuilds + unstored:
+            findings.violate("carries-on", f"{order} took {made} steps for {order.work.iterations} iterations")
+
+
+def _unstored(record: Record, times: dict[int, float]) -> int:
+    """A leader may go on with its sites after a fault has left it without a majority."""
+    end = max(times.values())
+    harms = [fault.ordered for fault in record.faults if _hits_a_coordinator(fault) and end <= fault.recovered]
+    return sum(time > min([end, *harms]) - SECONDS_TO_STORE_A_REPLY for time in times.values())
+
+
+def _check_that_it_was_resumed(record: Record, order: Order, first_attempt: Steps, findings: Findings) -> None:
+    """An attempt that has had the time to store its pins outlives its leader, unless a site has lost something."""
+    if order.result["attempt"] == 1 or 0 not in first_attempt or _unstored(record, first_attempt[0]) == len(first_attempt[0]):
+        return
+    if not any(
+        fault.disk != "kept" or (fault.kind in ("kill", "rot") and not _hits_a_coordinator(fault))
+        for fault in record.faults
+        if fault.ordered < order.ending.received
+    ):
+        findings.violate("resumes", f"{order} began again, though its first attempt could have been carried on")
+
+
+def _hits_a_coordinator(fault: Fault) -> bool:
+    return fault.node.startswith("coordinator")
+
+
+def _checkpoints(order: Order) -> int:
+    return order.work.iterations // ITERATIONS_A_CHECKPOINT if isinstance(order.work, Chain) else 0
 
 
 def _losses(record: Record, order: Order) -> Counter[str]:
@@ -155,8 +195,7 @@ def _replays(record: Record, fault: Fault) -> int:
 
 def _stages_by_site(record: Record, order: Order) -> Counter[str]:
     """How many steps may go to rebuilding checkpoints. Only the site that lost them takes part in those."""
-    checkpoints = order.work.iterations // ITERATIONS_A_CHECKPOINT if isinstance(order.work, Chain) else 0
-    return Counter({site: losses * checkpoints for site, losses in _losses(record, order).items()})
+    return Counter({site: losses * _checkpoints(order) for site, losses in _losses(record, order).items()})
 
 
 def _can_lose_vectors(fault: Fault) -> bool:
@@ -172,33 +211,41 @@ class _Stamps:
         self._tries = defaultdict(lambda: defaultdict(lambda: defaultdict(dict)))  # times, by attempt, step, site and try
         self._versions = defaultdict(set)  # by attempt and site
         self._newest_tries = {}  # by attempt, step and site
-        self._receivers = {}  # by attempt
-        self._furthest = {}  # attempt and step, by job and site
+        self._receivers = {}  # by attempt and leader
+        self._furthest = {}  # attempt, leader and step, by job and site
 
     def add(self, site: str, line: dict, time: float) -> None:
-        job, attempt, step = line["job"], line["attempt"], line["step"]
-        if self._receivers.setdefault((job, attempt), line["to"]) != line["to"]:
-            self._findings.violate("one-attempt", f"attempt {attempt} of job {job} went to two coordinators")
-        furthest = self._furthest.get((job, site), (0, 0))
+        job, attempt, leader = line["job"], line["attempt"], line["try"] // TRIES_PER_LEADER
+        step = leader, line["step"]
+        if self._receivers.setdefault((job, attempt, leader), line["to"]) != line["to"]:
+            self._findings.violate("one-attempt", f"two coordinators shared the stamps of attempt {attempt} of job {job}")
+        furthest = self._furthest.get((job, site), (0, 0, 0))
         # The reply to a try that was given up may lawfully come after that to the next step.
         newest_try = self._newest_tries[job, attempt, step, site] = max(
             line["try"], self._newest_tries.get((job, attempt, step, site), 0)
         )
-        given_up = (attempt, step + 1) == furthest and line["try"] < newest_try
-        if line["kind"] == "aggregate" and (attempt, step) < furthest and not given_up:
-            claim = "fenced" if attempt < furthest[0] else "carries-on"
-            self._findings.violate(claim, f"line {line['seq']} of {site} goes back from {furthest} to {attempt, step}")
-        self._furthest[job, site] = max(furthest, (attempt, step))
+        place = attempt, *step
+        given_up = (attempt, *_after(step)) == furthest and line["try"] < newest_try
+        if line["kind"] == "aggregate" and place < furthest and not given_up:
+            claim = "fenced" if place[:2] < furthest[:2] else "carries-on"
+            self._findings.violate(claim, f"line {line['seq']} of {site} goes back from {furthest} to {place}")
+        self._furthest[job, site] = max(furthest, place)
         if line.get("what") != "busy":
             self._tries[job, attempt][step][site].setdefault(line["try"], time)
-        if step > 0 and line["version"] is not None:
+        if line["step"] > 0 and line["version"] is not None:
             self._versions[job, attempt, site].add(line["version"])
 
-    def last_step(self, order: Order) -> int:
-        return max(self._tries[order.job_id, order.result["attempt"]], default=0)
+    def steps(self, job: str, attempt: int) -> Steps:
+        steps = defaultdict(dict)
+        for (leader, step), answers in self._tries[job, attempt].items():
+            steps[leader][step] = min(time for tries in answers.values() for time in tries.values())
+        return dict(steps)
 
     def check_result(self, order: Order, sites: set[str], stages: Counter[str]) -> None:
-        """Every step of the attempt that counted needs one try that all of its sites answered, before the next began."""
+        """Every step of the attempt that counted needs one try that all of its sites answered, before the next began.
+
+        Only the last step of a leader that was lost may have none. Nothing can have been computed from it.
+        """
         job, attempt = order.job_id, order.result["attempt"]
         steps = self._tries[job, attempt]
         for site in sites:
@@ -206,18 +253,27 @@ class _Stamps:
                 self._findings.violate("whole-log", f"{site} has no line for attempt {attempt} of {order}")
             if others := self._versions[job, attempt, site] - {order.result["versions"].get(site)}:
                 self._findings.violate("pinned-version", f"{site} also answered {order} from {sorted(others)}")
+        last_of_each_leader = {leader: (leader, step) for leader, step in sorted(steps)}
+        cut_short = sorted(last_of_each_leader.values())[:-1]
         for step, answers in sorted(steps.items()):
+            if step[1] == 0 or step in cut_short:
+                continue
             if len(answers) == 1 and stages[lone := next(iter(answers))] > 0:
                 stages[lone] -= 1
                 continue
-            if step > 0 and len(order.work.datasets) == 1 and set(answers) != sites:
+            if len(order.work.datasets) == 1 and set(answers) != sites:
                 self._findings.violate(
                     "one-attempt", f"{sorted(sites - set(answers))} never logged step {step} of {order}"
                 )
-            elif step > 0 and not (ends := _ends_of_whole_tries(answers)):
+            elif not (ends := _ends_of_whole_tries(answers)):
                 self._findings.violate("one-attempt", f"no try of step {step} of {order} was answered by all its sites")
-            elif step > 0 and any(time < min(ends) for tries in steps.get(step + 1, {}).values() for time in tries.values()):
+            elif any(time < min(ends) for tries in steps.get(_after(step), {}).values() for time in tries.values()):
                 self._findings.violate("one-attempt", f"{order} went on before any try of step {step} was whole")
+
+
+def _after(step: tuple[int, int]) -> tuple[int, int]:
+    leader, number = step
+    return leader, number + 1
 
 
 def _ends_of_whole_tries(answers: dict[str, dict[int, float]]) -> list[float]:

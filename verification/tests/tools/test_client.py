@@ -133,12 +133,12 @@ def test_a_failover_is_invisible(client, named):
     victims = [named.leader()]
 
     def kill_the_leader_once(status):
-        if status.state == "RUNNING" and victims:
+        if status.stats["round_trips"] >= 500 and victims:
             named.kill(victims.pop())
 
-    result = client.run(LOOP, {"iterations": 250}, progress=kill_the_leader_once)
+    result = client.run(LOOP, {"iterations": 600}, progress=kill_the_leader_once)
     w = 0
-    for _ in range(250):
+    for _ in range(600):
         w = w + 0.01 + np.sin(OUTCOMES.margin + w).mean() / 1000
     assert result["w"].item() == pytest.approx(w, rel=1e-9)
-    assert client.job(result.job_id).status().attempt > 1
+    assert not victims and client.job(result.job_id).status().attempt == 1

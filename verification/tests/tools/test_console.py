@@ -185,7 +185,8 @@ def test_the_page_outlives_the_coordinator_that_served_it(page, client, named):
     page.find(".progress .note", "round trip")
 
     named.kill(named.leader())
-    eventually(lambda: job.status().attempt == 2, 120, "a new leader's attempt")
+    trips = job.status().stats["round_trips"]
+    eventually(lambda: job.status().stats["round_trips"] > trips + 20, 120, "a new leader to carry on")
     page.find(".title button", "Cancel").click()
     page.find(".title .badge", "cancelled")
     assert page.all("#token") == []

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.api.ApiServer;
 import org.larkspur.coordinator.api.Sites;
@@ -120,7 +121,7 @@ public final class CoordinatorNode implements AutoCloseable {
         own(LinkServer.listen(new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub));
         Jobs jobs = own(new Jobs(ledger, new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
         // The leader term ends before any part goes, so that no job is failed for what stopping does to it.
-        ledger.start(new Succession(register, hub, jobs));
+        ledger.start(new Succession(ledger, register, hub, jobs));
         parts.push(ledger);
         own(new ApiServer(config.api(credentials), ledger, jobs, new Sites(hub::catalog, hub::health), meters));
         measure(meters, ledger, jobs, hub);
@@ -154,11 +155,16 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     /** Jobs run only while the hub leads, so they start after it and stop before it. */
-    private record Succession(LedgerRegister register, Hub hub, Jobs jobs) implements Leadership {
+    private record Succession(Ledger ledger, LedgerRegister register, Hub hub, Jobs jobs) implements Leadership {
         @Override
         public void lead(LeaderTerm leaderTerm) {
             register.writeUnder(leaderTerm);
-            hub.lead(leaderTerm.term());
+            hub.lead(
+                    leaderTerm.term(),
+                    ledger.unfinished().stream()
+                            .filter(job -> job.attempt() > 0)
+                            .map(job -> new AttemptId(job.id(), job.attempt()))
+                            .toList());
             jobs.lead(leaderTerm);
         }
 

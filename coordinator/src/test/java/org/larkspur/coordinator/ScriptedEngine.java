@@ -7,23 +7,28 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
-import java.util.function.Consumer;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
+import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.Resumption;
 import org.larkspur.coordinator.jobs.JobRequest;
+import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.cost.Estimate;
 
@@ -67,10 +72,10 @@ public final class ScriptedEngine implements Engine {
     }
 
     @Override
-    public JobResult run(AttemptId attempt, Submission submission, RunOptions options, Consumer<Federation> onPinned)
+    public JobResult run(AttemptId attempt, Submission submission, RunOptions options, RecoveryLog recovery)
             throws InterruptedException {
         requests.put(attempt.job(), new JobRequest(submission, options));
-        onPinned.accept(new Pinned(attempt));
+        recovery.open(new Sites(), attempt, submission, Set::of);
         started.add(attempt);
         switch (submission.script()) {
             case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
@@ -100,6 +105,33 @@ public final class ScriptedEngine implements Engine {
 
     private static int argument(Submission submission, String name) {
         return submission.args().get(name) instanceof Long value ? Math.clamp(value, 0, 10_000) : 2;
+    }
+
+    private record Sites() implements Consortium {
+        @Override
+        public Federation open(AttemptId attempt, Submission submission, Set<DatasetName> datasets) {
+            return new Pinned(attempt);
+        }
+
+        @Override
+        public Federation resume(AttemptId attempt, Submission submission, Resumption from) {
+            return new Pinned(attempt);
+        }
+
+        @Override
+        public Catalog catalog() {
+            return new Catalog(List.of());
+        }
+
+        @Override
+        public SiteRates rates(SiteId site) {
+            return SiteRates.ASSUMED;
+        }
+
+        @Override
+        public boolean shares(Fragment.Moments moments) {
+            return false;
+        }
     }
 
     private record Pinned(AttemptId attempt) implements Federation {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,7 +18,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.coordinator.driver.Driver;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
-import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.language.machine.Script;
 
 /** A site restarts when the recipe of a carried value has grown beyond what one step may weigh. */
@@ -44,17 +43,16 @@ class LongChainTest {
     @Test
     void theChainIsRebuiltInStagesThoughAnotherSiteRestartsMeanwhile(@TempDir Path root) throws Exception {
         try (Simulation world = new Simulation(root).started()) {
-            AtomicReference<Federation> pinned = new AtomicReference<>();
+            RecoveryLog log = new RecoveryLog();
             Submission submission = new Submission(new AnalystId("ada"), SCRIPT, new TreeMap<>());
             Driver driver = new Driver(world.hub());
-            Future<JobResult> job = world.begin(
-                    () -> driver.run(Questions.attempt("long"), submission, RunOptions.DEFAULT, pinned::set));
+            Future<JobResult> job =
+                    world.begin(() -> driver.run(Questions.attempt("long"), submission, RunOptions.DEFAULT, log));
 
             int trips = ITERATIONS - 10;
             for (TestSite site : List.of(world.lender1, world.lender2)) {
                 int due = trips;
-                world.until(() -> job.isDone()
-                        || (pinned.get() != null && pinned.get().traffic().roundTrips() >= due));
+                world.until(() -> job.isDone() || log.traffic().roundTrips() >= due);
                 world.restart(site);
                 world.advance(0.5);
                 trips += 15;

@@ -51,13 +51,14 @@ final class Schedule {
     private final Network network;
     private final List<SimulatedSite> sites = new ArrayList<>();
     private final Map<String, SimulatedCoordinator> coordinators = new LinkedHashMap<>();
-    private final SimulatedLedger ledger = new SimulatedLedger(timeline, sites);
+    private final SimulatedLedger ledger;
     private long calmAt = seconds(BUSY_SECONDS);
 
     /** @param tamper what arrives in place of the named site's answers */
     Schedule(long seed, Path root, BiFunction<String, Wire.Reply, Wire.Reply> tamper) {
         this.seed = seed;
         this.random = new SplittableRandom(seed);
+        this.ledger = new SimulatedLedger(timeline, sites, new SplittableRandom(~seed));
         this.network = new Network(timeline, random.split(), tamper);
         for (int index = 0; index < LENDERS; index++) {
             sites.add(new SimulatedSite(index, root, timeline, network, coordinators));

@@ -76,6 +76,15 @@ class SeededSchedulesTest {
                 .isTrue();
     }
 
+    /** Nor may the schedules cease to change leaders in the middle of an attempt. */
+    @Test
+    void someScheduleCompletesAnAttemptThatItResumed() {
+        assertThat(LongStream.rangeClosed(1, 200)
+                        .anyMatch(seed -> run(seed, "seed-" + seed).stream()
+                                .anyMatch(event -> event.contains("completes, resumed"))))
+                .isTrue();
+    }
+
     private List<String> run(long seed, String folder) {
         return new Schedule(seed, root.resolve(folder), (_, reply) -> reply).run();
     }

@@ -1,6 +1,5 @@
 package org.larkspur.cli.simulation;
 
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,13 +8,13 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.id.AttemptId;
-import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.driver.Driver;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
 import org.larkspur.coordinator.federation.Hub;
 import org.larkspur.coordinator.federation.SiteRegister;
+import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
 
@@ -30,10 +29,11 @@ final class SimulatedCoordinator {
     private Hub hub;
     private Driver driver;
     private long term;
+    private int running;
 
     /** Is told, on the attempt's thread, how it ended, unless it was abandoned. */
     interface Outcome {
-        void completed(Map<SiteId, DataVersion> versions, Matrix result);
+        void completed(Matrix result);
 
         void failed(Throwable failure);
     }
@@ -50,7 +50,7 @@ final class SimulatedCoordinator {
     }
 
     boolean isIdle() {
-        return attempts.isEmpty();
+        return running == 0;
     }
 
     void start() {
@@ -70,10 +70,10 @@ final class SimulatedCoordinator {
         return hub.accept(site, lane, link).orElseThrow();
     }
 
-    void lead(long newTerm) {
+    void lead(long newTerm, List<AttemptId> unfinished) {
         hearOf(newTerm);
         term = newTerm;
-        hub.lead(newTerm);
+        hub.lead(newTerm, unfinished);
     }
 
     void hearOf(long newTerm) {
@@ -87,13 +87,12 @@ final class SimulatedCoordinator {
         Optional.ofNullable(attempts.get(attempt)).ifPresent(Thread::interrupt);
     }
 
-    void run(AttemptId attempt, Workload workload, RunOptions options, Outcome outcome) {
+    void run(AttemptId attempt, Workload workload, RunOptions options, RecoveryLog log, Outcome outcome) {
+        running++;
         attempts.put(attempt, timeline.spawn(attempt.toString(), () -> {
             try {
-                Map<SiteId, DataVersion> versions = new HashMap<>();
-                JobResult result = driver.run(
-                        attempt, workload.submission(), options, pinned -> versions.putAll(pinned.versions()));
-                outcome.completed(versions, result.outputs().getFirst().value());
+                JobResult result = driver.run(attempt, workload.submission(), options, log);
+                outcome.completed(result.outputs().getFirst().value());
             } catch (InterruptedException _) {
                 timeline.note(attempt + " is abandoned");
             } catch (RuntimeException | AssertionError failure) {
@@ -105,7 +104,8 @@ final class SimulatedCoordinator {
                     outcome.failed(failure);
                 }
             } finally {
-                attempts.remove(attempt);
+                running--;
+                attempts.remove(attempt, Thread.currentThread());
             }
         }));
     }

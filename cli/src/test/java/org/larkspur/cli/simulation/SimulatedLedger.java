@@ -2,12 +2,16 @@ package org.larkspur.cli.simulation;
 
 import static org.larkspur.cli.simulation.Timeline.seconds;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.ErrorCode;
@@ -16,17 +20,19 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.JobId;
-import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.driver.RunOptions;
+import org.larkspur.coordinator.federation.PinnedVersionLost;
 import org.larkspur.coordinator.federation.SiteRegister;
+import org.larkspur.coordinator.recovery.RecoveryLog;
 
-/** Stands for Raft: it knows who leads and which jobs are open. It also judges how each attempt ends. */
+/** Stands for Raft: it knows who leads, which jobs are open and what they have stored. It also judges how each attempt ends. */
 final class SimulatedLedger {
     private final Timeline timeline;
     private final List<SimulatedSite> sites;
     private final Map<String, byte[]> register = new HashMap<>();
     private final Map<JobId, Entry> open = new LinkedHashMap<>();
     private final List<Throwable> violations = new ArrayList<>();
+    private final SplittableRandom random;
     private SimulatedCoordinator leader;
     private long term;
     private boolean outagePlanned;
@@ -35,7 +41,11 @@ final class SimulatedLedger {
         final JobId job;
         final Workload workload;
         final RunOptions options;
+        final List<byte[]> pieces = new ArrayList<>();
         AttemptId attempt;
+        Judge judge;
+        /** The first that the attempt stored. */
+        Map<String, String> versions;
 
         Entry(JobId job, Workload workload, RunOptions options) {
             this.job = job;
@@ -43,29 +53,81 @@ final class SimulatedLedger {
             this.options = options;
         }
 
+        /** One time in four, a piece cannot be read back. */
         void begin() {
+            List<byte[]> stored = List.copyOf(pieces);
+            int damaged = random.nextInt(4 * stored.size() + 1);
+            Optional<RecoveryLog> inherited = RecoveryLog.resuming(stored.size(), index -> {
+                if (index == damaged) {
+                    throw new IOException("damaged");
+                }
+                return stored.get(index);
+            });
+            if (inherited.isEmpty()) {
+                beginAnew();
+                return;
+            }
+            pieces.add(inherited.get().takePiece(false).orElseThrow());
+            timeline.note(attempt + " is resumed");
+            run(inherited.get());
+        }
+
+        void beginAnew() {
             attempt = new AttemptId(job, attempt == null ? 1 : attempt.number() + 1);
-            leader.run(attempt, workload, options, new Judge(this, attempt));
+            pieces.clear();
+            versions = null;
+            run(new RecoveryLog());
+        }
+
+        private void run(RecoveryLog log) {
+            judge = new Judge(this, attempt, log);
+            leader.run(attempt, workload, options, log, judge);
+            storeLater(judge, leader.life());
+        }
+
+        private void storeLater(Judge run, Life writer) {
+            writer.after(seconds(random.nextDouble(0.1, 0.6)), () -> {
+                if (run.isCurrent() && open.containsKey(job)) {
+                    run.log.takePiece(true).ifPresent(piece -> {
+                        pieces.add(piece);
+                        versions = versions == null ? run.log.versions() : versions;
+                    });
+                    storeLater(run, writer);
+                }
+            });
         }
     }
 
     private final class Judge implements SimulatedCoordinator.Outcome {
         private final Entry entry;
         private final AttemptId attempt;
+        private final RecoveryLog log;
+
         private final long begunIn = term;
 
-        Judge(Entry entry, AttemptId attempt) {
+        boolean isCurrent() {
+            return begunIn == term && equals(entry.judge);
+        }
+
+        Judge(Entry entry, AttemptId attempt, RecoveryLog log) {
+            this.log = log;
+
             this.entry = entry;
             this.attempt = attempt;
         }
 
         /** Even a deposed leader's result, which nobody will read, must be right. */
         @Override
-        public void completed(Map<SiteId, DataVersion> versions, Matrix result) {
+        public void completed(Matrix result) {
+            Map<String, String> versions = log.versions();
+            if (isCurrent() && entry.versions != null && !entry.versions.equals(versions)) {
+                throw new AssertionError(
+                        "%s began at %s, and ended at %s".formatted(attempt, entry.versions, versions));
+            }
             List<Integer> editions = sites.stream()
-                    .map(site -> site.editionOf(versions.get(site.id)))
+                    .map(site -> site.editionOf(new DataVersion(versions.get(site.id.name()))))
                     .toList();
-            timeline.note(attempt + " completes at editions " + editions);
+            timeline.note(attempt + " completes" + (log.isResumed() ? ", resumed," : "") + " at editions " + editions);
             double error = error(result, entry.workload.pooled(editions));
             if (Double.isNaN(error) || error > RunOptions.DEFAULT_TOLERANCE) {
                 throw new AssertionError("%s is off by %.1e against the pooled run".formatted(attempt, error));
@@ -77,6 +139,15 @@ final class SimulatedLedger {
 
         @Override
         public void failed(Throwable failure) {
+            if (failure instanceof PinnedVersionLost) {
+                timeline.note(attempt + " is lost: " + failure.getMessage());
+                leader.life().after(0, () -> {
+                    if (isCurrent() && open.containsKey(entry.job)) {
+                        entry.beginAnew();
+                    }
+                });
+                return;
+            }
             boolean unreachable =
                     failure instanceof LarkspurException known && known.code() == ErrorCode.SITE_UNREACHABLE;
             timeline.note(attempt + " fails: " + failure.getMessage());
@@ -88,7 +159,8 @@ final class SimulatedLedger {
         }
     }
 
-    SimulatedLedger(Timeline timeline, List<SimulatedSite> sites) {
+    SimulatedLedger(Timeline timeline, List<SimulatedSite> sites, SplittableRandom random) {
+        this.random = random;
         this.timeline = timeline;
         this.sites = sites;
     }
@@ -114,10 +186,15 @@ final class SimulatedLedger {
         };
     }
 
-    /** @return the new term, in which every open job begins again */
+    /** @return the new term, in which every open job is resumed or begins again */
     long elect(SimulatedCoordinator next) {
         leader = next;
-        next.lead(++term);
+        next.lead(
+                ++term,
+                open.values().stream()
+                        .map(entry -> entry.attempt)
+                        .filter(Objects::nonNull)
+                        .toList());
         timeline.note(next.life().node + " leads in term " + term);
         open.values().forEach(Entry::begin);
         return term;

@@ -57,6 +57,7 @@ final class SimulatedSite {
     private final Map<String, SimulatedCoordinator> coordinators;
     private final Map<DataVersion, Integer> editions = new HashMap<>();
     private final BlockingQueue<Wire.Stamp> replies = new LinkedBlockingQueue<>();
+    private final Map<Wire.Stamp, Long> termsOfStamps = new HashMap<>();
     private long highestTerm;
     private Life life;
     private SiteStore store;
@@ -213,6 +214,9 @@ final class SimulatedSite {
     }
 
     private void awaitReply(long term, Wire.Stamp stamp) {
+        assertThat(termsOfStamps.computeIfAbsent(stamp, _ -> term))
+                .as("two leaders used one stamp at %s", id)
+                .isEqualTo(term);
         if (term < highestTerm) {
             timeline.note(id + " is asked by a deposed leader");
             flushLog();

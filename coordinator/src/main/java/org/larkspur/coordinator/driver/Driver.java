@@ -2,7 +2,7 @@ package org.larkspur.coordinator.driver;
 
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.larkspur.accuracy.AccuracyCheck;
 import org.larkspur.accuracy.ReplyLog;
@@ -13,6 +13,7 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.language.Progress;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.Deoptimization;
@@ -50,17 +51,17 @@ public final class Driver implements Engine {
     }
 
     @Override
-    public JobResult run(AttemptId attempt, Submission submission, RunOptions options, Consumer<Federation> onPinned)
+    public JobResult run(AttemptId attempt, Submission submission, RunOptions options, RecoveryLog recovery)
             throws InterruptedException {
         Script script = Script.compile(submission.script());
         Forcing forcing = Forcing.parse(options.force());
-        Set<DatasetName> datasets = script.datasets(submission.args(), consortium.catalog());
-        try (Federation federation = consortium.open(attempt, submission, datasets)) {
-            onPinned.accept(federation);
-            Planner planner = new Planner(script, submission.args(), federation.catalog(), consortium);
+        Supplier<Set<DatasetName>> datasets = () -> script.datasets(submission.args(), consortium.catalog());
+        try (Federation federation = recovery.open(consortium, attempt, submission, datasets)) {
+            Planner planner =
+                    new Planner(script, submission.args(), federation.catalog(), recovery.conditions(consortium));
             rehearsed.take(submission).ifPresent(planner::learnFrom);
-            ReplyLog log =
-                    new ReplyLog(new SiteReplies(federation, combine), MOST_BYTES_LOGGED, ReplyLog.Listener.NONE);
+            ReplyLog log = new ReplyLog(
+                    recovery.replies(new SiteReplies(federation, combine)), MOST_BYTES_LOGGED, ReplyLog.Listener.NONE);
             return checked(planner, forcing, log, options.tolerance());
         }
     }

@@ -1,9 +1,8 @@
 package org.larkspur.coordinator.driver;
 
-import java.util.function.Consumer;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
-import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.planner.Explanation;
 
 /** What the job queue and the API need of the planner and the driver. Failures are {@link LarkspurException}s. */
@@ -14,8 +13,8 @@ public interface Engine {
     /**
      * Runs one attempt on the calling thread, which may be interrupted to abandon it.
      *
-     * @param onPinned is handed the attempt's federation as soon as it exists, for its versions and live traffic
+     * @param recovery has what earlier leaders stored of the attempt, and is told all that the next one will need
      */
-    JobResult run(AttemptId attempt, Submission submission, RunOptions options, Consumer<Federation> onPinned)
+    JobResult run(AttemptId attempt, Submission submission, RunOptions options, RecoveryLog recovery)
             throws InterruptedException;
 }

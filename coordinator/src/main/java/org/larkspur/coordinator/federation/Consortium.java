@@ -18,4 +18,13 @@ public interface Consortium extends Conditions {
      * @throws LarkspurException if a site refuses the job, or stays unreachable
      */
     Federation open(AttemptId attempt, Submission submission, Set<DatasetName> datasets) throws InterruptedException;
+
+    /**
+     * Carries on an attempt that an earlier leader opened, at the same sites and versions, in one round trip.
+     *
+     * @throws PinnedVersionLost if a site no longer has its version
+     */
+    default Federation resume(AttemptId attempt, Submission submission, Resumption from) throws InterruptedException {
+        throw new UnsupportedOperationException("this consortium has only ever one leader");
+    }
 }

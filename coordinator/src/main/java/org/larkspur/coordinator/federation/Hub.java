@@ -1,7 +1,9 @@
 package org.larkspur.coordinator.federation;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +26,6 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.masked.Pairing;
 import org.larkspur.planner.masked.MaskedProduct;
-import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.link.Acceptor;
@@ -44,6 +45,8 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Hub.class);
     private static final long MAX_COPY_BYTES = 1L << 30;
+    /** An inherited attempt that is not resumed within this time has ended, or is far back in the queue. */
+    private static final Duration RESUMING = Duration.ofSeconds(30);
 
     private final Map<SiteId, Member> members = new LinkedHashMap<>();
     private final Map<AttemptId, RoundTrips> attempts = new ConcurrentHashMap<>();
@@ -57,6 +60,8 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     private volatile CountDownLatch nextTick = new CountDownLatch(1);
     private final double linkBytesPerSecond;
     private long lastBeat;
+    private long leadingSince;
+    private final Set<AttemptId> inherited = new LinkedHashSet<>();
 
     public Hub(List<SiteId> sites, SiteRegister register, Scheduler scheduler) {
         this(sites, register, scheduler, SiteRates.ASSUMED.linkBytesPerSecond());
@@ -74,8 +79,16 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         this.ticking = scheduler.every(AwakeClock.TICK, this::tick);
     }
 
-    /** Call it once the register holds all that earlier leaders wrote. The sites fence off every lower term. */
-    public synchronized void lead(long newTerm) {
+    public void lead(long newTerm) {
+        lead(newTerm, List.of());
+    }
+
+    /**
+     * Call it once the register holds all that earlier leaders wrote. The sites fence off every lower term.
+     *
+     * @param unfinished attempts that may be resumed. They count as running, so a site that restarts keeps their versions.
+     */
+    public synchronized void lead(long newTerm, Collection<AttemptId> unfinished) {
         if (newTerm <= FOLLOWING) {
             throw new IllegalArgumentException("terms count from 1");
         }
@@ -83,6 +96,8 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         handover.takeOver();
         masked.takeOver();
         term = newTerm;
+        leadingSince = clock.nanos();
+        inherited.addAll(unfinished);
         beat();
     }
 
@@ -91,6 +106,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         term = FOLLOWING;
         attempts.values().forEach(attempt -> attempt.open().deposed());
         attempts.clear();
+        inherited.clear();
     }
 
     /** Whether a job on any dataset could start at once. */
@@ -165,13 +181,25 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     @Override
     public Federation open(AttemptId attempt, Submission submission, Set<DatasetName> datasets)
             throws InterruptedException {
-        RoundTrips trips = enrol(attempt, 0);
+        return open(attempt, submission, datasets, Optional.empty());
+    }
+
+    @Override
+    public Federation resume(AttemptId attempt, Submission submission, Resumption from) throws InterruptedException {
+        return open(attempt, submission, from.datasets(), Optional.of(from));
+    }
+
+    private Federation open(
+            AttemptId attempt, Submission submission, Set<DatasetName> datasets, Optional<Resumption> from)
+            throws InterruptedException {
+        RoundTrips trips = enrol(attempt, from.map(Resumption::number).orElse(0), 0);
         try {
-            SortedMap<SiteId, Announcement> pinned = new Pinning(this, trips, submission, datasets).run();
+            Pinning pinning = new Pinning(this, trips, submission, datasets);
+            SortedMap<SiteId, Announcement> pinned = from.isPresent() ? pinning.resume(from.get()) : pinning.run();
             PinnedSites sites = new PinnedSites(trips, recentMoments, submission.analyst(), pinned, datasets);
             return sites.catalog().optIns().isEmpty()
                     ? sites
-                    : new JoinedSites(sites, masked, attempt, submission.analyst());
+                    : new JoinedSites(sites, masked, trips, submission.analyst());
         } catch (InterruptedException | RuntimeException e) {
             trips.close();
             throw e;
@@ -224,7 +252,8 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         attempts.values().forEach(attempt -> attempt.open().reconnected(site));
     }
 
-    void forget(RoundTrips attempt) {
+    synchronized void forget(RoundTrips attempt) {
+        inherited.remove(attempt.attempt());
         attempts.remove(attempt.attempt(), attempt);
     }
 
@@ -253,11 +282,11 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
                 .findFirst();
     }
 
-    synchronized RoundTrips enrol(AttemptId attempt, long firstStep) throws InterruptedException {
+    synchronized RoundTrips enrol(AttemptId attempt, int resumption, long firstStep) throws InterruptedException {
         if (term == FOLLOWING) {
             throw RoundTripFailures.deposed();
         }
-        RoundTrips trips = new RoundTrips(this, attempt, term, firstStep);
+        RoundTrips trips = new RoundTrips(this, attempt, term, resumption, firstStep);
         if (attempts.putIfAbsent(attempt, trips) != null) {
             throw new IllegalStateException(attempt + " is open already");
         }
@@ -285,12 +314,16 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
 
     private void beat() {
         lastBeat = clock.nanos();
+        inherited.removeIf(attempt -> attempts.containsKey(attempt) || clock.hasPassed(RESUMING, leadingSince));
         for (Member member : members()) {
-            List<Wire.Attempt> leases = attempts.values().stream()
+            Stream<AttemptId> open = attempts.values().stream()
                     .filter(attempt -> attempt.hasAsked(member.site()))
-                    .map(attempt -> Identifiers.encode(attempt.attempt()))
-                    .toList();
-            member.renew(term, leases);
+                    .map(RoundTrips::attempt);
+            member.renew(
+                    term,
+                    Stream.concat(open, inherited.stream())
+                            .map(Identifiers::encode)
+                            .toList());
         }
     }
 }

@@ -77,7 +77,7 @@ final class Inbound implements Link.Listener {
                         Announcement.decode(member.site(), reply.getOpened().getPinned()))
                 : lastAnnounced;
         return pinned.filter(known -> known.version().name().equals(reply.getVersion()))
-                .map(SiteReply.Opened::new)
+                .map(known -> new SiteReply.Opened(known, reply.getOpened().getNextStep()))
                 .orElseThrow(() -> new IllegalArgumentException("a pin of a version that was not announced"));
     }
 

@@ -14,7 +14,6 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
-import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
@@ -34,11 +33,11 @@ final class JoinedSites implements Federation {
 
     private final PinnedSites pinned;
     private final MaskedBuilds builds;
-    private final AttemptId attempt;
+    private final RoundTrips attempt;
     private final AnalystId analyst;
     private final SiteGroups groups;
 
-    JoinedSites(PinnedSites pinned, MaskedBuilds builds, AttemptId attempt, AnalystId analyst) {
+    JoinedSites(PinnedSites pinned, MaskedBuilds builds, RoundTrips attempt, AnalystId analyst) {
         this.pinned = pinned;
         this.builds = builds;
         this.attempt = attempt;

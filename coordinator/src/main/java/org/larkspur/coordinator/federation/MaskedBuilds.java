@@ -47,7 +47,7 @@ final class MaskedBuilds {
     /** The sites log a build under the job that began it, with step numbers that no script reaches. */
     private static final long STEPS_APART = 1_000_000;
 
-    interface Errand {
+    interface Task {
         void run() throws InterruptedException;
     }
 
@@ -106,7 +106,7 @@ final class MaskedBuilds {
      * @param meanwhile is run once the builds have begun
      */
     Map<Pairing, MaskedBuild.Outcome> await(
-            Collection<List<Pairing>> products, AttemptId attempt, AnalystId analyst, Errand meanwhile)
+            Collection<List<Pairing>> products, RoundTrips attempt, AnalystId analyst, Task meanwhile)
             throws InterruptedException {
         Map<Pairing, MaskedBuild.Outcome> outcomes = new HashMap<>();
         Map<Pairing, Build> open = new HashMap<>();
@@ -121,7 +121,7 @@ final class MaskedBuilds {
             meanwhile.run();
             while (!open.isEmpty()) {
                 waiting.put(
-                        attempt,
+                        attempt.attempt(),
                         "masked products, of which %d of %d are built"
                                 .formatted(outcomes.size(), outcomes.size() + open.size()));
                 Pairing pairing = ended.take();
@@ -138,7 +138,7 @@ final class MaskedBuilds {
             }
             return outcomes;
         } finally {
-            waiting.remove(attempt);
+            waiting.remove(attempt.attempt());
             open.forEach(this::leave);
         }
     }
@@ -162,7 +162,7 @@ final class MaskedBuilds {
                 .toList();
     }
 
-    private synchronized Build join(Pairing pairing, AttemptId attempt, AnalystId analyst) {
+    private synchronized Build join(Pairing pairing, RoundTrips attempt, AnalystId analyst) {
         Lineage name = pairing.name();
         Build build = Optional.ofNullable(builds.get(name))
                 .filter(known -> !known.wasDeniedToOtherThan(analyst))
@@ -195,7 +195,7 @@ final class MaskedBuilds {
         }
     }
 
-    private void run(Build build, Pairing pairing, AttemptId first, AnalystId analyst) {
+    private void run(Build build, Pairing pairing, RoundTrips first, AnalystId analyst) {
         // Room is taken in the order of the sites' names, so that no two builds can wait for each other.
         Map<Semaphore, Integer> held = new HashMap<>();
         try {
@@ -219,13 +219,18 @@ final class MaskedBuilds {
         }
     }
 
-    private MaskedBuild.Outcome build(Pairing pairing, AttemptId first, AnalystId analyst) throws InterruptedException {
+    private MaskedBuild.Outcome build(Pairing pairing, RoundTrips first, AnalystId analyst)
+            throws InterruptedException {
         long serial = serials.incrementAndGet();
-        AttemptId own = new AttemptId(new JobId(first.job() + ".masked-" + serial), first.number());
-        RoundTrips trips = hub.enrol(own, serial * STEPS_APART);
+        JobId job = first.attempt().job();
+        // Serials start again under each leader, while a site may still hold the last leader's build.
+        AttemptId own = new AttemptId(
+                new JobId(job + ".masked-" + first.resumption() + "-" + serial),
+                first.attempt().number());
+        RoundTrips trips = hub.enrol(own, first.resumption(), serial * STEPS_APART);
         building.add(own);
         try {
-            return new MaskedBuild(hub, trips, pairing, analyst, first.job(), throttle).run();
+            return new MaskedBuild(hub, trips, pairing, analyst, job, throttle).run();
         } finally {
             trips.close();
             building.remove(own);

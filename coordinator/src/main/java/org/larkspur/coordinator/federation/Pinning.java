@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.federation;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,17 +11,19 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 
-/** The round trip that opens an attempt. */
+/** The round trip that opens an attempt, or opens it again under a new leader. */
 final class Pinning {
     private final Hub hub;
     private final RoundTrips trips;
     private final Set<DatasetName> datasets;
     private final Wire.Open request;
+    private long stepsSeen;
 
     Pinning(Hub hub, RoundTrips trips, Submission submission, Set<DatasetName> datasets) {
         this.hub = hub;
@@ -49,16 +52,34 @@ final class Pinning {
                 .filter(member -> !asked.contains(member.site()))
                 .map(member -> member.inquire(trips.term()))
                 .toArray(CompletableFuture[]::new));
-        SortedMap<SiteId, Announcement> pinned = pin(asked);
+        SortedMap<SiteId, Announcement> pinned = pin(asked, Map.of());
         try {
             othersHeard.get();
         } catch (ExecutionException e) {
             throw new AssertionError(e);
         }
         while (asked.addAll(holders())) {
-            pinned = pin(asked);
+            pinned = pin(asked, Map.of());
         }
         pinned.values().removeIf(announcement -> !announcement.namesAnyOf(datasets));
+        return pinned;
+    }
+
+    /** The same sites at the same versions, whoever holds the datasets by now. */
+    SortedMap<SiteId, Announcement> resume(Resumption from) throws InterruptedException {
+        for (SiteId site : from.versions().keySet()) {
+            if (hub.members().stream().noneMatch(member -> member.site().equals(site))) {
+                throw new PinnedVersionLost(site);
+            }
+        }
+        SortedMap<SiteId, Announcement> pinned =
+                pin(new TreeSet<>(from.versions().keySet()), from.versions());
+        pinned.forEach((site, announcement) -> {
+            if (!announcement.version().equals(from.versions().get(site))) {
+                throw RoundTripFailures.misbehaved(site);
+            }
+        });
+        trips.continueFrom(from.traffic(), stepsSeen);
         return pinned;
     }
 
@@ -69,24 +90,33 @@ final class Pinning {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private SortedMap<SiteId, Announcement> pin(Set<SiteId> sites) throws InterruptedException {
+    private SortedMap<SiteId, Announcement> pin(Set<SiteId> sites, Map<SiteId, DataVersion> resumed)
+            throws InterruptedException {
         SortedMap<SiteId, Announcement> pinned = new TreeMap<>();
         if (!sites.isEmpty()) {
-            trips.make(sites, (_, stamp, _, _) -> message(stamp)).outcomes().forEach((site, outcome) -> {
-                switch (outcome) {
-                    case SiteReply.Opened(Announcement announcement) -> pinned.put(site, announcement);
-                    case SiteReply.Refused(Refusal refusal) -> throw refusal.by(site);
-                    case SiteReply.Answered _, SiteReply.Shared _, SiteReply.Busy _, SiteReply.CopyLost _ ->
-                        throw RoundTripFailures.misbehaved(site);
-                }
-            });
+            trips.make(sites, (site, stamp, _, _) -> message(stamp, resumed.get(site)))
+                    .outcomes()
+                    .forEach((site, outcome) -> {
+                        switch (outcome) {
+                            case SiteReply.Opened(Announcement announcement, long nextStep) -> {
+                                pinned.put(site, announcement);
+                                stepsSeen = Math.max(stepsSeen, nextStep);
+                            }
+                            case SiteReply.Refused(Refusal refusal)
+                            when refusal == Refusal.VERSION_GONE -> throw new PinnedVersionLost(site);
+                            case SiteReply.Refused(Refusal refusal) -> throw refusal.by(site);
+                            case SiteReply.Answered _, SiteReply.Shared _, SiteReply.Busy _, SiteReply.CopyLost _ ->
+                                throw RoundTripFailures.misbehaved(site);
+                        }
+                    });
         }
         return pinned;
     }
 
-    private ByteString message(Wire.Stamp stamp) {
+    /** @param resumed null unless the attempt has a version at the site already */
+    private ByteString message(Wire.Stamp stamp, DataVersion resumed) {
         return Wire.ToSite.newBuilder()
-                .setOpen(request.toBuilder().setStamp(stamp))
+                .setOpen(request.toBuilder().setStamp(stamp).setResumedVersion(resumed == null ? "" : resumed.name()))
                 .build()
                 .toByteString();
     }

@@ -32,6 +32,7 @@ final class RoundTrips {
     private final Hub hub;
     private final AttemptId attempt;
     private final long term;
+    private final int resumption;
     private final Set<SiteId> asked = ConcurrentHashMap.newKeySet();
     private final LongAdder tries = new LongAdder();
     private final LongAdder bytesFrom = new LongAdder();
@@ -39,7 +40,9 @@ final class RoundTrips {
     private long nextStep;
     private volatile ReplyCollector open;
 
-    RoundTrips(Hub hub, AttemptId attempt, long term, long firstStep) {
+    /** @param resumption how many leaders the attempt had before this one */
+    RoundTrips(Hub hub, AttemptId attempt, long term, int resumption, long firstStep) {
+        this.resumption = resumption;
         this.nextStep = firstStep;
         this.hub = hub;
         this.attempt = attempt;
@@ -53,6 +56,23 @@ final class RoundTrips {
 
     long term() {
         return term;
+    }
+
+    int resumption() {
+        return resumption;
+    }
+
+    /**
+     * Takes up the step numbers and the traffic where earlier leaders left them.
+     *
+     * @param stepsSeen by the sites, which also know of the steps that came after the ledger last heard of the attempt
+     */
+    void continueFrom(Federation.Traffic stored, long stepsSeen) {
+        long made = Math.max(stored.roundTrips(), stepsSeen);
+        nextStep = Math.max(nextStep, made);
+        tries.add(made);
+        bytesFrom.add(stored.bytesFromSites());
+        bytesTo.add(stored.bytesToSites());
     }
 
     /** The try that is under way, or else the last one. */
@@ -94,8 +114,8 @@ final class RoundTrips {
         asked.addAll(sites);
         Set<SiteId> inFull = new HashSet<>();
         int broken = 0;
-        for (int tryNumber = 1; ; tryNumber++) {
-            Stamp stamp = new Stamp(attempt, step, tryNumber);
+        for (int tryNumber = 1; broken < MAX_BROKEN_TRIES && tryNumber < Resumption.TRIES_PER_LEADER; tryNumber++) {
+            Stamp stamp = new Stamp(attempt, step, resumption * Resumption.TRIES_PER_LEADER + tryNumber);
             ReplyCollector tally = begin(stamp, sites);
             send(stamp, sites, request, inFull);
             for (int asks = 1; !together && tally.await() instanceof ReplyCollector.Deferred; asks++) {
@@ -109,21 +129,18 @@ final class RoundTrips {
                     }
                 }
                 case ReplyCollector.Deferred _ -> backOff(tryNumber);
-                case ReplyCollector.Broken _ -> {
-                    if (++broken == MAX_BROKEN_TRIES) {
-                        throw new LarkspurException(
-                                ErrorCode.LIMIT_EXCEEDED,
-                                "links to the sites broke " + broken + " times during one round trip",
-                                "Report this to the consortium's operator.");
-                    }
-                }
+                case ReplyCollector.Broken _ -> broken++;
                 case ReplyCollector.Unreachable(SiteId site) -> throw RoundTripFailures.unreachable(site);
                 case ReplyCollector.Deposed _ -> throw RoundTripFailures.deposed();
             }
         }
+        throw new LarkspurException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "one round trip had to be tried again too often, with " + broken + " broken links",
+                "Report this to the consortium's operator.");
     }
 
-    /** Unless it stands, the sites whose tables must come in full next time are added. */
+    /** Whether the replies can be used. If a confirmed table has no copy here, its site joins {@code inFull} instead. */
     private static boolean stands(ReplyCollector.Complete complete, Set<SiteId> inFull) {
         List<SiteId> lost = complete.outcomes().keySet().stream()
                 .filter(site -> complete.outcomes().get(site) instanceof SiteReply.CopyLost)

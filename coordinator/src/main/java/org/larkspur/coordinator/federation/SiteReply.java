@@ -13,7 +13,8 @@ import org.larkspur.protocol.codec.Announcement;
 record SiteReply(SiteId site, Stamp stamp, Outcome outcome, int bytes) {
     sealed interface Outcome {}
 
-    record Opened(Announcement pinned) implements Outcome {}
+    /** @param nextStep one more than the last step of the attempt that the site remembers */
+    record Opened(Announcement pinned, long nextStep) implements Outcome {}
 
     /** @param reused the sides of the masked products that the site confirmed */
     record Answered(DataVersion version, List<Answer> answers, List<Wire.Hash> reused) implements Outcome {}

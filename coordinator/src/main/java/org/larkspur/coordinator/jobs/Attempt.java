@@ -1,51 +1,54 @@
 package org.larkspur.coordinator.jobs;
 
 import java.util.Map;
+import java.util.Optional;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.driver.JobResult;
-import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.PinnedVersionLost;
 import org.larkspur.coordinator.ledger.Command;
+import org.larkspur.coordinator.ledger.Document;
+import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.NotLeading;
+import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.language.value.Space;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One run of a job, from the entry that numbers it to the entry that ends the job. */
+/** One leader's run of a job: from the entry that begins or resumes an attempt, to the entry that ends the job. */
 final class Attempt {
     static final long STACK_BYTES = 64L << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
 
-    private final AttemptId id;
-    private final LeaderTerm leaderTerm;
-    private final JobDocuments archive;
-    private final Engine engine;
-    private final JobLimits limits;
-
-    private final JobMemory.Account account;
-    private volatile Federation federation;
-    private volatile boolean abandoned;
-
-    private Thread thread;
-
-    Attempt(
-            AttemptId id,
+    /** What all the attempts of one leader term have in common. */
+    record Context(
             LeaderTerm leaderTerm,
             JobDocuments archive,
             Engine engine,
             JobLimits limits,
-            JobMemory memory) {
-        this.id = id;
-        this.leaderTerm = leaderTerm;
-        this.archive = archive;
-        this.engine = engine;
-        this.limits = limits;
+            JobMemory memory,
+            Checkpointer checkpointer) {}
 
-        this.account = memory.open();
+    private final Context context;
+
+    private final JobMemory.Account account;
+    private volatile AttemptId id;
+    private volatile RecoveryLog log;
+    private volatile boolean abandoned;
+    private Thread thread;
+
+    /** Takes up the job's current attempt if that can be carried on, and otherwise begins its next. */
+    Attempt(Context context, Job job) {
+        Optional<RecoveryLog> inherited = context.archive().recovery(job.id());
+        this.context = context;
+
+        this.id = new AttemptId(job.id(), job.attempt() + (inherited.isPresent() ? 0 : 1));
+        this.log = inherited.orElseGet(RecoveryLog::new);
+        this.account = context.memory().open();
     }
 
     /** On a platform thread, since central arithmetic would hold a virtual thread's carrier for seconds. */
@@ -60,6 +63,7 @@ final class Attempt {
                     } catch (NotLeading _) {
                         LOG.info("job {}: left to the next leader", id);
                     } finally {
+                        context.checkpointer().remove(id);
                         afterwards.run();
                     }
                 });
@@ -76,29 +80,33 @@ final class Attempt {
     }
 
     AttemptReport progress() {
-        Federation pinned = federation;
-        return pinned == null ? AttemptReport.BLANK : AttemptReport.of(pinned);
+        return AttemptReport.of(log);
     }
 
     private void run() {
         try {
             checkAttempts();
-            // Committed first, so that no later leader can use the same number.
-            leaderTerm.commit(new Command.Start(id, System.currentTimeMillis()), Map.of());
-            JobRequest request = archive.request(id.job());
-            if (archive.hasEnded(id.job())) {
+            begin();
+            JobRequest request = context.archive().request(id.job());
+            if (context.archive().hasEnded(id.job())) {
                 return;
             }
-            JobResult result = engine.run(id, request.submission(), request.options(), pinned -> federation = pinned);
+            JobResult result = context.engine().run(id, request.submission(), request.options(), log);
             checkSize(result);
             AttemptReport report = progress().completed(result);
-            JobDocuments.complete(leaderTerm, id, report, result);
+            JobDocuments.complete(context.leaderTerm(), id, report, result);
             LOG.info(
                     "job {}: ran to its end in {} round trips",
                     id,
                     report.stats().roundTrips());
         } catch (NotLeading e) {
             throw e;
+        } catch (PinnedVersionLost e) {
+            LOG.warn("job {}: {}, so it starts again", id, e.getMessage());
+            context.checkpointer().remove(id);
+            id = new AttemptId(id.job(), id.number() + 1);
+            log = new RecoveryLog();
+            run();
         } catch (LarkspurException e) {
             fail(Failure.of(e));
         } catch (Throwable e) {
@@ -109,18 +117,34 @@ final class Attempt {
         }
     }
 
+    /** Is in the ledger before any site is asked, so that no later leader can use the same stamps. */
+    private void begin() {
+        if (log.isResumed()) {
+            context.leaderTerm()
+                    .commit(
+                            new Command.Resume(id),
+                            Map.of(Document.RECOVERY, log.takePiece(false).orElseThrow()));
+            LOG.info("job {}: resumed after {} round trips", id, log.traffic().roundTrips());
+        } else {
+            context.leaderTerm().commit(new Command.Start(id, System.currentTimeMillis()), Map.of());
+        }
+        context.checkpointer().add(id, log);
+    }
+
     private void fail(Failure failure) {
         if (!abandoned) {
-            JobDocuments.fail(leaderTerm, id.job(), progress().failed(failure));
+            JobDocuments.fail(context.leaderTerm(), id.job(), progress().failed(failure));
             LOG.info("job {}: failed with {}", id, failure.code());
         }
     }
 
+    /** A change of leader counts against the job only if it has stored no reply since the one before. */
     private void checkAttempts() {
-        if (id.number() > limits.attempts()) {
+        int most = context.limits().attempts();
+        if (id.number() > most || log.idleResumptions() > most) {
             throw new LarkspurException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the leader was lost in each of this job's %d attempts".formatted(limits.attempts()),
+                    "the leader was lost %d times before this job could get on".formatted(most),
                     "The job may be the cause. Ask the operator before submitting it again.");
         }
     }
@@ -129,10 +153,11 @@ final class Attempt {
         long cells = result.outputs().stream()
                 .mapToLong(output -> output.value().values().length)
                 .sum();
-        if (cells > limits.outputCells()) {
+        if (cells > context.limits().outputCells()) {
             throw new LarkspurException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the outputs have %d cells, and a job may write %d".formatted(cells, limits.outputCells()),
+                    "the outputs have %d cells, and a job may write %d"
+                            .formatted(cells, context.limits().outputCells()),
                     "Write less, or split the script.");
         }
     }

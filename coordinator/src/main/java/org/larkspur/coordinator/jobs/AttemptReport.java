@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.recovery.RecoveryLog;
 
 /**
  * What an attempt has to show: so far, while it runs, and for good once the ledger holds it.
@@ -28,10 +29,8 @@ public record AttemptReport(
     /** @param firstCell its place among the cells of all the job's outputs */
     public record Output(String name, int rows, int cols, double estimatedError, long firstCell) {}
 
-    static AttemptReport of(Federation federation) {
-        SortedMap<String, String> versions = new TreeMap<>();
-        federation.versions().forEach((site, version) -> versions.put(site.name(), version.name()));
-        return new AttemptReport(versions, federation.traffic(), List.of(), List.of(), null);
+    static AttemptReport of(RecoveryLog log) {
+        return new AttemptReport(log.versions(), log.traffic(), List.of(), List.of(), null);
     }
 
     AttemptReport completed(JobResult result) {

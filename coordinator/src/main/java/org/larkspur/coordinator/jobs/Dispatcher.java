@@ -11,11 +11,11 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.id.AnalystId;
-import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.LeaderTerm;
+import org.larkspur.protocol.link.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,23 +37,23 @@ final class Dispatcher {
     }
 
     private final LeaderTerm leaderTerm;
-    private final JobDocuments archive;
-    private final Engine engine;
+    private final Attempt.Context context;
     private final JobLimits limits;
     private final FairQueue queue;
-
-    /** The rest of the heap is for one job's overdraft, for planning, for copies of tables, and for the collector. */
-    private final JobMemory memory = new JobMemory(Runtime.getRuntime().maxMemory() / 8 * 3);
 
     private final Map<JobId, Tracked> tracked = new HashMap<>();
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("job-deadlines").daemon().factory());
+    private final Scheduler.Repetition checkpointing;
     private boolean stopped;
 
     Dispatcher(LeaderTerm leaderTerm, JobDocuments archive, Engine engine, JobLimits limits) {
         this.leaderTerm = leaderTerm;
-        this.archive = archive;
-        this.engine = engine;
+        // The rest of the heap is for one job's overdraft, for planning, for copies of tables, and for the collector.
+        JobMemory memory = new JobMemory(Runtime.getRuntime().maxMemory() / 8 * 3);
+        Checkpointer checkpointer = new Checkpointer(leaderTerm);
+        context = new Attempt.Context(leaderTerm, archive, engine, limits, memory, checkpointer);
+        checkpointing = Scheduler.system().every(Checkpointer.PERIOD, checkpointer::storeWhatIsDue);
         this.limits = limits;
         queue = new FairQueue(limits);
         deadlines.setRemoveOnCancelPolicy(true);
@@ -127,6 +127,7 @@ final class Dispatcher {
     synchronized void stop() {
         stopped = true;
         deadlines.shutdownNow();
+        checkpointing.cancel();
         for (Tracked job : tracked.values()) {
             job.settled.countDown();
             if (job.attempt != null) {
@@ -150,8 +151,7 @@ final class Dispatcher {
                 return;
             }
             Tracked job = tracked.get(next.get());
-            job.attempt = new Attempt(
-                    new AttemptId(job.job.id(), job.job.attempt() + 1), leaderTerm, archive, engine, limits, memory);
+            job.attempt = new Attempt(context, job.job);
             job.deadline = deadlines.schedule(
                     () -> fail(job.job.id(), outOfTime()), limits.runTime().toMillis(), TimeUnit.MILLISECONDS);
             job.attempt.start(() -> release(job));

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AttemptId;
@@ -19,6 +20,7 @@ import org.larkspur.coordinator.ledger.Document;
 import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.planner.Explanation;
 
 /** Writes a job's documents to the ledger and reads them back: JSON, but for the outputs, which are raw doubles. */
@@ -53,6 +55,12 @@ public final class JobDocuments {
         double[] cells = new double[count];
         ByteBuffer.wrap(bytes).asDoubleBuffer().get(cells);
         return cells;
+    }
+
+    /** Empty unless the job's current attempt can be carried on. */
+    Optional<RecoveryLog> recovery(JobId id) {
+        return RecoveryLog.resuming(
+                ledger.pieces(id, Document.RECOVERY), index -> ledger.readPiece(id, Document.RECOVERY, index));
     }
 
     boolean hasEnded(JobId id) {

@@ -7,8 +7,8 @@ import java.time.Duration;
  *
  * @param running jobs beyond this wait in the queue
  * @param unfinished submissions beyond this are turned away
- * @param attempts a job that has seen this many leaders go may be what brings them down
- * @param runTime of one attempt
+ * @param attempts also the most leaders in a row under which it may get nowhere, since it may be what brings them down
+ * @param runTime under one leader
  * @param outputCells in all of a job's outputs
  */
 public record JobLimits(

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.ledger;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
@@ -11,8 +12,16 @@ public sealed interface Command {
     /** Has no effect if the analyst has used the {@code requestId} before. */
     record Accept(JobId job, AnalystId analyst, String requestId, long time) implements Command {}
 
-    /** Supersedes every earlier attempt, and drops the outputs that they left. */
+    /** Supersedes every earlier attempt, and drops the outputs and the recovery log that they left. */
     record Start(AttemptId attempt, long time) implements Command {}
+
+    /** Carries the current attempt on under a new leader, and drops any outputs that the last one had begun to write. */
+    record Resume(AttemptId attempt) implements Command {}
+
+    /** Adds a piece to the recovery logs of many attempts. The attachment holds the pieces, one after another. */
+    record Checkpoint(List<Piece> pieces) implements Command {
+        public record Piece(AttemptId attempt, int length) {}
+    }
 
     /** Adds to the documents of the current attempt, for outputs that do not fit in one entry. */
     record Extend(AttemptId attempt) implements Command {}

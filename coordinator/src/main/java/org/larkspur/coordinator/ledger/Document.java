@@ -5,5 +5,7 @@ public enum Document {
     REQUEST,
     PLAN,
     REPORT,
-    OUTPUTS
+    OUTPUTS,
+    /** What the next leader needs to carry the current attempt on. It goes when the attempt ends. */
+    RECOVERY
 }

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +26,10 @@ final class JobTable {
             return extents().mapToLong(Extent::length).sum();
         }
 
+        Stream<Extent> extents(Document document) {
+            return documents.getOrDefault(document, List.of()).stream();
+        }
+
         Row without(Document document) {
             Map<Document, List<Extent>> rest = new HashMap<>(documents);
             rest.remove(document);
@@ -47,6 +52,7 @@ final class JobTable {
     private final Map<String, byte[]> values;
     private long term;
     private long endedBytes;
+    private long droppedBytes;
 
     JobTable(Image image, Retention retention, PackFiles packs) {
         this.retention = retention;
@@ -64,6 +70,8 @@ final class JobTable {
         switch (entry.command()) {
             case Command.Accept accept -> accept(accept, entry);
             case Command.Start(AttemptId attempt, long time) -> start(attempt, time, entry);
+            case Command.Resume(AttemptId attempt) -> resume(attempt, entry);
+            case Command.Checkpoint checkpoint -> checkpoint(checkpoint, entry);
             case Command.Extend(AttemptId attempt) -> extend(attempt, entry);
             case Command.Complete(AttemptId attempt, long time) -> complete(attempt, time, entry);
             case Command.Fail(JobId id, long time) -> fail(id, time, entry);
@@ -102,6 +110,15 @@ final class JobTable {
         return found;
     }
 
+    /** Of recovery logs, since this table was made. A snapshot frees the disk of them. */
+    synchronized long droppedBytes() {
+        return droppedBytes;
+    }
+
+    synchronized int size() {
+        return unfinished.size() + ended.size();
+    }
+
     synchronized Image image() {
         return new Image(term, rows().toList(), Map.copyOf(values));
     }
@@ -112,7 +129,7 @@ final class JobTable {
             write(
                     new Job(accept.job(), accept.analyst(), accept.requestId(), accept.time(), 0, 0, null, 0),
                     Map.of(),
-                    entry);
+                    entry.attachments());
         }
     }
 
@@ -121,22 +138,49 @@ final class JobTable {
         if (row != null && attempt.number() > row.job().attempt()) {
             write(
                     row.job().started(attempt.number(), time),
-                    row.without(Document.OUTPUTS).documents(),
-                    entry);
+                    dropRecovery(row).without(Document.OUTPUTS).documents(),
+                    entry.attachments());
         }
+    }
+
+    private void resume(AttemptId attempt, Entry entry) throws IOException {
+        Row row = current(attempt);
+        if (row != null) {
+            write(row.job(), row.without(Document.OUTPUTS).documents(), entry.attachments());
+        }
+    }
+
+    private void checkpoint(Command.Checkpoint checkpoint, Entry entry) throws IOException {
+        ByteBuffer pieces = ByteBuffer.wrap(entry.attachments().get(Document.RECOVERY));
+        for (Command.Checkpoint.Piece piece : checkpoint.pieces()) {
+            byte[] bytes = new byte[piece.length()];
+            pieces.get(bytes);
+            Row row = current(piece.attempt());
+            if (row == null) {
+                droppedBytes += bytes.length;
+            } else {
+                write(row.job(), row.documents(), Map.of(Document.RECOVERY, bytes));
+            }
+        }
+    }
+
+    private Row dropRecovery(Row row) throws IOException {
+        droppedBytes += row.extents(Document.RECOVERY).mapToLong(Extent::length).sum();
+        packs.dropRecovery(row.job().id());
+        return row.without(Document.RECOVERY);
     }
 
     private void extend(AttemptId attempt, Entry entry) throws IOException {
         Row row = current(attempt);
         if (row != null) {
-            write(row.job(), row.documents(), entry);
+            write(row.job(), row.documents(), entry.attachments());
         }
     }
 
     private void complete(AttemptId attempt, long time, Entry entry) throws IOException {
         Row row = current(attempt);
         if (row != null) {
-            write(row.job().ended(Outcome.COMPLETED, time), row.documents(), entry);
+            write(row.job().ended(Outcome.COMPLETED, time), dropRecovery(row).documents(), entry.attachments());
             forgetOldJobs(time);
         }
     }
@@ -146,8 +190,8 @@ final class JobTable {
         if (row != null) {
             write(
                     row.job().ended(Outcome.FAILED, time),
-                    row.without(Document.OUTPUTS).documents(),
-                    entry);
+                    dropRecovery(row).without(Document.OUTPUTS).documents(),
+                    entry.attachments());
             forgetOldJobs(time);
         }
     }
@@ -161,11 +205,15 @@ final class JobTable {
         return row != null && row.job().attempt() == attempt.number() ? row : null;
     }
 
-    private void write(Job job, Map<Document, List<Extent>> before, Entry entry) throws IOException {
+    private void write(Job job, Map<Document, List<Extent>> before, Map<Document, byte[]> attachments)
+            throws IOException {
         Map<Document, List<Extent>> documents = new HashMap<>(before);
-        for (Map.Entry<Document, byte[]> attachment : entry.attachments().entrySet()) {
+        for (Map.Entry<Document, byte[]> attachment : attachments.entrySet()) {
             List<Extent> extents = new ArrayList<>(documents.getOrDefault(attachment.getKey(), List.of()));
-            extents.add(packs.append(attachment.getValue()));
+            extents.add(
+                    attachment.getKey() == Document.RECOVERY
+                            ? packs.appendRecovery(job.id(), attachment.getValue())
+                            : packs.append(attachment.getValue()));
             documents.put(attachment.getKey(), List.copyOf(extents));
         }
         store(new Row(job, Map.copyOf(documents)));

@@ -92,6 +92,20 @@ public final class Ledger implements Closeable {
                 extents.stream().mapToInt(Extent::length).sum());
     }
 
+    /** How many entries have added to the document. */
+    public int pieces(JobId id, Document document) {
+        return table().row(id).map(row -> (int) row.extents(document).count()).orElse(0);
+    }
+
+    /** What one entry added to the document. */
+    public byte[] readPiece(JobId id, Document document, int index) throws IOException {
+        List<Extent> extents = extents(id, document);
+        if (index >= extents.size()) {
+            throw new EOFException("the document has no piece " + index);
+        }
+        return replica.scrubber().read(new Scrubber.Piece(id, document, index), extents.get(index));
+    }
+
     /** Reads from the disk only the extents that hold that range. */
     public byte[] read(JobId id, Document document, long from, int length) throws IOException {
         return read(id, document, extents(id, document), from, length);

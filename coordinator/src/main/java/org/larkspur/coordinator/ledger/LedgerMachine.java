@@ -20,12 +20,17 @@ final class LedgerMachine extends BaseStateMachine {
     /** The reply to a void entry. Any other is answered with the term that it leaves in force. */
     static final Message VOID = Message.valueOf("void");
 
+    private static final long LEAST_BYTES_TO_RECLAIM = 32 << 20;
+    /** A snapshot writes out every job's row, so the more jobs there are the more it must free. */
+    private static final long BYTES_TO_RECLAIM_PER_JOB = 4 << 10;
+
     private final Retention retention;
     private final RecoveryGuard recoveryGuard;
     private final Snapshots snapshots = new Snapshots();
     private volatile PackFiles packs;
     private volatile JobTable table;
     private boolean receivingSnapshot;
+    private long droppedAtSnapshot;
     private volatile boolean logFailed;
 
     LedgerMachine(Retention retention, RecoveryGuard recoveryGuard) {
@@ -53,6 +58,7 @@ final class LedgerMachine extends BaseStateMachine {
     public synchronized void reinitialize() throws IOException {
         packs.close();
         table = new JobTable(snapshots.load(), retention, packs);
+        droppedAtSnapshot = 0;
         if (getLatestSnapshot() != null) {
             setLastAppliedTermIndex(getLatestSnapshot().getTermIndex());
         }
@@ -101,6 +107,12 @@ final class LedgerMachine extends BaseStateMachine {
         logFailed = true;
     }
 
+    /** Whether the log and the packs hold enough of ended attempts' recovery logs for a snapshot to be worth it. */
+    synchronized boolean hasMuchToReclaim() {
+        return table.droppedBytes() - droppedAtSnapshot
+                >= Math.max(LEAST_BYTES_TO_RECLAIM, BYTES_TO_RECLAIM_PER_JOB * table.size());
+    }
+
     boolean hasLogFailed() {
         return logFailed;
     }
@@ -113,6 +125,7 @@ final class LedgerMachine extends BaseStateMachine {
         TermIndex lastEntry = getLastAppliedTermIndex();
         packs.seal();
         snapshots.save(lastEntry, table.image());
+        droppedAtSnapshot = table.droppedBytes();
         return lastEntry.getIndex();
     }
 

@@ -3,20 +3,30 @@ package org.larkspur.coordinator.ledger;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.UUID;
 import org.larkspur.algebra.Checksum;
+import org.larkspur.algebra.id.JobId;
 
 /**
  * The documents of all jobs, appended to a few large files. A snapshot seals the open pack and then simply names the
  * packs, so a result is written once however many snapshots it outlives.
+ *
+ * <p>A pack is deleted only once nothing in it is needed. So each job's recovery log has packs of its own, which no
+ * long-lived result keeps on the disk.
  *
  * <p>Appending does not sync: until the next snapshot the Raft log holds the same bytes, and a restart replays it.
  */
 final class PackFiles implements Closeable {
     private static final String PREFIX = "pack-";
 
+    private static final String RECOVERY_PREFIX = "recovery-";
+
     private final Path folder;
+    private final Map<JobId, String> openRecovery = new HashMap<>();
     private String openName;
     private RandomAccessFile open;
 
@@ -32,6 +42,28 @@ final class PackFiles implements Closeable {
         Extent extent = new Extent(openName, open.getFilePointer(), bytes.length, Checksum.of(bytes));
         open.write(bytes);
         return extent;
+    }
+
+    Extent appendRecovery(JobId job, byte[] bytes) throws IOException {
+        String name = openRecovery.computeIfAbsent(job, _ -> RECOVERY_PREFIX + UUID.randomUUID());
+        try (RandomAccessFile pack = new RandomAccessFile(path(name).toFile(), "rw")) {
+            Extent extent = new Extent(name, pack.length(), bytes.length, Checksum.of(bytes));
+            pack.seek(extent.offset());
+            pack.write(bytes);
+            return extent;
+        }
+    }
+
+    /** Deletes what no snapshot names yet. The next snapshot deletes the rest. */
+    void dropRecovery(JobId job) throws IOException {
+        String name = openRecovery.remove(job);
+        if (name != null) {
+            Files.deleteIfExists(path(name));
+        }
+    }
+
+    static boolean isRecovery(String pack) {
+        return pack.startsWith(RECOVERY_PREFIX);
     }
 
     /** Safe on any thread. */
@@ -61,6 +93,11 @@ final class PackFiles implements Closeable {
         if (open != null) {
             open.getFD().sync();
         }
+        for (String name : openRecovery.values()) {
+            if (Files.exists(path(name))) {
+                Snapshots.sync(path(name));
+            }
+        }
         close();
     }
 
@@ -70,6 +107,7 @@ final class PackFiles implements Closeable {
 
     @Override
     public void close() throws IOException {
+        openRecovery.clear();
         if (open != null) {
             open.close();
             open = null;

@@ -30,7 +30,7 @@ final class RatisSettings {
     }
 
     private static void elections(RaftProperties properties, boolean alone) {
-        // A needless election restarts every running job, so it is worth waiting out a busy machine.
+        // A needless election makes every running job replay its script, so it is worth waiting out a busy machine.
         Rpc.setTimeoutMin(properties, millis(2000));
         Rpc.setTimeoutMax(properties, millis(3500));
         // A node that has just started may ask at once: its pre-vote cannot unseat a live leader.

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -37,6 +39,9 @@ final class Replica implements Closeable {
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("larkspur".getBytes(StandardCharsets.UTF_8)));
 
     private static final long LEAST_ROOM_BYTES = 64 << 20;
+
+    private static final Duration BETWEEN_RECLAIMS = Duration.ofSeconds(5);
+    private static final long SNAPSHOT_PATIENCE_MILLIS = 60_000;
 
     private final LedgerConfig config;
     private final Deque<Closeable> opened = new ArrayDeque<>();
@@ -63,6 +68,7 @@ final class Replica implements Closeable {
             }
             scrubber = new Scrubber(machine, lines.values());
             own(new PeriodicTask("ledger-scrub", Scrubber.BETWEEN_ROUNDS, scrubber::scrub));
+            own(new PeriodicTask("ledger-reclaim", BETWEEN_RECLAIMS, this::reclaim));
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -134,6 +140,17 @@ final class Replica implements Closeable {
     private static void requireRoom(Path folder) throws IOException {
         if (Files.getFileStore(Files.createDirectories(folder)).getUsableSpace() < LEAST_ROOM_BYTES) {
             throw new IOException("the disk of " + folder + " is full");
+        }
+    }
+
+    private void reclaim() {
+        try {
+            if (machine.hasMuchToReclaim()) {
+                server.snapshotManagement(SnapshotManagementRequest.newCreate(
+                        client, server.getId(), GROUP, CallId.getAndIncrement(), SNAPSHOT_PATIENCE_MILLIS, 1));
+            }
+        } catch (IOException e) {
+            LOG.warn("no snapshot could be taken, so ended jobs' recovery logs stay for now: {}", e.toString());
         }
     }
 

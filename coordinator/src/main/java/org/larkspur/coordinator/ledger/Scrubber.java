@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads documents' extents, and mends a damaged one from another coordinator's copy. It also reads them all in turn,
- * so that one which nobody asks for is mended before the other copies corruption too.
+ * so that one which nobody asks for is mended before the other copies are damaged too.
  */
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -67,7 +67,8 @@ final class Scrubber {
             // Looked up again, since a round outlasts jobs and snapshots.
             machine.table()
                     .row(listed.job().id())
-                    .ifPresent(row -> row.documents()
+                    .ifPresent(row -> row.without(Document.RECOVERY)
+                            .documents()
                             .forEach((document, extents) -> scrub(row.job().id(), document, extents)));
             Thread.sleep(1 + listed.bytes() / SCRUB_BYTES_PER_MILLI);
         }
@@ -83,7 +84,7 @@ final class Scrubber {
         }
     }
 
-    /** The checksum is this coordinator's own, so a peer that lags or has rotted cannot slip in other bytes. */
+    /** The checksum is this coordinator's own, so a peer that lags or is damaged cannot slip in other bytes. */
     private Optional<byte[]> copyFromPeers(Piece piece, Extent extent) {
         for (PeerClient peer : peers) {
             try {

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -98,14 +99,21 @@ final class Snapshots implements StateMachineStorage {
                         extent -> folder.resolve(extent.pack()),
                         extent -> extent.offset() + extent.length(),
                         Math::max));
+        // Files are sent in this order, so those that the next snapshot may delete come first.
+        SequencedSet<Path> needed = new LinkedHashSet<>();
         for (Map.Entry<Path, Long> pack : lengths.entrySet()) {
-            if (Files.size(pack.getKey()) < pack.getValue()) {
+            if (PackFiles.isRecovery(pack.getKey().getFileName().toString())) {
+                // Its loss costs a job some time, and must not stop the ledger.
+                if (Files.exists(pack.getKey())) {
+                    needed.addFirst(pack.getKey());
+                }
+            } else if (Files.size(pack.getKey()) < pack.getValue()) {
                 throw new IOException(pack.getKey() + " has been cut short");
+            } else {
+                needed.addLast(pack.getKey());
             }
         }
-        // The image is sent first, since the next snapshot deletes it.
-        Set<Path> needed = new LinkedHashSet<>(List.of(imageFile(lastEntry)));
-        needed.addAll(lengths.keySet());
+        needed.addFirst(imageFile(lastEntry));
         sync(folder);
         latest = new FileListSnapshotInfo(
                 needed.stream().map(file -> new FileInfo(file, null)).toList(), lastEntry);

@@ -15,6 +15,7 @@ import org.larkspur.coordinator.api.ApiConfig;
 import org.larkspur.coordinator.driver.Driver;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
+import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +55,8 @@ public final class CoordinatorWarmUp implements AutoCloseable {
                     new String(script.readAllBytes(), StandardCharsets.UTF_8),
                     new TreeMap<>(Map.of("round", (long) round)));
             driver.explain(submission, RunOptions.DEFAULT);
-            return driver.run(new AttemptId(new JobId("warm-up"), 1), submission, RunOptions.DEFAULT, _ -> {});
+            return driver.run(
+                    new AttemptId(new JobId("warm-up"), 1), submission, RunOptions.DEFAULT, new RecoveryLog());
         }
     }
 

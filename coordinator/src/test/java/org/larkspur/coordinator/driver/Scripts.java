@@ -14,6 +14,7 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.language.machine.Script;
 
 /** Runs scripts that leave their result in {@code B}, through the driver or pooled, after a common opening. */
@@ -35,7 +36,7 @@ record Scripts(MemoryConsortium consortium, String opening) {
     Matrix run(String script, RunOptions options) throws InterruptedException {
         AttemptId attempt = new AttemptId(new JobId("job"), 1);
         return new Driver(consortium)
-                .run(attempt, submission(script), options, _ -> {})
+                .run(attempt, submission(script), options, new RecoveryLog())
                 .outputs()
                 .getFirst()
                 .value();

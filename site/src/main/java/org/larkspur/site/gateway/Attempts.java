@@ -13,6 +13,7 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.site.boundary.Purpose;
@@ -30,8 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The attempts that this site serves, all of one leader. What an attempt holds is freed when it is closed, when its
- * leader is fenced off, or when the site stops hearing of it.
+ * The attempts that this site serves. What an attempt holds is freed when it is closed, or when the site stops hearing
+ * of it. A change of leader frees its kept values, but leaves its version pinned for the new leader to carry on with.
  */
 final class Attempts {
     /** Kept values are only a cache, and memory is scarce. */
@@ -90,8 +91,14 @@ final class Attempts {
         return policy.current();
     }
 
+    /** @param resumed the version that the attempt pinned under an earlier leader, if it had one */
     synchronized Outcome<Snapshot> open(
-            long term, AttemptId attempt, AnalystId analyst, Lineage subject, Set<DatasetName> datasets) {
+            long term,
+            AttemptId attempt,
+            AnalystId analyst,
+            Lineage subject,
+            Set<DatasetName> datasets,
+            Optional<DataVersion> resumed) {
         if (!leads(term)) {
             return new Fenced<>();
         }
@@ -99,28 +106,42 @@ final class Attempts {
         if (lease == null && leases.size() >= MAX_ATTEMPTS) {
             return new Busy<>();
         }
-        if (lease != null && !lease.analyst().equals(analyst)) {
+        if (lease != null && !lease.isOf(analyst, subject, resumed)) {
             return new Refused<>(Refusal.MALFORMED);
         }
-        Snapshot snapshot = lease == null ? store.current() : lease.snapshot();
-        SitePolicy terms = policy.current();
-        if (!terms.admits(analyst)
-                || !policy.approvals().admit(subject)
-                || !datasets.stream().filter(snapshot.tables()::containsKey).allMatch(terms::admits)) {
+
+        Optional<Pin> pin = lease == null && resumed.isEmpty()
+                ? Optional.of(store.pinCurrent())
+                : store.pin(resumed.orElseGet(() -> lease.snapshot().version()));
+        if (pin.isEmpty()) {
+            return new Refused<>(Refusal.VERSION_GONE);
+        }
+        Snapshot snapshot = pin.get().snapshot();
+        if (!admits(analyst, subject, datasets, snapshot)) {
+            pin.get().close();
             return new Refused<>(Refusal.NOT_ADMITTED);
         }
-        if (lease == null) {
-            lease = new Lease(analyst, Optional.of(subject), store.pinCurrent(), memory.lastVerdicts);
-            leases.put(attempt, lease);
-            LOG.info(
-                    "job {}: attempt {} of {} opened on version {}",
-                    attempt.job(),
-                    attempt.number(),
-                    analyst,
-                    lease.snapshot().version());
-        }
-        lease.renew(clock.nanos());
-        return new Granted<>(lease, lease.snapshot());
+        Lease opened = lease == null
+                ? new Lease(analyst, Optional.of(subject), pin.get(), memory.lastVerdicts)
+                : lease.handOver(pin.get(), Optional.of(subject));
+        leases.put(attempt, opened);
+        LOG.info(
+                "job {}: attempt {} of {} {} on version {}",
+                attempt.job(),
+                attempt.number(),
+                analyst,
+                resumed.isPresent() ? "resumed" : "opened",
+                snapshot.version());
+
+        opened.renew(clock.nanos());
+        return new Granted<>(opened, snapshot);
+    }
+
+    private boolean admits(AnalystId analyst, Lineage subject, Set<DatasetName> datasets, Snapshot snapshot) {
+        SitePolicy terms = policy.current();
+        return terms.admits(analyst)
+                && policy.approvals().admit(subject)
+                && datasets.stream().filter(snapshot.tables()::containsKey).allMatch(terms::admits);
     }
 
     /** Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart. */
@@ -153,9 +174,11 @@ final class Attempts {
     private Outcome<CompletableFuture<List<Verdict>>> serve(
             Lease lease, Purpose purpose, DecodedWork request, SitePolicy terms) {
         AttemptId attempt = purpose.stamp().attempt();
-        lease.noteRead(request.datasets().stream()
-                .filter(lease.snapshot().tables()::containsKey)
-                .toList());
+        lease.noteStep(
+                purpose.stamp().step(),
+                request.datasets().stream()
+                        .filter(lease.snapshot().tables()::containsKey)
+                        .toList());
         lease.renew(clock.nanos());
         Lease.Question question = new Lease.Question(purpose.stamp().step(), terms.threshold(), request.lineages());
         Optional<CompletableFuture<List<Verdict>>> known = lease.verdictsOn(question);
@@ -227,8 +250,11 @@ final class Attempts {
 
     private boolean leads(long term) {
         if (fence.raise(term)) {
-            LOG.info("Following the leader of term {}, and discarding {} older attempts", term, leases.size());
-            closeAll();
+            LOG.info("Following the leader of term {}, for which {} attempts stay pinned", term, leases.size());
+            leases.replaceAll((_, lease) ->
+                    lease.handOver(store.pin(lease.snapshot().version()).orElseThrow(), lease.subject()));
+            // The new leader replays to some earlier step, which has no use for the values of the last.
+            leases.keySet().forEach(this::discard);
         }
         return term > 0 && term == fence.term();
     }

@@ -69,8 +69,9 @@ final class Dispatch {
     }
 
     /** @param unannounced that of the pinned version, unless it is the one that the coordinator last heard of */
-    static Dispatch opened(String to, Purpose purpose, Optional<CatalogAnnouncement> unannounced, LogHead head) {
-        Wire.Opened.Builder opened = Wire.Opened.newBuilder();
+    static Dispatch opened(
+            String to, Purpose purpose, Optional<CatalogAnnouncement> unannounced, long nextStep, LogHead head) {
+        Wire.Opened.Builder opened = Wire.Opened.newBuilder().setNextStep(nextStep);
         unannounced.ifPresent(
                 announcement -> opened.setPinned(announcement.announced(head).encode()));
         return control(

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.Quota;
@@ -27,6 +28,7 @@ final class Lease {
     private Optional<Evaluation> last = Optional.empty();
     private final Set<DatasetName> read = new HashSet<>();
     private long renewedAt;
+    private long nextStep;
     private boolean lapsed;
 
     private volatile boolean ended;
@@ -39,8 +41,30 @@ final class Lease {
         this.memory = memory;
     }
 
+    /**
+     * Ends this lease, so that no reply under way is sent, and returns one that knows the same of the attempt.
+     *
+     * @param samePin on this lease's version
+     */
+    Lease handOver(Pin samePin, Optional<Lineage> knownSubject) {
+        Lease next = new Lease(analyst, knownSubject, samePin, memory);
+        next.read.addAll(read);
+        next.renewedAt = renewedAt;
+        next.nextStep = nextStep;
+
+        end();
+        return next;
+    }
+
     AnalystId analyst() {
         return analyst;
+    }
+
+    /** Whether a request to open the attempt again agrees with all that this lease knows of it. */
+    boolean isOf(AnalystId asker, Lineage script, Optional<DataVersion> version) {
+        return analyst.equals(asker)
+                && subject.map(script::equals).orElse(true)
+                && version.map(snapshot().version()::equals).orElse(true);
     }
 
     Optional<Lineage> subject() {
@@ -66,8 +90,13 @@ final class Lease {
         return all;
     }
 
-    void noteRead(List<DatasetName> datasets) {
+    void noteStep(long step, List<DatasetName> datasets) {
+        nextStep = Math.max(nextStep, step + 1);
         read.addAll(datasets);
+    }
+
+    long nextStep() {
+        return nextStep;
     }
 
     void renew(long now) {

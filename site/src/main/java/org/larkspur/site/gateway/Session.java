@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.protocol.Wire;
@@ -128,19 +129,24 @@ final class Session {
         Stamp stamp = Identifiers.decode(open.getStamp());
         Purpose purpose;
         Set<DatasetName> datasets;
+        Optional<DataVersion> resumed;
         try {
             purpose = new Purpose(
                     new AnalystId(open.getAnalyst()), stamp, site.current().version());
             datasets = open.getDatasetsList().stream().map(DatasetName::new).collect(Collectors.toSet());
+            resumed = Optional.of(open.getResumedVersion())
+                    .filter(name -> !name.isEmpty())
+                    .map(DataVersion::new);
         } catch (IllegalArgumentException malformed) {
             outbox.post(Dispatch.unreadable(coordinator, stamp));
             return;
         }
         refusals.granted(
-                        attempts.open(open.getTerm(), stamp.attempt(), purpose.analyst(), subjectOf(open), datasets),
+                        attempts.open(
+                                open.getTerm(), stamp.attempt(), purpose.analyst(), subjectOf(open), datasets, resumed),
                         purpose)
                 .ifPresent(grant -> opened(
-                        new Purpose(purpose.analyst(), stamp, grant.value().version()), grant.value()));
+                        new Purpose(purpose.analyst(), stamp, grant.value().version()), grant.lease()));
     }
 
     private static Lineage subjectOf(Wire.Open open) {
@@ -157,10 +163,10 @@ final class Session {
         return Subject.of(open.getScript(), args).lineage();
     }
 
-    private synchronized void opened(Purpose purpose, Snapshot pinned) {
+    private synchronized void opened(Purpose purpose, Lease lease) {
         Optional<CatalogAnnouncement> news =
-                Optional.of(announcementOf(pinned)).filter(it -> !announced.equals(Optional.of(it)));
-        outbox.post(Dispatch.opened(coordinator, purpose, news, site.logHead()));
+                Optional.of(announcementOf(lease.snapshot())).filter(it -> !announced.equals(Optional.of(it)));
+        outbox.post(Dispatch.opened(coordinator, purpose, news, lease.nextStep(), site.logHead()));
     }
 
     /** Listens to one link. All that comes on the bulk link is a sign of life. */

@@ -1,0 +1,94 @@
+package org.larkspur.coordinator.jobs;
+
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.coordinator.ledger.Command;
+import org.larkspur.coordinator.ledger.Document;
+import org.larkspur.coordinator.ledger.LeaderTerm;
+import org.larkspur.coordinator.ledger.NotLeading;
+import org.larkspur.coordinator.recovery.RecoveryLog;
+
+/**
+ * Stores the running attempts' recovery logs, those of many jobs in one entry of the ledger. A job that ends within a
+ * second stores nothing.
+ */
+final class Checkpointer {
+    static final Duration PERIOD = Duration.ofMillis(500);
+
+    private static final Duration FIRST_AFTER = Duration.ofSeconds(1);
+    /** An attempt risks a fiftieth of the time that it has run, so a run of two days has only some hundreds of pieces. */
+    private static final int AGE_PER_INTERVAL = 50;
+
+    private static final long MOST_BYTES_OF_ALL_LOGS = 8L << 30;
+
+    private static final class Schedule {
+        final RecoveryLog log;
+        final long since = System.nanoTime();
+        long due = since + FIRST_AFTER.toNanos();
+
+        Schedule(RecoveryLog log) {
+            this.log = log;
+        }
+    }
+
+    private final LeaderTerm leaderTerm;
+    private final Map<AttemptId, Schedule> attempts = new ConcurrentHashMap<>();
+
+    Checkpointer(LeaderTerm leaderTerm) {
+        this.leaderTerm = leaderTerm;
+    }
+
+    void add(AttemptId attempt, RecoveryLog log) {
+        attempts.put(attempt, new Schedule(log));
+    }
+
+    void remove(AttemptId attempt) {
+        attempts.remove(attempt);
+    }
+
+    /** To be called every {@link #PERIOD}, on a thread that may wait for the ledger. */
+    void storeWhatIsDue() {
+        boolean hasRoom = attempts.values().stream()
+                        .mapToLong(attempt -> attempt.log.storedBytes())
+                        .sum()
+                < MOST_BYTES_OF_ALL_LOGS;
+        List<Command.Checkpoint.Piece> pieces = new ArrayList<>();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try {
+            attempts.forEach((id, attempt) -> takeIfDue(attempt, hasRoom).ifPresent(piece -> {
+                if (bytes.size() + piece.length > LeaderTerm.MAX_ATTACHED_BYTES) {
+                    commit(pieces, bytes);
+                }
+                pieces.add(new Command.Checkpoint.Piece(id, piece.length));
+                bytes.writeBytes(piece);
+            }));
+            commit(pieces, bytes);
+        } catch (NotLeading _) {
+            // The next leader asks the sites again for what was not stored.
+        }
+    }
+
+    private static Optional<byte[]> takeIfDue(Schedule attempt, boolean hasRoom) {
+        long now = System.nanoTime();
+        if (now - attempt.due < 0 && !attempt.log.isFilling()) {
+            return Optional.empty();
+        }
+        attempt.due = now + (now - attempt.since) / AGE_PER_INTERVAL;
+        return attempt.log.takePiece(hasRoom);
+    }
+
+    private void commit(List<Command.Checkpoint.Piece> pieces, ByteArrayOutputStream bytes) {
+        if (!pieces.isEmpty()) {
+            leaderTerm.commit(
+                    new Command.Checkpoint(List.copyOf(pieces)), Map.of(Document.RECOVERY, bytes.toByteArray()));
+            pieces.clear();
+            bytes.reset();
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package org.larkspur.coordinator.recovery;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.larkspur.accuracy.Combined;
+import org.larkspur.accuracy.ReplySource;
+import org.larkspur.accuracy.Round;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.federation.Consortium;
+import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.Resumption;
+import org.larkspur.planner.cost.Conditions;
+import org.larkspur.protocol.ProtocolVersion;
+import org.larkspur.protocol.Wire.RecoveryPiece;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt's record for the next leader: what earlier leaders stored, and what this one has yet to store. The
+ * attempt's thread adds to it, and another thread takes it away a piece at a time, so no iteration waits for a disk.
+ */
+public final class RecoveryLog {
+    /** A piece is no larger than this and its state, and so fits in one entry of the ledger. */
+    private static final int MOST_UNSTORED_BYTES = 2 << 20;
+    /** Holds 20,000 iterations on 400 columns. */
+    private static final long MOST_STORED_BYTES = 256L << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveryLog.class);
+
+    /** Reads the pieces that were stored, which count from 0. */
+    @FunctionalInterface
+    public interface Pieces {
+        byte[] read(int index) throws IOException;
+    }
+
+    private final StoredReplies earlier;
+    private final Optional<RecoveryPiece.State> inherited;
+    private final RecoveryPiece.State.Builder state;
+    private final RecordedConditions.Answers told;
+    private final List<RecoveryPiece.StoredReply> unstored = new ArrayList<>();
+    private int unstoredBytes;
+    private RecoveryPiece.State lastTaken = RecoveryPiece.State.getDefaultInstance();
+    private volatile Federation federation;
+
+    /** For a new attempt. */
+    public RecoveryLog() {
+        this(new StoredReplies(0, _ -> new byte[0]), Optional.empty());
+    }
+
+    private RecoveryLog(StoredReplies earlier, Optional<RecoveryPiece.State> inherited) {
+        this.earlier = earlier;
+        this.inherited = inherited;
+        this.state = inherited.map(RecoveryPiece.State::toBuilder).orElseGet(RecoveryPiece.State::newBuilder);
+        this.told = new RecordedConditions.Answers(state);
+    }
+
+    /**
+     * For an attempt that an earlier leader began. Store its {@link #takePiece first piece} before running it, since that
+     * reserves this leader's stamps.
+     *
+     * @return empty if the attempt cannot be carried on, and the job needs a new one
+     */
+    public static Optional<RecoveryLog> resuming(int count, Pieces pieces) {
+        try {
+            RecoveryPiece.State last = RecoveryPiece.parseFrom(count == 0 ? new byte[0] : pieces.read(count - 1))
+                    .getState();
+            if (last.getProtocol() != ProtocolVersion.CURRENT || last.getResumptions() >= Resumption.MOST) {
+                return Optional.empty();
+            }
+            RecoveryPiece.State next = last.toBuilder()
+                    .setResumptions(last.getResumptions() + 1)
+                    .setIdleResumptions(last.getIdleResumptions() + 1)
+                    .build();
+            return Optional.of(new RecoveryLog(new StoredReplies(count, pieces), Optional.of(next)));
+        } catch (IOException e) {
+            LOG.warn("a recovery log cannot be read, so its job starts a new attempt: {}", e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    /** Pins the sites' current versions, or else those that the attempt has. */
+    public Federation open(
+            Consortium consortium, AttemptId attempt, Submission submission, Supplier<Set<DatasetName>> datasets)
+            throws InterruptedException {
+        if (inherited.isPresent()) {
+            federation = consortium.resume(attempt, submission, resumption(inherited.get()));
+            return federation;
+        }
+        Set<DatasetName> read = datasets.get();
+        Federation opened = consortium.open(attempt, submission, read);
+        synchronized (this) {
+            state.setProtocol(ProtocolVersion.CURRENT);
+            read.forEach(dataset -> state.addDatasets(dataset.name()));
+            opened.versions().forEach((site, version) -> state.putVersions(site.name(), version.name()));
+        }
+        federation = opened;
+        return opened;
+    }
+
+    /** What the planner is to be told, so that a replay comes to the same plans. */
+    public Conditions conditions(Conditions live) {
+        return new RecordedConditions(live, told, earlier::hasMore);
+    }
+
+    /** Answers from what earlier leaders stored, and notes the source's answers to everything else. */
+    public ReplySource replies(ReplySource source) {
+        return round -> {
+            Map<Lineage, RecoveryPiece.StoredReply> stored = earlier.take(
+                    round.requests().stream().map(ReplyCodec::keyOf).toList());
+            Map<Lineage, Combined> replies = new HashMap<>();
+            stored.forEach((key, reply) -> ReplyCodec.decode(reply).ifPresent(combined -> replies.put(key, combined)));
+            Round rest = round.without(request -> replies.containsKey(ReplyCodec.keyOf(request)));
+            List<Combined> fresh = source.answer(rest);
+            List<RecoveryPiece.StoredReply> news = new ArrayList<>();
+            for (int i = 0; i < fresh.size(); i++) {
+                Lineage key = ReplyCodec.keyOf(rest.requests().get(i));
+                if (replies.put(key, fresh.get(i)) == null && !stored.containsKey(key)) {
+                    news.add(ReplyCodec.encode(key, fresh.get(i)));
+                }
+            }
+            add(news);
+            return round.requests().stream()
+                    .map(request -> replies.get(ReplyCodec.keyOf(request)))
+                    .toList();
+        };
+    }
+
+    public boolean isResumed() {
+        return inherited.isPresent();
+    }
+
+    /** Empty until the attempt has pinned any. */
+    public synchronized SortedMap<String, String> versions() {
+        return new TreeMap<>(state.getVersionsMap());
+    }
+
+    /** Under all the attempt's leaders. */
+    public Federation.Traffic traffic() {
+        Federation open = federation;
+        return open == null ? trafficOf(inherited.orElse(RecoveryPiece.State.getDefaultInstance())) : open.traffic();
+    }
+
+    /** How many leaders in a row have carried the attempt on without storing a reply, this one included. */
+    public synchronized int idleResumptions() {
+        return state.getIdleResumptions();
+    }
+
+    public synchronized long storedBytes() {
+        return state.getStoredBytes();
+    }
+
+    /** Whether replies will soon be dropped unless a piece is taken. */
+    public synchronized boolean isFilling() {
+        return unstoredBytes >= MOST_UNSTORED_BYTES / 4;
+    }
+
+    /**
+     * All that has happened since the last piece was taken, if anything has.
+     *
+     * @param withReplies false if there is no room for them, and they are to be dropped
+     */
+    public synchronized Optional<byte[]> takePiece(boolean withReplies) {
+        if (federation == null && inherited.isEmpty()) {
+            return Optional.empty();
+        }
+        RecoveryPiece.Builder piece = RecoveryPiece.newBuilder();
+        if (withReplies && !unstored.isEmpty() && state.getStoredBytes() < MOST_STORED_BYTES) {
+            piece.addAllReplies(unstored);
+            state.setStoredBytes(state.getStoredBytes() + unstoredBytes).setIdleResumptions(0);
+        }
+        unstored.clear();
+        unstoredBytes = 0;
+        Federation.Traffic traffic = traffic();
+        state.setRoundTrips(traffic.roundTrips())
+                .setBytesFromSites(traffic.bytesFromSites())
+                .setBytesToSites(traffic.bytesToSites());
+        told.writeTo(state);
+        RecoveryPiece.State before = lastTaken;
+        lastTaken = state.build();
+        return lastTaken.equals(before)
+                ? Optional.empty()
+                : Optional.of(piece.setState(lastTaken).build().toByteArray());
+    }
+
+    /** One round's replies. If the ledger is too far behind they lose their cells, and in the end their place too. */
+    private synchronized void add(List<RecoveryPiece.StoredReply> replies) {
+        for (RecoveryPiece.StoredReply reply : replies) {
+            RecoveryPiece.StoredReply kept = unstoredBytes + reply.getSerializedSize() <= MOST_UNSTORED_BYTES / 8 * 7
+                    ? reply
+                    : ReplyCodec.withoutCells(reply);
+            if (unstoredBytes < MOST_UNSTORED_BYTES) {
+                unstored.add(kept);
+                unstoredBytes += kept.getSerializedSize();
+            }
+        }
+    }
+
+    private static Resumption resumption(RecoveryPiece.State state) {
+        Map<SiteId, DataVersion> versions = new TreeMap<>();
+        state.getVersionsMap().forEach((site, version) -> versions.put(new SiteId(site), new DataVersion(version)));
+        return new Resumption(
+                state.getResumptions(),
+                state.getDatasetsList().stream().map(DatasetName::new).collect(Collectors.toSet()),
+                versions,
+                trafficOf(state));
+    }
+
+    private static Federation.Traffic trafficOf(RecoveryPiece.State state) {
+        return new Federation.Traffic(state.getRoundTrips(), state.getBytesFromSites(), state.getBytesToSites());
+    }
+}

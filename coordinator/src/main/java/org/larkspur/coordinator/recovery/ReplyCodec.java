@@ -1,0 +1,74 @@
+package org.larkspur.coordinator.recovery;
+
+import java.util.Optional;
+import org.larkspur.accuracy.Combined;
+import org.larkspur.accuracy.ReplyLog;
+import org.larkspur.accuracy.Round;
+import org.larkspur.accuracy.Total;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.planner.Reply;
+import org.larkspur.protocol.Wire.RecoveryPiece.StoredReply;
+import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.codec.Matrices;
+
+/** Combined replies as they are stored: bit for bit, since each decides the lineage of the questions after it. */
+final class ReplyCodec {
+    /** The sites cache tables of moments, and a large one is the same for many jobs. It is cheaper to ask again. */
+    private static final int MOST_CELLS_OF_A_TABLE = 64 * 64;
+
+    private static final int MOST_CELLS = 1 << 16;
+
+    private ReplyCodec() {}
+
+    static Lineage keyOf(Round.Request request) {
+        ReplyLog.Key key = ReplyLog.Key.of(request.question());
+        Lineage.Builder hash = Lineage.of("reply").add(key.fragment());
+        key.sites().forEach(site -> hash.add(site.name()));
+        return hash.build();
+    }
+
+    /** A large reply or a refusal keeps only its place, which tells a replay that it has not gone astray. */
+    static StoredReply encode(Lineage key, Combined reply) {
+        StoredReply.Builder stored = StoredReply.newBuilder().setQuestion(Identifiers.encode(key));
+        switch (reply) {
+            case Combined.Exact(Reply.Value(Matrix cells))
+            when cells.values().length <= MOST_CELLS -> stored.setCells(Matrices.aggregate(cells));
+            case Combined.Summed(Total total) when total.magnitudes().length <= MOST_CELLS -> encode(total, stored);
+            case Combined.Tabled table
+            when table.total().magnitudes().length <= MOST_CELLS_OF_A_TABLE ->
+                encode(
+                        table.total(),
+                        stored.setLeftPivot(Matrices.aggregate(table.leftPivot()))
+                                .setRightPivot(Matrices.aggregate(table.rightPivot())));
+            case Combined.Exact _, Combined.Summed _, Combined.Tabled _ -> {}
+        }
+        return stored.build();
+    }
+
+    static StoredReply withoutCells(StoredReply reply) {
+        return StoredReply.newBuilder().setQuestion(reply.getQuestion()).build();
+    }
+
+    static Optional<Combined> decode(StoredReply reply) {
+        if (!reply.hasCells()) {
+            return Optional.empty();
+        }
+        Matrix cells = Matrices.decode(reply.getCells());
+        if (!reply.hasMagnitudes()) {
+            return Optional.of(new Combined.Exact(new Reply.Value(cells)));
+        }
+        Total total = new Total(cells, Matrices.decode(reply.getMagnitudes()).values());
+        return Optional.of(
+                reply.hasLeftPivot()
+                        ? new Combined.Tabled(
+                                Matrices.decode(reply.getLeftPivot()), Matrices.decode(reply.getRightPivot()), total)
+                        : new Combined.Summed(total));
+    }
+
+    private static void encode(Total total, StoredReply.Builder stored) {
+        Matrix sum = total.sum();
+        stored.setCells(Matrices.aggregate(sum))
+                .setMagnitudes(Matrices.aggregate(new Matrix(sum.rows(), sum.cols(), total.magnitudes())));
+    }
+}
