@@ -6,7 +6,7 @@ public final class CarefulSum {
     private double carry;
 
     /** Exactly what {@code rounded}, the sum of two finite numbers, lacks. */
-    static double lost(double x, double y, double rounded) {
+    public static double lost(double x, double y, double rounded) {
         double taken = rounded - x;
         return (x - (rounded - taken)) + (y - taken);
     }

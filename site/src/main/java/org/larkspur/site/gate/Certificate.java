@@ -18,6 +18,9 @@ public final class Certificate {
 
     private static final double COMFORT = 1.25;
 
+    /** A shift is taken off each batch's sum, and may cancel so much of it. Beyond that, each term is shifted by itself. */
+    private static final double MOST_CANCELLATION = 1 << 12;
+
     private final Rules rules;
     private final SideEvidence side;
     private final ColumnRanges ranges;
@@ -99,6 +102,8 @@ public final class Certificate {
             return IN_DOUBT;
         } else if (shift == rawShift) {
             return ofUnshifted(col);
+        } else if (margin * Math.abs(shift) * weights.mass() > MOST_CANCELLATION * sums.mass(col)) {
+            return IN_DOUBT;
         }
         boolean rawProved =
                 rawContributing(col) >= rules.threshold() && spread(col, rawShift, sums.rawMass(col), margin);

@@ -20,6 +20,9 @@ import org.larkspur.site.store.Table;
 /**
  * Answers a {@link Fragment.KeptGramProduct} from the whole table of the dataset that its sides are views of, and has
  * the gate judge it by its real terms on the witnesses.
+ *
+ * <p>The value equals that of a pass up to rounding if the views are faithful, the table is in the safe range, and the
+ * product is finite and does not cancel. Otherwise the site makes the pass.
  */
 final class KeptProduct {
     /** Beyond this much cancellation the table has fewer than eleven digits to give, and a pass does better. */
@@ -63,16 +66,16 @@ final class KeptProduct {
         List<SampleAudit> audits = new ArrayList<>();
         for (int c = 0; c < factor.cols(); c++) {
             ProductCoefficients form = new ProductCoefficients(whole.table(), right, factor, c);
-            double squares = 0;
+            double sizes = 0;
             double magnitudes = 0;
             for (int k = 0; k < leftCols.length; k++) {
                 double cell = left.scales()[k] * form.productWith(leftCols[k], left.shifts()[k]);
                 double magnitude = left.scales()[k] * form.magnitudeWith(leftCols[k], left.shifts()[k]);
                 product[k * factor.cols() + c] = cell;
-                squares += cell * cell;
-                magnitudes += magnitude * magnitude;
+                sizes += Math.abs(cell);
+                magnitudes += Math.abs(magnitude);
             }
-            if (!Double.isFinite(magnitudes) || magnitudes > MOST_CANCELLATION * MOST_CANCELLATION * squares) {
+            if (!Double.isFinite(magnitudes) || magnitudes > MOST_CANCELLATION * sizes) {
                 return Optional.empty();
             }
             audits.add(audit(form, rules));

@@ -1,5 +1,6 @@
 package org.larkspur.site.moments;
 
+import java.util.stream.IntStream;
 import java.util.BitSet;
 import java.util.Optional;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -18,7 +19,17 @@ record KeptTable(Verdict verdict, Optional<Whole> whole) {
     private static final int OVERHEAD_BYTES = 1024;
 
     /** The left side's profile stands for both, since only symmetric tables are multiplied with. */
-    record Whole(MomentTable table, MomentSide side, WeightProfile weights, BitSet faultyColumns) {}
+    record Whole(MomentTable table, MomentSide side, WeightProfile weights, BitSet faultyColumns, boolean inRange) {
+        Whole(MomentTable table, MomentSide side, WeightProfile weights, BitSet faultyColumns) {
+            this(table, side, weights, faultyColumns, isInRange(table));
+        }
+
+        private static boolean isInRange(MomentTable table) {
+            int cols = table.cells().cols();
+            return IntStream.range(0, table.cells().values().length)
+                    .noneMatch(cell -> table.isOutOfRange(cell / cols, cell % cols));
+        }
+    }
 
     static KeptTable refused(Refusal refusal) {
         return new KeptTable(new Verdict.Refused(refusal), Optional.empty());

@@ -85,8 +85,8 @@ public final class MomentService {
     }
 
     private Optional<Verdict> fromTable(Request request, Fragment.KeptGramProduct product) {
-        Optional<ColumnView> left = ColumnView.of(product.left());
-        Optional<ColumnView> right = ColumnView.of(product.right());
+        Optional<ColumnView> left = ColumnView.of(product.left()).filter(view -> view.isFaithful(request));
+        Optional<ColumnView> right = ColumnView.of(product.right()).filter(view -> view.isFaithful(request));
         Set<DatasetName> datasets = RowExpr.datasetsOf(List.of(product.left(), product.right()));
         if (left.isEmpty()
                 || right.isEmpty()
@@ -103,8 +103,7 @@ public final class MomentService {
         }
         Table rows = request.table(dataset);
         return table(request, moments)
-                .whole()
-                .map(whole -> new KeptProduct(whole, witnesses(request, moments, whole), rows, left.get()))
+                .whole().filter(KeptTable.Whole::inRange).map(whole -> new KeptProduct(whole, witnesses(request, moments, whole), rows, left.get()))
                 .flatMap(kept -> kept.times(right.get(), product.factor(), request.rules()));
     }
 

@@ -1,5 +1,6 @@
 package org.larkspur.site.moments;
 
+import org.larkspur.algebra.bounds.SafeRange;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -164,6 +165,10 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
             double[] leftRow = reader.left(row);
             double[] rightRow = shape.symmetric() ? leftRow : reader.right(row);
             seenWeights.add(weight);
+            if (Math.abs(weight) < Double.MIN_NORMAL) {
+                overflowHugeCells(leftRow);
+                overflowHugeCells(rightRow);
+            }
             if (weight != 0) {
                 seenLeft.add(leftRow, pivots.left(), weight);
                 if (!shape.symmetric()) {
@@ -178,6 +183,18 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
             }
             if (left.isFull()) {
                 multiply();
+            }
+        }
+
+        /**
+         * A weight is the product of the script's factors, and may have underflowed where their product with a huge cell
+         * would not. As an infinity, such a cell spoils its sums, which are then taken from the rows as written.
+         */
+        private static void overflowHugeCells(double[] row) {
+            for (int col = 0; col < row.length; col++) {
+                if (Math.abs(row[col]) > SafeRange.LARGEST) {
+                    row[col] *= Double.POSITIVE_INFINITY;
+                }
             }
         }
 

@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.algebra.bounds.SafeRange;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -95,7 +96,7 @@ public final class BoundProof {
 
     private static Interval column(ColumnStatistics cells, double shift, double scale) {
         double slack = SLACK * Math.abs(shift);
-        return cells.nonFinite() > 0
+        return cells.nonFinite() > 0 || cells.size() > SafeRange.LARGEST
                 ? Interval.UNKNOWN
                 : Interval.around(scale * (cells.min() - shift - slack), scale * (cells.max() - shift + slack));
     }

@@ -1,5 +1,7 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.site.store.Table;
+import org.larkspur.algebra.bounds.SafeRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -14,8 +16,11 @@ import org.larkspur.algebra.rows.RowExpr;
  * @param dataset empty if every column is constant
  * @param columns for each column of the view, the dataset's column or {@link #CONSTANT}
  * @param scales finite, and not zero; for a constant column, its value, whatever that is
+ * @param exactShifts false if a shift is the rounded sum or quotient of the script's constants. Its error is then the
+ *     same in every row, and beside a cell that is close to the shift it may be large.
+ * @param rescaled whether some step multiplies or divides
  */
-public record ColumnView(Optional<DatasetName> dataset, int[] columns, double[] shifts, double[] scales) {
+public record ColumnView(Optional<DatasetName> dataset, int[] columns, double[] shifts, double[] scales, boolean exactShifts, boolean rescaled) {
     public static final int CONSTANT = -1;
 
     /** The view that an expression amounts to, if any. */
@@ -39,8 +44,7 @@ public record ColumnView(Optional<DatasetName> dataset, int[] columns, double[] 
                         .flatMapToDouble(part -> Arrays.stream(part.shifts))
                         .toArray(),
                 parts.stream()
-                        .flatMapToDouble(part -> Arrays.stream(part.scales))
-                        .toArray());
+                        .flatMapToDouble(part -> Arrays.stream(part.scales)).toArray(), parts.stream().allMatch(ColumnView::exactShifts), parts.stream().anyMatch(ColumnView::rescaled));
     }
 
     ColumnView select(int[] chosen) {
@@ -48,7 +52,25 @@ public record ColumnView(Optional<DatasetName> dataset, int[] columns, double[] 
                 dataset,
                 Arrays.stream(chosen).map(column -> columns[column]).toArray(),
                 Arrays.stream(chosen).mapToDouble(column -> shifts[column]).toArray(),
-                Arrays.stream(chosen).mapToDouble(column -> scales[column]).toArray());
+                Arrays.stream(chosen).mapToDouble(column -> scales[column]).toArray(), exactShifts, rescaled);
+    }
+
+    /** The same columns and scales, as the gate wants to see them. */
+    ColumnView unshifted() {
+        return new ColumnView(dataset, columns, new double[cols()], scales, true, rescaled);
+    }
+
+    /**
+     * Whether its values are the script's up to the last bits, so that it may be computed in place of the script's steps.
+     * That takes exact shifts, and cells that none of those steps could have made overflow or underflow.
+     */
+    public boolean isFaithful(Request request) {
+        if (dataset.isEmpty() || !rescaled) {
+            return exactShifts;
+        }
+        Table table = request.table(dataset.get());
+        return exactShifts
+                && Arrays.stream(columns).allMatch(col -> col == CONSTANT || SafeRange.contains(table.statistics(col).size()));
     }
 
     public boolean shifted() {

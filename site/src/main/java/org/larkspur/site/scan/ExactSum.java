@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -59,7 +60,7 @@ final class ExactSum implements Summation {
     }
 
     private boolean plain() {
-        return narrow instanceof Operand.Computed(RowExpr expr) && expr.equals(RowExpr.ONE);
+        return narrow instanceof Operand.Computed(RowExpr expr, Optional<Operand> _) && expr.equals(RowExpr.ONE);
     }
 
     @Override

@@ -7,9 +7,16 @@ import org.larkspur.site.gate.PanelColumns;
 import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Table;
 
-/** A {@link ColumnView} whose shifts and scales are folded into the weights, so that it is read straight off a panel. */
+/**
+ * A {@link ColumnView} whose shifts and scales are folded into the weights, so that it is read straight off a panel.
+ *
+ * <p>Folding a shift takes it off the sum instead of the cell, so the rounding error grows with the shift and not with
+ * what is left. The column's statistics only tell where that is likely to be harmless. What decides is the check of
+ * each row's score ({@link FoldedProduct}) and of each sum ({@code Certificate}), which fall back on the script's own
+ * order.
+ */
 record FoldedView(Table table, ColumnView view, PanelColumns columns, int firstCol, int endCol) {
-    /** How much larger than the values a shift may be: it costs as many times the rounding error. */
+    /** A shift that is so much larger than the typical values would fail most of those checks. */
     private static final double LARGEST_SHIFT = 100;
 
     /** A column with fewer cells than this share that are not zero is expected to have zeros in every cohort. */
@@ -72,23 +79,5 @@ record FoldedView(Table table, ColumnView view, PanelColumns columns, int firstC
                 Math.max(endCol, firstCol + 1));
     }
 
-    /**
-     * Writes the panel's weights for one column of a factor, and returns what must be added to their product.
-     *
-     * @param factorRows the factor's row for each of the view's columns
-     */
-    double fold(Matrix factor, int[] factorRows, int factorCol, double[] weights) {
-        CarefulSum offset = new CarefulSum();
-        for (int column = 0; column < factorRows.length; column++) {
-            int col = view.columns()[column];
-            double weight = view.scales()[column] * factor.get(factorRows[column], factorCol);
-            if (col == ColumnView.CONSTANT) {
-                offset.add(weight);
-            } else {
-                weights[col] += weight;
-                offset.add(-weight * columns.shifts()[col]);
-            }
-        }
-        return offset.value();
-    }
+    
 }

@@ -17,10 +17,9 @@ final class LiteralViews {
     private final Map<RowExpr, ColumnView> literal = new IdentityHashMap<>();
 
     /** @param nodes inputs first */
-    LiteralViews(List<RowExpr> nodes, Map<RowExpr, ColumnView> views) {
-        this.views = views;
+    LiteralViews(List<RowExpr> nodes, Map<RowExpr, ColumnView> views, Request request) { this.views = views;
         for (RowExpr node : nodes) {
-            if (views.containsKey(node) && isLiteral(node)) {
+            if (views.containsKey(node) && isLiteral(node) && views.get(node).isFaithful(request)) {
                 literal.put(node, views.get(node));
             }
         }
@@ -47,7 +46,10 @@ final class LiteralViews {
             int r = right.cols() == 1 ? 0 : col;
             boolean alike = left.columns()[l] == ColumnView.CONSTANT
                     ? roundsAlike(function, right, r, left.scales()[l])
-                    : roundsAlike(function, left, l, right.scales()[r]);
+: roundsAlike(function, left, l, right.scales()[r]);
+            if (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT) {
+                alike &= keepsSignOfZero(function, views.get(node), col, left.columns()[l] == ColumnView.CONSTANT ? left.scales()[l] : right.scales()[r]);
+            }
             if (!alike) {
                 return false;
             }
@@ -64,6 +66,12 @@ final class LiteralViews {
                     case MULTIPLY -> unscaled || isPowerOfTwo(constant);
                     default -> isPowerOfTwo(constant);
                 };
+    }
+
+    /** A sum that comes to zero is +0, but a view with a negative scale makes it -0, whose reciprocal is -Inf. */
+    private static boolean keepsSignOfZero(BinaryOp function, ColumnView sum, int col, double constant) {
+        boolean subtractsZero = function == BinaryOp.SUBTRACT && Double.compare(constant, 0) == 0;
+        return sum.columns()[col] == ColumnView.CONSTANT || (sum.scales()[col] > 0 && (constant != 0 || subtractsZero));
     }
 
     private static boolean isPowerOfTwo(double value) {

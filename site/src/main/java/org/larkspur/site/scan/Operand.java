@@ -28,12 +28,14 @@ sealed interface Operand {
     Optional<Operand> raw();
 
     static Operand of(RowExpr expr, ColumnView viewOrNull, Request request) {
-        return viewOrNull == null || viewOrNull.dataset().isEmpty()
-                ? new Computed(expr)
-                : new Gathered(request.table(viewOrNull.dataset().get()), viewOrNull);
+        if (viewOrNull == null || viewOrNull.dataset().isEmpty()) {
+            return new Computed(expr, Optional.empty());
+        }
+        Gathered gathered = new Gathered(request.table(viewOrNull.dataset().get()), viewOrNull);
+        return viewOrNull.isFaithful(request) ? gathered : new Computed(expr, gathered.raw());
     }
 
-    record Computed(RowExpr expr) implements Operand {
+    record Computed(RowExpr expr, Optional<Operand> raw) implements Operand {
         @Override
         public int cols() {
             return expr.cols();
@@ -66,10 +68,7 @@ sealed interface Operand {
             };
         }
 
-        @Override
-        public Optional<Operand> raw() {
-            return Optional.empty();
-        }
+        
     }
 
     record Gathered(Table table, ColumnView view) implements Operand {
@@ -106,7 +105,7 @@ sealed interface Operand {
         public Optional<Operand> raw() {
             return view.shifted()
                     ? Optional.of(new Gathered(
-                            table, new ColumnView(view.dataset(), view.columns(), new double[cols()], view.scales())))
+                            table, view.unshifted()))
                     : Optional.empty();
         }
     }

@@ -13,6 +13,8 @@ import org.larkspur.site.store.Table;
  * How a table's rows are changed on their way into a panel. A column whose mean dwarfs its spread has the mean taken
  * off as a pivot, so that centring it later loses no digits. A column with missing or infinite cells is blanked, so that
  * the zero weights of jobs that do not use it give zeros.
+ *
+ * <p>Both are exact. A pivot is less than twice any cell and has no finer digits, and a blanked column is never folded.
  */
 final class PanelLayout {
     private static final double MEAN_IN_DEVIATIONS = 16;

@@ -18,12 +18,12 @@ final class ProductStep implements Step {
 
     private sealed interface Source {}
 
-    private record Stacked(FoldedView view) implements Source {}
+    private record Stacked(FoldedView view, FoldedProduct[] products) implements Source {}
 
     private record Register(double[] values, int cols) implements Source {}
 
     /** @param adds whether the product is added to what an earlier step left in the register */
-    private record Factor(double[][] weights, double[] offsets, boolean adds) {}
+    private record Factor(double[][] weights, boolean adds) {}
 
     private ProductStep(Source source, Factor factor, double[] out) {
         this.source = source;
@@ -44,13 +44,11 @@ final class ProductStep implements Step {
 
     static Step.Unbound stacked(FoldedView view, Matrix factor, int[] factorRows, int out) {
         double[][] weights = new double[factor.cols()][];
-        double[] offsets = new double[factor.cols()];
-        for (int col = 0; col < factor.cols(); col++) {
-            weights[col] = new double[view.columns().shifts().length];
-            offsets[col] = view.fold(factor, factorRows, col, weights[col]);
-        }
-        Factor folded = new Factor(weights, offsets, false);
-        return registers -> new ProductStep(new Stacked(view), folded, registers[out]);
+        FoldedProduct[] products = new FoldedProduct[factor.cols()];
+        Arrays.setAll(products, col -> new FoldedProduct(view, factor, factorRows, col));
+        Arrays.setAll(weights, col -> products[col].weights());
+        Factor folded = new Factor(weights, false);
+        return registers -> new ProductStep(new Stacked(view, products), folded, registers[out]);
     }
 
     static Step.Unbound ofRegister(int in, Matrix factor, int[] factorRows, int out, boolean adds) {
@@ -60,32 +58,26 @@ final class ProductStep implements Step {
                 weights[col][row] = factor.get(factorRows[row], col);
             }
         }
-        Factor turned = new Factor(weights, new double[factor.cols()], adds);
+        Factor turned = new Factor(weights, adds);
         return registers -> new ProductStep(new Register(registers[in], factorRows.length), turned, registers[out]);
     }
 
     @Override
     public void join(TileSchedule routine) {
-        if (!(source instanceof Stacked(FoldedView view))) {
+        if (!(source instanceof Stacked(FoldedView view, FoldedProduct[] _))) {
             routine.add(this);
             return;
         }
         for (int col = 0; col < columns.length; col++) {
             routine.multiply(view, factor.weights[col], columns[col]);
         }
-        double[] scores = out;
-        double offset = factor.offsets[0];
-        if (columns.length > 1) {
-            routine.add(tile -> assemble(tile.count()));
-        } else if (offset != 0) {
-            routine.add(tile -> VectorFunctions.shift(scores, offset, scores, tile.count()));
-        }
+        routine.add(this::finish);
     }
 
     @Override
     public void run(Tile tile) {
         switch (source) {
-            case Stacked(FoldedView view) -> {
+            case Stacked(FoldedView view, FoldedProduct[] _) -> {
                 VectorStack alone = new VectorStack(tile.panelRows());
                 for (int col = 0; col < columns.length; col++) {
                     alone.push(factor.weights[col], columns[col], view.firstCol(), view.endCol());
@@ -98,19 +90,26 @@ final class ProductStep implements Step {
                         tile.panel(values, cols), VectorStack.of(tile.firstRows(), factor.weights, columns, cols));
             case Register(double[] values, int cols) -> multiplyNarrow(values, cols, tile.count());
         }
-        assemble(tile.count());
+        finish(tile);
+    }
+
+    private void finish(Tile tile) {
+        if (source instanceof Stacked(FoldedView _, FoldedProduct[] products)) {
+            for (int col = 0; col < columns.length; col++) {
+                products[col].finish(tile, columns[col]);
+            }
+        }
+        if (!inPlace(source, factor)) {
+            assemble(tile.count());
+        }
     }
 
     /** Lays the product's columns side by side in the register. */
     private void assemble(int count) {
-        if (columns.length == 1 && !factor.adds) {
-            VectorFunctions.shift(columns[0], factor.offsets[0], out, count);
-            return;
-        }
         for (int col = 0; col < columns.length; col++) {
             for (int i = 0; i < count; i++) {
                 int cell = i * columns.length + col;
-                out[cell] = columns[col][i] + (factor.adds ? out[cell] : factor.offsets[col]);
+                out[cell] = factor.adds ? columns[col][i] + out[cell] : columns[col][i];
             }
         }
     }

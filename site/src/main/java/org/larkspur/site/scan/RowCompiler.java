@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -209,7 +210,7 @@ final class RowCompiler {
         for (Split.Piece piece : split.rest()) {
             int cols = piece.operand().cols();
             int in = switch (piece.operand()) {
-                case Operand.Computed(RowExpr expr) -> registerOf.get(graph.of(expr));
+                case Operand.Computed(RowExpr expr, Optional<Operand> _) -> registerOf.get(graph.of(expr));
                 case Operand.Gathered(Table table, ColumnView view) -> {
                     int borrowed = registers.take(cols);
                     steps.add(r -> CellSteps.gather(table, view, r[borrowed]));

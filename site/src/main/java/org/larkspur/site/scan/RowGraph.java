@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.algebra.bounds.SafeRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,8 +13,8 @@ import org.larkspur.algebra.rows.RowOp;
 
 /** The values that a program must compute, each once and inputs first, and what else is to be done with them. */
 final class RowGraph {
-    /** A folded weight beyond this might overflow where the script's own order of operations would not. */
-    private static final double LARGEST_FACTOR = 0x1p400;
+    /** Beyond this, or beneath its reciprocal, a folded weight might leave the range where the script's steps would not. */
+    private static final double LARGEST_FACTOR = SafeRange.LARGEST * SafeRange.LARGEST;
 
     private final Map<RowExpr, Value> byLineage = new HashMap<>();
     private final List<Value> order = new ArrayList<>();
@@ -48,7 +49,7 @@ final class RowGraph {
         all.addAll(alongside);
         List<RowExpr> nodes = RowExpr.inputsFirst(all);
         views = ViewFinder.among(nodes);
-        LiteralViews literal = new LiteralViews(nodes, views);
+        LiteralViews literal = new LiteralViews(nodes, views, request);
         nodes.forEach(node -> add(node, literal.of(node)));
         roots.forEach(root -> of(root).root = true);
         for (Value value : order.reversed()) {
@@ -92,7 +93,7 @@ final class RowGraph {
 
     private static boolean tame(Matrix factor) {
         for (double weight : factor.values()) {
-            if (!(Math.abs(weight) < LARGEST_FACTOR)) {
+            if (!(Math.abs(weight) < LARGEST_FACTOR) || (weight != 0 && Math.abs(weight) < 1 / LARGEST_FACTOR)) {
                 return false;
             }
         }

@@ -1,5 +1,7 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.kernels.scan.CarefulSum;
+import org.larkspur.algebra.bounds.SafeRange;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.IdentityHashMap;
@@ -27,6 +29,9 @@ final class ViewFinder {
             .build();
 
     private final Map<RowExpr, ColumnView> found = new IdentityHashMap<>();
+
+    /** Whether the node that is being derived has needed a shift that is not exact. */
+    private boolean roundedShift;
 
     private ViewFinder() {}
 
@@ -81,7 +86,8 @@ final class ViewFinder {
         }
         int cols = node.cols();
         ColumnView view =
-                new ColumnView(datasets.stream().findFirst(), new int[cols], new double[cols], new double[cols]);
+                new ColumnView(datasets.stream().findFirst(), new int[cols], new double[cols], new double[cols], true, false);
+        roundedShift = false;
         boolean affine = switch (node.op()) {
             case RowOp.Source _ -> every(cols, col -> set(view, col, col, 0, 1));
             case RowOp.Constant(Matrix row) -> every(cols, col -> constant(view, col, row.get(0, col)));
@@ -93,7 +99,18 @@ final class ViewFinder {
                 every(cols, col -> zip(view, col, function, inputs.get(0), inputs.get(1)));
             case RowOp.Choose _, RowOp.Product _, RowOp.Fold _, RowOp.HeldBy _, RowOp.Recall _ -> false;
         };
-        return affine ? view : null;
+        if (!affine) {
+            return null;
+        }
+        boolean scales = node.op() instanceof RowOp.Binary(BinaryOp function)
+                && (function == BinaryOp.MULTIPLY || function == BinaryOp.DIVIDE);
+        return new ColumnView(
+                view.dataset(),
+                view.columns(),
+                view.shifts(),
+                view.scales(),
+                !roundedShift && inputs.stream().allMatch(ColumnView::exactShifts),
+                scales || inputs.stream().anyMatch(ColumnView::rescaled));
     }
 
     private static boolean every(int cols, IntPredicate derived) {
@@ -118,7 +135,7 @@ final class ViewFinder {
                 && set(view, col, input.columns()[col], input.shifts()[col], -input.scales()[col]);
     }
 
-    private static boolean zip(ColumnView view, int col, BinaryOp function, ColumnView left, ColumnView right) {
+    private boolean zip(ColumnView view, int col, BinaryOp function, ColumnView left, ColumnView right) {
         int l = left.cols() == 1 ? 0 : col;
         int r = right.cols() == 1 ? 0 : col;
         boolean leftConstant = left.columns()[l] == ColumnView.CONSTANT;
@@ -131,9 +148,8 @@ final class ViewFinder {
         double shift = leftConstant ? right.shifts()[r] : left.shifts()[l];
         double scale = leftConstant ? right.scales()[r] : left.scales()[l];
         return switch (function) {
-            case ADD -> !undoes(shift, -c / scale) && set(view, col, column, shift - c / scale, scale);
-            case SUBTRACT ->
-                !undoes(shift, c / scale) && set(view, col, column, shift + c / scale, leftConstant ? -scale : scale);
+            case ADD -> !undoes(shift, -c / scale) && set(view, col, column, shifted(shift, -c, scale), scale);
+            case SUBTRACT -> !undoes(shift, c / scale) && set(view, col, column, shifted(shift, c, scale), leftConstant ? -scale : scale);
             case MULTIPLY -> set(view, col, column, shift, scale * c);
             case DIVIDE -> rightConstant && set(view, col, column, shift, scale / c);
             default -> false;
@@ -142,7 +158,15 @@ final class ViewFinder {
 
     /** Adding a large offset rounds each cell, and taking it off again does not bring the digits back. */
     private static boolean undoes(double shift, double more) {
-        return Math.abs(shift + more) < 0x1p-16 * Math.abs(shift);
+        return SafeRange.cancels(shift + more, Math.abs(shift));
+    }
+
+    /** The shift that also takes a constant off the scaled value. */
+    private double shifted(double shift, double less, double scale) {
+        double more = less / scale;
+        double sum = shift + more;
+        roundedShift |= Math.fma(more, scale, -less) != 0 || CarefulSum.lost(shift, more, sum) != 0;
+return sum;
     }
 
     private static boolean copy(ColumnView view, int col, ColumnView input, int from) {
@@ -160,6 +184,6 @@ final class ViewFinder {
         view.columns()[col] = column;
         view.shifts()[col] = shift;
         view.scales()[col] = scale;
-        return Math.abs(shift) < 0x1p200 && Math.abs(scale) < 0x1p200 && Math.abs(scale) > 0x1p-200;
+        return Math.abs(shift) <= SafeRange.LARGEST && scale != 0 && SafeRange.contains(scale);
     }
 }

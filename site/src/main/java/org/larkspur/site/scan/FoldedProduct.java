@@ -1,0 +1,80 @@
+package org.larkspur.site.scan;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.kernels.scan.CarefulSum;
+import org.larkspur.kernels.scan.VectorFunctions;
+
+/**
+ * A {@link FoldedView} times one column of a factor: weights for the panel's raw cells, and an offset for the shifts.
+ * A score from which the offset has cancelled more than three digits is computed again, shifting each cell first as the
+ * script does. On standardized data that is a few rows in a thousand.
+ */
+final class FoldedProduct {
+    private static final double MOST_CANCELLATION = 1 << 10;
+
+    private final FoldedView folded;
+    private final double[] coefficients;
+    private final double[] weights;
+    private final double offset;
+    private final double leastAccurateScore;
+
+    /** @param factorRows the factor's row for each of the view's columns */
+    FoldedProduct(FoldedView folded, Matrix factor, int[] factorRows, int factorCol) {
+        this.folded = folded;
+        ColumnView view = folded.view();
+        double[] shifts = folded.columns().shifts();
+        coefficients = new double[view.cols()];
+        weights = new double[shifts.length];
+        CarefulSum offsets = new CarefulSum();
+        double largestShift = 0;
+        for (int column = 0; column < view.cols(); column++) {
+            int col = view.columns()[column];
+            double weight = view.scales()[column] * factor.get(factorRows[column], factorCol);
+            coefficients[column] = weight;
+            if (col == ColumnView.CONSTANT) {
+                offsets.add(weight);
+            } else {
+                weights[col] += weight;
+                offsets.add(-weight * shifts[col]);
+                if (view.shifts()[column] != 0) {
+                    largestShift = Math.max(largestShift, Math.abs(weight * shifts[col]));
+                }
+            }
+        }
+        offset = offsets.value();
+        leastAccurateScore = largestShift / MOST_CANCELLATION;
+    }
+
+    /** One for each of the panel's columns. Read them only. */
+    double[] weights() {
+        return weights;
+    }
+
+    /** Turns a tile's products with the {@link #weights} into its scores. */
+    void finish(Tile tile, double[] scores) {
+        if (offset != 0) {
+            VectorFunctions.shift(scores, offset, scores, tile.count());
+        }
+        for (int i = 0; i < tile.count() && leastAccurateScore > 0; i++) {
+            if (Math.abs(scores[i]) < leastAccurateScore) {
+                scores[i] = shiftingFirst(tile.cells(folded.table()), tile.rows()[i]);
+            }
+        }
+    }
+
+    private double shiftingFirst(MemorySegment block, int row) {
+        int[] columns = folded.view().columns();
+        double[] shifts = folded.view().shifts();
+        long first = (long) row * folded.table().cols();
+        double score = 0;
+        for (int column = 0; column < columns.length; column++) {
+            double cell = columns[column] == ColumnView.CONSTANT
+                    ? 1
+                    : block.getAtIndex(ValueLayout.JAVA_DOUBLE_UNALIGNED, first + columns[column]) - shifts[column];
+            score += cell * coefficients[column];
+        }
+        return score;
+    }
+}
