@@ -42,7 +42,18 @@ public final class Solvers {
         int exponent = IntStream.range(0, square.rows())
                 .map(i -> Math.getExponent(balanced.rowScales()[i]) + Math.getExponent(balanced.colScales()[i]))
                 .sum();
-        return Math.scalb(factor(balanced.matrix()).getDeterminant(), -exponent);
+        LU<Double> factors = factor(balanced.matrix());
+        Matrix upper = Stores.toMatrix(factors.getU());
+        // The product of many balanced pivots may underflow where the determinant does not, so exponents are kept
+        // apart.
+        double size = 1;
+        for (int i = 0; i < square.rows(); i++) {
+            size *= Math.abs(upper.get(i, i));
+            int gained = Math.getExponent(size);
+            size = Math.scalb(size, -gained);
+            exponent -= gained;
+        }
+        return Math.copySign(Math.scalb(size, -exponent), factors.getDeterminant());
     }
 
     /** The lower triangular {@code L} for which {@code L %*% t(L)} is the matrix. */

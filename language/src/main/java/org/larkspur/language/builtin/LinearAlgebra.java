@@ -68,7 +68,7 @@ final class LinearAlgebra {
         Graph graph = call.graph();
         Value left = call.value("A");
         boolean tall = left instanceof Central given && given.rows() > given.cols() && given.cols() > 0;
-        Central system = tall ? TallMatrices.cross(graph, left, left) : call.square("A");
+        Central system = tall ? TallMatrices.gram(graph, left) : call.square("A");
         Central sides = tall ? TallMatrices.cross(graph, left, call.value("b")) : call.central("b");
         if (sides.rows() != system.rows() || sides.cols() == 0) {
             throw Errors.shapes("solve", system, sides);

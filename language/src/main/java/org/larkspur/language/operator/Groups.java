@@ -21,7 +21,7 @@ import org.larkspur.language.value.Positions;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Value;
 
-/** {@code table} and {@code aggregate}. At the sites a code becomes its indicator columns, and the rest is a product. */
+/** {@code table} and {@code aggregate}. At the sites a code becomes its indicator columns, and the rest is a product ({@link GroupSums}). */
 public final class Groups {
     private static final String NAME = "table";
 
@@ -35,7 +35,7 @@ public final class Groups {
             Supplier<LarkspurException> refusal = () -> Errors.addressesRows("a table of some of the rows");
             alignment.requireHeight(positions(first).get(), refusal);
             rows.ifPresent(height -> alignment.requireHeight(height, refusal));
-            return weighted(graph, indicators(graph, codes, cols.orElseGet(() -> greatest(graph, codes))), weights);
+            return spread(graph, indicators(graph, codes, cols.orElseGet(() -> greatest(graph, codes))), weights);
         }
         if (first instanceof Rows && positions(second).isPresent()) {
             return Shapes.transpose(graph, table(graph, second, first, weights, cols, rows));
@@ -50,9 +50,11 @@ public final class Groups {
         graph.need(Elementwise.central(graph, BinaryOp.ADD, height, width));
         Rows leader = alignment.get().leader();
         Value down = leader.with(alignment.get().broadcast(indicators(graph, first, height)));
-        Value across =
-                leader.with(alignment.get().broadcast(weighted(graph, indicators(graph, second, width), weights)));
-        return MatrixProduct.times(graph, Shapes.transpose(graph, down), across);
+        Value marks = leader.with(alignment.get().broadcast(indicators(graph, second, width)));
+        Central product = GroupSums.product(graph, down, weighted(graph, marks, weights));
+        return weights == Central.ONE
+                ? product
+                : GroupSums.keptApart(graph, product, down, spread(graph, marks, weights));
     }
 
     /** One row for each group. An empty group gives zero. */
@@ -60,8 +62,10 @@ public final class Groups {
             Graph graph, Value target, Value groups, Value weights, String function, Optional<Central> count) {
         Value members = indicators(graph, groups, count.orElseGet(() -> greatest(graph, groups)));
         Value counted = weighted(graph, members, weights);
-        Value sizes = Shapes.transpose(graph, Folds.fold(graph, RowFold.SUM, Axis.COLUMN, counted));
-        Function<Value, Value> sums = cells -> MatrixProduct.times(graph, Shapes.transpose(graph, counted), cells);
+        Central totals = (Central) Shapes.transpose(graph, Folds.fold(graph, RowFold.SUM, Axis.COLUMN, counted));
+        Value sizes = weights == Central.ONE ? totals : GroupSums.keptApart(graph, totals, members, weights);
+        Function<Value, Value> sums = cells -> GroupSums.keptApart(
+                graph, GroupSums.product(graph, counted, cells), members, weighted(graph, cells, weights));
         Function<Value, Value> orZero = results -> Elementwise.choose(graph, sizes, results, Central.ZERO);
         Supplier<Value> means =
                 () -> orZero.apply(Elementwise.binary(graph, BinaryOp.DIVIDE, sums.apply(target), sizes));
@@ -70,10 +74,16 @@ public final class Groups {
             case "sum" -> sums.apply(target);
             case "mean" -> means.get();
             case "variance" -> {
-                Value centres = MatrixProduct.times(graph, members, means.get());
+                // A mean that is not finite must reach its own group's variance, and no other's rows.
+                Value own = means.get();
+                Value zeroOrNaN = Elementwise.binary(graph, BinaryOp.MULTIPLY, own, Central.ZERO);
+                Value centres =
+                        MatrixProduct.times(graph, members, Elementwise.choose(graph, zeroOrNaN, Central.ZERO, own));
                 Value deviations = Elementwise.binary(graph, BinaryOp.SUBTRACT, target, centres);
                 Value squares = sums.apply(Elementwise.binary(graph, BinaryOp.POWER, deviations, Central.integer(2)));
-                yield Elementwise.binary(graph, BinaryOp.DIVIDE, squares, Folds.degreesOfFreedom(graph, sizes));
+                Value variances =
+                        Elementwise.binary(graph, BinaryOp.DIVIDE, squares, Folds.degreesOfFreedom(graph, sizes));
+                yield Elementwise.binary(graph, BinaryOp.ADD, variances, zeroOrNaN);
             }
             case "min" -> orZero.apply(extremes(graph, RowFold.MIN, members, target));
             case "max" -> orZero.apply(extremes(graph, RowFold.MAX, members, target));
@@ -111,9 +121,15 @@ public final class Groups {
         return Elementwise.binary(graph, BinaryOp.EQUAL, Elementwise.unary(graph, UnaryOp.FLOOR, codes), each);
     }
 
-    private static Value weighted(Graph graph, Value indicators, Value weights) {
+    private static Value weighted(Graph graph, Value cells, Value weights) {
         requireColumn(graph, weights);
-        return weights == Central.ONE ? indicators : Elementwise.binary(graph, BinaryOp.MULTIPLY, indicators, weights);
+        return weights == Central.ONE ? cells : Elementwise.binary(graph, BinaryOp.MULTIPLY, cells, weights);
+    }
+
+    /** Each row's weight in its own code's column, and zero in the others even if the weight is not finite. */
+    private static Value spread(Graph graph, Value indicators, Value weights) {
+        requireColumn(graph, weights);
+        return weights == Central.ONE ? indicators : Elementwise.choose(graph, indicators, weights, Central.ZERO);
     }
 
     private static Central greatest(Graph graph, Value codes) {

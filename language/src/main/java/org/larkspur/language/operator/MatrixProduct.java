@@ -23,7 +23,12 @@ import org.larkspur.language.value.Selection;
 import org.larkspur.language.value.Tall;
 import org.larkspur.language.value.Value;
 
-/** {@code %*%}. A product along the rows of a value at the sites is an aggregate; one along its columns stays there. */
+/**
+ * {@code %*%}. A product along the rows of a value at the sites is an aggregate; one along its columns stays there.
+ *
+ * <p>A diagonal factor is sparse, as in SystemDS: its zeros multiply nothing, so a NaN stays in its own row or column.
+ * An {@link OuterProduct} is multiplied from the other end, which only the accuracy check can vouch for.
+ */
 public final class MatrixProduct {
     private static final String NAME = "%*%";
     private static final double WORK_OF_A_TERM = 0.25;

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -61,7 +62,8 @@ public final class Footprint implements Consumer<Lazy<?>> {
     private void hold(Object result) {
         switch (result) {
             case RowExpr expr -> rows.add(expr);
-            case Fragment fragment -> asked.addAll(fragment.roots());
+            case Optional<?> wanted
+            when wanted.orElse(null) instanceof Fragment fragment -> asked.addAll(fragment.roots());
             case Matrix matrix -> cells += seen.add(matrix.values()) ? of(matrix) : 0;
             default -> cells += seen.add(result) ? of(result) : 0;
         }

@@ -89,20 +89,23 @@ public final class Graph {
         return add(new Lazy<>(Lazy.Kind.DESCRIBED, line, recipe, inputs));
     }
 
-    Central aggregate(int rows, int cols, Lazy<Fragment> fragment) {
+    /** @param fragment if it turns out empty, nothing is asked and the aggregate is all zeros */
+    Central aggregate(int rows, int cols, Lazy<Optional<Fragment>> fragment) {
         requireRoom(rows, cols);
-        Lazy<Matrix> node = new Lazy<>(Lazy.Kind.AGGREGATE, line, null, new Lazy<?>[] {fragment});
+        Lazy<Matrix> node =
+                new Lazy<>(Lazy.Kind.AGGREGATE, line, () -> Matrix.filled(rows, cols, 0), new Lazy<?>[] {fragment});
         if (rehearsal.isPresent()) {
             node.origin = Rehearsal.Origin.ofAggregate(line, rows, cols);
         }
-        if (fragment.isKnown()) {
-            Lineage lineage = fragment.get().lineage();
+        if (!fragment.isKnown()) {
+            backlog.addDependent(node);
+        } else if (fragment.get().isPresent()) {
+            Fragment wanted = fragment.get().get();
+            Lineage lineage = wanted.lineage();
             node.question = memo.find(lineage).orElseGet(() -> {
                 backlog.addQuestion();
-                return ask(lineage, fragment.get());
+                return ask(lineage, wanted);
             });
-        } else {
-            backlog.addDependent(node);
         }
         if (add(node).isPending()) {
             backlog.addCells((long) rows * cols);
@@ -137,7 +140,7 @@ public final class Graph {
         if (trips > 0) {
             return;
         }
-        if (node.kind == Lazy.Kind.AGGREGATE) {
+        if (node.kind == Lazy.Kind.AGGREGATE && node.fragment().isPresent()) {
             @SuppressWarnings("unchecked")
             Lazy<Matrix> aggregate = (Lazy<Matrix>) node;
             collect(aggregate);
@@ -154,7 +157,7 @@ public final class Graph {
     }
 
     private void collect(Lazy<Matrix> aggregate) {
-        Fragment fragment = (Fragment) aggregate.inputs[0].get();
+        Fragment fragment = aggregate.fragment().orElseThrow();
         if (aggregate.question == null) {
             Lineage lineage = fragment.lineage();
             aggregate.question = memo.find(lineage).orElseGet(() -> ask(lineage, fragment));

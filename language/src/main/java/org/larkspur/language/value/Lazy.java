@@ -1,7 +1,9 @@
 package org.larkspur.language.value;
 
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Rehearsal;
 
 /** A node of the operator DAG. Once it is settled it lets go of its inputs, so a long loop leaves no chain behind. */
@@ -21,7 +23,7 @@ public final class Lazy<T> {
         COMPUTED,
         /** A recipe for the sites, for which placeholders will do as inputs. */
         DESCRIBED,
-        /** The answer to the fragment that is its one input. */
+        /** The answer to the fragment that is its one input, or else what its recipe gives. */
         AGGREGATE
     }
 
@@ -87,6 +89,11 @@ public final class Lazy<T> {
             throw new IllegalStateException("the value is " + state);
         }
         return value;
+    }
+
+    /** What an aggregate asks, once its input is known. */
+    Optional<Fragment> fragment() {
+        return ((Optional<?>) inputs[0].get()).map(Fragment.class::cast);
     }
 
     public void throwIfFailed() {

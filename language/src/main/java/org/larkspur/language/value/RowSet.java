@@ -2,6 +2,7 @@ package org.larkspur.language.value;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -27,9 +28,19 @@ public record RowSet(FederationMap base, List<Lazy<RowExpr>> filters) {
     /** An aggregate over these rows. The recipe runs once the filters and the operands are known. */
     public Central aggregate(
             Graph graph, int rows, int cols, Function<Cohort, Fragment> recipe, List<Lazy<RowExpr>> operands) {
+        return aggregateIfWanted(graph, rows, cols, recipe.andThen(Optional::of), operands);
+    }
+
+    /** The same, but if the recipe gives no fragment the sites are not asked, and the result is all zeros. */
+    public Central aggregateIfWanted(
+            Graph graph,
+            int rows,
+            int cols,
+            Function<Cohort, Optional<Fragment>> recipe,
+            List<? extends Lazy<?>> operands) {
         List<Lazy<?>> inputs = new ArrayList<>(operands);
         inputs.addAll(filters);
-        Lazy<Fragment> fragment = graph.describe(
+        Lazy<Optional<Fragment>> fragment = graph.describe(
                 () -> recipe.apply(new Cohort(base.dataset(), knownFilters())), inputs.toArray(Lazy<?>[]::new));
         return graph.aggregate(rows, cols, fragment);
     }

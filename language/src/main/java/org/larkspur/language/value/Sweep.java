@@ -76,7 +76,7 @@ public final class Sweep {
         if (node.question != null && node.question.sweep != number && hasRoomFor(node.question)) {
             node.question.sweep = number;
             cells += node.question.cells;
-            demands.add(new Asked((Fragment) node.inputs[0].get(), node.line, speculative, node.question));
+            demands.add(new Asked(node.fragment().orElseThrow(), node.line, speculative, node.question));
         }
     }
 

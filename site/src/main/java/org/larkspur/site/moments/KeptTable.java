@@ -1,8 +1,8 @@
 package org.larkspur.site.moments;
 
-import java.util.stream.IntStream;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.site.gate.MomentSide;

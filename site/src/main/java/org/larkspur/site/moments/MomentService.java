@@ -103,7 +103,9 @@ public final class MomentService {
         }
         Table rows = request.table(dataset);
         return table(request, moments)
-                .whole().filter(KeptTable.Whole::inRange).map(whole -> new KeptProduct(whole, witnesses(request, moments, whole), rows, left.get()))
+                .whole()
+                .filter(KeptTable.Whole::inRange)
+                .map(whole -> new KeptProduct(whole, witnesses(request, moments, whole), rows, left.get()))
                 .flatMap(kept -> kept.times(right.get(), product.factor(), request.rules()));
     }
 

@@ -1,12 +1,12 @@
 package org.larkspur.site.moments;
 
-import org.larkspur.algebra.bounds.SafeRange;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.gram.ColumnProfile;

@@ -1,6 +1,5 @@
 package org.larkspur.site.scan;
 
-import org.larkspur.algebra.bounds.SafeRange;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.bounds.Interval;
+import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;

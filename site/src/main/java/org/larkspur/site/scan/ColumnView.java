@@ -1,12 +1,12 @@
 package org.larkspur.site.scan;
 
-import org.larkspur.site.store.Table;
-import org.larkspur.algebra.bounds.SafeRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.store.Table;
 
 /**
  * An expression whose every column is {@code scale * (a column of one dataset - shift)}, or a constant: any nest of
@@ -20,7 +20,13 @@ import org.larkspur.algebra.rows.RowExpr;
  *     same in every row, and beside a cell that is close to the shift it may be large.
  * @param rescaled whether some step multiplies or divides
  */
-public record ColumnView(Optional<DatasetName> dataset, int[] columns, double[] shifts, double[] scales, boolean exactShifts, boolean rescaled) {
+public record ColumnView(
+        Optional<DatasetName> dataset,
+        int[] columns,
+        double[] shifts,
+        double[] scales,
+        boolean exactShifts,
+        boolean rescaled) {
     public static final int CONSTANT = -1;
 
     /** The view that an expression amounts to, if any. */
@@ -44,7 +50,10 @@ public record ColumnView(Optional<DatasetName> dataset, int[] columns, double[] 
                         .flatMapToDouble(part -> Arrays.stream(part.shifts))
                         .toArray(),
                 parts.stream()
-                        .flatMapToDouble(part -> Arrays.stream(part.scales)).toArray(), parts.stream().allMatch(ColumnView::exactShifts), parts.stream().anyMatch(ColumnView::rescaled));
+                        .flatMapToDouble(part -> Arrays.stream(part.scales))
+                        .toArray(),
+                parts.stream().allMatch(ColumnView::exactShifts),
+                parts.stream().anyMatch(ColumnView::rescaled));
     }
 
     ColumnView select(int[] chosen) {
@@ -52,7 +61,9 @@ public record ColumnView(Optional<DatasetName> dataset, int[] columns, double[] 
                 dataset,
                 Arrays.stream(chosen).map(column -> columns[column]).toArray(),
                 Arrays.stream(chosen).mapToDouble(column -> shifts[column]).toArray(),
-                Arrays.stream(chosen).mapToDouble(column -> scales[column]).toArray(), exactShifts, rescaled);
+                Arrays.stream(chosen).mapToDouble(column -> scales[column]).toArray(),
+                exactShifts,
+                rescaled);
     }
 
     /** The same columns and scales, as the gate wants to see them. */
@@ -70,7 +81,9 @@ public record ColumnView(Optional<DatasetName> dataset, int[] columns, double[] 
         }
         Table table = request.table(dataset.get());
         return exactShifts
-                && Arrays.stream(columns).allMatch(col -> col == CONSTANT || SafeRange.contains(table.statistics(col).size()));
+                && Arrays.stream(columns)
+                        .allMatch(col -> col == CONSTANT
+                                || SafeRange.contains(table.statistics(col).size()));
     }
 
     public boolean shifted() {

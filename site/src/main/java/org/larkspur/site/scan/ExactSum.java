@@ -1,9 +1,9 @@
 package org.larkspur.site.scan;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.scan.VectorFunctions;

@@ -1,8 +1,6 @@
 package org.larkspur.site.scan;
 
 import java.util.Arrays;
-import org.larkspur.algebra.Matrix;
-import org.larkspur.kernels.scan.CarefulSum;
 import org.larkspur.site.gate.PanelColumns;
 import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Table;
@@ -78,6 +76,4 @@ record FoldedView(Table table, ColumnView view, PanelColumns columns, int firstC
                 firstCol,
                 Math.max(endCol, firstCol + 1));
     }
-
-    
 }

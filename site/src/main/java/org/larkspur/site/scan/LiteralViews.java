@@ -17,7 +17,8 @@ final class LiteralViews {
     private final Map<RowExpr, ColumnView> literal = new IdentityHashMap<>();
 
     /** @param nodes inputs first */
-    LiteralViews(List<RowExpr> nodes, Map<RowExpr, ColumnView> views, Request request) { this.views = views;
+    LiteralViews(List<RowExpr> nodes, Map<RowExpr, ColumnView> views, Request request) {
+        this.views = views;
         for (RowExpr node : nodes) {
             if (views.containsKey(node) && isLiteral(node) && views.get(node).isFaithful(request)) {
                 literal.put(node, views.get(node));
@@ -46,9 +47,13 @@ final class LiteralViews {
             int r = right.cols() == 1 ? 0 : col;
             boolean alike = left.columns()[l] == ColumnView.CONSTANT
                     ? roundsAlike(function, right, r, left.scales()[l])
-: roundsAlike(function, left, l, right.scales()[r]);
+                    : roundsAlike(function, left, l, right.scales()[r]);
             if (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT) {
-                alike &= keepsSignOfZero(function, views.get(node), col, left.columns()[l] == ColumnView.CONSTANT ? left.scales()[l] : right.scales()[r]);
+                alike &= keepsSignOfZero(
+                        function,
+                        views.get(node),
+                        col,
+                        left.columns()[l] == ColumnView.CONSTANT ? left.scales()[l] : right.scales()[r]);
             }
             if (!alike) {
                 return false;

@@ -67,8 +67,6 @@ sealed interface Operand {
                 return column;
             };
         }
-
-        
     }
 
     record Gathered(Table table, ColumnView view) implements Operand {
@@ -103,10 +101,7 @@ sealed interface Operand {
 
         @Override
         public Optional<Operand> raw() {
-            return view.shifted()
-                    ? Optional.of(new Gathered(
-                            table, view.unshifted()))
-                    : Optional.empty();
+            return view.shifted() ? Optional.of(new Gathered(table, view.unshifted())) : Optional.empty();
         }
     }
 }

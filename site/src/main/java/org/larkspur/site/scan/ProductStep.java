@@ -4,7 +4,6 @@ import java.util.Arrays;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.RowProducts;
-import org.larkspur.kernels.scan.VectorFunctions;
 import org.larkspur.kernels.scan.VectorStack;
 
 /** A product with some rows of a broadcast factor: stacked with other consumers' for a folded view, and alone otherwise. */

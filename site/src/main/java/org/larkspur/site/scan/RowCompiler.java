@@ -1,12 +1,12 @@
 package org.larkspur.site.scan;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;

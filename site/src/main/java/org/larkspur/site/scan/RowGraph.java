@@ -1,6 +1,5 @@
 package org.larkspur.site.scan;
 
-import org.larkspur.algebra.bounds.SafeRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 

@@ -54,7 +54,9 @@ record Split(Optional<FoldedView> folded, int[] foldedAt, List<Split.Piece> rest
         List<Leaf> onTable = new ArrayList<>();
         List<Piece> rest = new ArrayList<>();
         for (Leaf leaf : leaves) {
-            if (leaf.view != null && leaf.view.isFaithful(request) && leaf.view.dataset().orElse(dataset.get()).equals(dataset.get())) {
+            if (leaf.view != null
+                    && leaf.view.isFaithful(request)
+                    && leaf.view.dataset().orElse(dataset.get()).equals(dataset.get())) {
                 onTable.add(leaf);
             } else {
                 rest.add(new Piece(Operand.of(leaf.expr, leaf.view, request), leaf.at()));
@@ -64,7 +66,9 @@ record Split(Optional<FoldedView> folded, int[] foldedAt, List<Split.Piece> rest
     }
 
     private static Optional<Split> fold(Table table, List<Leaf> leaves, List<Piece> rest) {
- if (leaves.isEmpty()) { return Optional.empty(); }
+        if (leaves.isEmpty()) {
+            return Optional.empty();
+        }
         ColumnView view = ColumnView.sideBySide(leaves.stream().map(Leaf::view).toList());
         int[] at = leaves.size() == 1
                 ? leaves.getFirst().at()

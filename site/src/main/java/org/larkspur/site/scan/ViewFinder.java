@@ -1,7 +1,5 @@
 package org.larkspur.site.scan;
 
-import org.larkspur.kernels.scan.CarefulSum;
-import org.larkspur.algebra.bounds.SafeRange;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.IdentityHashMap;
@@ -14,9 +12,11 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.scan.CarefulSum;
 
 /** Recognises {@link ColumnView}s. Every iteration brings the same ones, so they are remembered by lineage. */
 final class ViewFinder {
@@ -85,8 +85,8 @@ final class ViewFinder {
             return null;
         }
         int cols = node.cols();
-        ColumnView view =
-                new ColumnView(datasets.stream().findFirst(), new int[cols], new double[cols], new double[cols], true, false);
+        ColumnView view = new ColumnView(
+                datasets.stream().findFirst(), new int[cols], new double[cols], new double[cols], true, false);
         roundedShift = false;
         boolean affine = switch (node.op()) {
             case RowOp.Source _ -> every(cols, col -> set(view, col, col, 0, 1));
@@ -149,7 +149,9 @@ final class ViewFinder {
         double scale = leftConstant ? right.scales()[r] : left.scales()[l];
         return switch (function) {
             case ADD -> !undoes(shift, -c / scale) && set(view, col, column, shifted(shift, -c, scale), scale);
-            case SUBTRACT -> !undoes(shift, c / scale) && set(view, col, column, shifted(shift, c, scale), leftConstant ? -scale : scale);
+            case SUBTRACT ->
+                !undoes(shift, c / scale)
+                        && set(view, col, column, shifted(shift, c, scale), leftConstant ? -scale : scale);
             case MULTIPLY -> set(view, col, column, shift, scale * c);
             case DIVIDE -> rightConstant && set(view, col, column, shift, scale / c);
             default -> false;
@@ -166,7 +168,7 @@ final class ViewFinder {
         double more = less / scale;
         double sum = shift + more;
         roundedShift |= Math.fma(more, scale, -less) != 0 || CarefulSum.lost(shift, more, sum) != 0;
-return sum;
+        return sum;
     }
 
     private static boolean copy(ColumnView view, int col, ColumnView input, int from) {
