@@ -18,7 +18,8 @@ _MOST_TRIALS = 1200
 def shrink(script: str, still_fails: Callable[[str], bool]) -> str:
     best, tried = parse(script), {script}
     while True:
-        candidates = {show(_without_dead_code(each)) + "\n" for each in _smaller(best, _constants(best))} - tried
+        trees = [*_smaller(best, _constants(best)), *_inlined(best)]
+        candidates = {show(_without_dead_code(tree)) + "\n" for tree in trees} - tried
         for candidate in sorted(candidates, key=lambda text: (len(text), text)):
             tried.add(candidate)
             if _cost(parse(candidate)) < _cost(best) and still_fails(candidate):
@@ -50,7 +51,21 @@ def _smaller(node: Node, constants: dict[str, Node]) -> Iterator[Node]:
         if node.kind == "block":
             yield replaced()
             yield from (replaced(*body.children) for body in child.children if body.kind == "block")
-        yield from map(replaced, _smaller(child, constants))
+        others = _smaller(child, constants)
+        yield from (replaced(other) for other in others if node.kind != "unpack" or other[:2] == child[:2])
+
+
+def _inlined(tree: Node) -> Iterator[Node]:
+    """Every tree in which a variable is replaced by what is assigned to it, other than where a name must stand."""
+
+    def substituted(node: Node, name: str, value: Node) -> Node:
+        if node[:2] == ("name", name):
+            return value
+        if node.kind == "index" and value.kind != "name":
+            return node
+        return node._replace(children=tuple(substituted(child, name, value) for child in node.children))
+
+    yield from (substituted(tree, node.value, node.children[0]) for node in tree.children if node.kind == "assign")
 
 
 def _constants(tree: Node) -> dict[str, Node]:
