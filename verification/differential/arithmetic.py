@@ -1,5 +1,7 @@
 """Three ways to round. Where they disagree, a script has no one answer."""
 
+from functools import reduce
+
 import numpy as np
 
 
@@ -54,11 +56,11 @@ class Reordered(Double):
         self._orders = {}
 
     def sum(self, terms, axis):
-        return super().sum(terms.take(self._order(terms.shape[axis]), axis), axis)
+        return reduce(np.add, (Double.sum(self, terms.take(part, axis), axis) for part in self._parts(terms.shape[axis])))
 
     def product(self, left, right):
-        order = self._order(len(right))
-        return super().product(left.take(order, 1), right.take(order, 0))
+        parts = self._parts(len(right))
+        return reduce(np.add, (Double.product(self, left.take(part, 1), right.take(part, 0)) for part in parts))
 
     def library(self, result):
         """Equal results stay equal, and whole numbers, such as exp(0), stay exact."""
@@ -75,7 +77,10 @@ class Reordered(Double):
             signs = np.triu(signs) + np.triu(signs, 1).T
         return matrix + signs * np.spacing(matrix)
 
-    def _order(self, length: int) -> np.ndarray:
+    def _parts(self, length: int) -> list[np.ndarray]:
+        """Shuffled, and cut in three, so that even equal terms are added otherwise."""
         if length not in self._orders:
-            self._orders[length] = self._random.permutation(length)
+            cuts = np.sort(self._random.integers(0, length + 1, 2))
+            parts = np.split(self._random.permutation(length), cuts)
+            self._orders[length] = [part for part in parts if len(part)] or parts
         return self._orders[length]
