@@ -56,7 +56,9 @@ class Reordered(Double):
         self._orders = {}
 
     def sum(self, terms, axis):
-        return reduce(np.add, (Double.sum(self, terms.take(part, axis), axis) for part in self._parts(terms.shape[axis])))
+        return reduce(
+            np.add, (Double.sum(self, terms.take(part, axis), axis) for part in self._parts(terms.shape[axis]))
+        )
 
     def product(self, left, right):
         parts = self._parts(len(right))

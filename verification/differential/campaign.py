@@ -1,6 +1,7 @@
 """Runs many random scripts on clusters of their own, and keeps what went wrong."""
 
 import multiprocessing
+import re
 import subprocess
 import tempfile
 from collections import Counter
@@ -8,6 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
+from random import Random
 
 from ..harness.api import Api
 from ..harness.cluster import Cluster
@@ -23,6 +25,9 @@ FAMILIES = {"scripts": (random_script, 200), "loops": (random_loop, 25)}
 BOOKS_PER_CLUSTER = 25
 FINDINGS = (Kind.WRONG, Kind.BROKEN, Kind.NEEDLESS)
 JOB_SECONDS = 300
+# On small data the planner would seldom take these by itself. A script names its own in a comment.
+PLANS = ("gram=centre", "gram=centre", "gram=sites", "gram=scan", "rows=fuse", "rows=keep", "rows=recompute")
+FORCED_SHARE = 0.25
 
 
 @dataclass(frozen=True)
@@ -61,20 +66,22 @@ class Session:
     def verdict(self, script: str, reference: Reference | None = None) -> Verdict:
         if self.folder not in _connections:
             _connections[self.folder] = Cluster(self.folder).analyst(multiprocessing.current_process().pid)
-        options = {"force": self.force} if self.force else {}
-        outcome = _connections[self.folder].run(script, {}, timeout=JOB_SECONDS, **options)
+        force = dict(re.findall(r"^# force (\w+)=(\w+)", script, re.MULTILINE)) | self.force
+        outcome = _connections[self.folder].run(script, {}, timeout=JOB_SECONDS, force=force)
         return judge(reference or Reference(script), outcome)
 
     def shrunk(self, script: str, verdict: Verdict) -> str:
+        plan = "".join(re.findall(r"^# force .*\n", script, re.MULTILINE))
+
         def still_fails(candidate: str) -> bool:
             reference = Reference(candidate)
             if not reference.double:
                 return False
-            again = self.verdict(candidate, reference)
+            again = self.verdict(plan + candidate, reference)
             same_error = verdict.kind == Kind.WRONG or again.detail[:30] == verdict.detail[:30]
             return again.kind == verdict.kind and again.stable >= verdict.stable and same_error
 
-        return shrink(script, still_fails)
+        return plan + shrink(script, still_fails)
 
 
 @dataclass(frozen=True)
@@ -86,7 +93,9 @@ class Trial:
 
 def script_of(family: str, seed: int) -> str:
     generator, per_book = FAMILIES[family]
-    return generator(seed, books.book(seed // per_book))
+    random = Random(f"plan {seed}")
+    plan = f"# force {random.choice(PLANS)}\n" if random.random() < FORCED_SHARE else ""
+    return plan + generator(seed, books.book(seed // per_book))
 
 
 def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Trial]:

@@ -77,6 +77,16 @@ def sums_lawfully(terms: np.ndarray, cohort: Cohort) -> bool:
     return all(splits_lawfully(test, cohort) for test in tests)
 
 
+def crosses_lawfully(left: np.ndarray, right: np.ndarray, cohort: Cohort) -> bool:
+    """Whether each cell of a product over the rows has no rows behind it, or enough, at every lender."""
+    for lender in np.unique(cohort.lender):
+        here = cohort.lender == lender
+        counts = (left[here] != 0).T @ (1.0 * (right[here] != 0))
+        if ((counts > 0) & (counts < THRESHOLD)).any():
+            return False
+    return True
+
+
 class Draft:
     def __init__(self, random: Random, book: books.Book):
         self.random, self.book = random, book

@@ -71,6 +71,7 @@ class Fit:
         self.design()
         optimizers = [self.descent] * 5 + [self.momentum, self.nesterov, self.carried_scores] * 2
         optimizers += [self.adam, self.line_search, self.proximal, self.newton, self.secant, self.averaged]
+        optimizers += [self.conjugate, self.multinomial, self.alternating]
         loop = self.repeated(self.pick(optimizers)(self.step()))
         results = self.results + self.random.sample(
             [f"as.matrix({self.loss('beta')})", "colMeans(X %*% beta)"], self.pick([0, 0, 1])
@@ -204,6 +205,32 @@ class Fit:
         self.setup += [f"stride = {step} / 4", "move = beta * 0", "last = beta * 0"]
         adapt = "if (i > 1) { stride = sum(move ^ 2) / abs(sum(move * (g - last))) }"
         return [*self.gradient("beta"), adapt, "last = g", "move = -stride * g", "beta = beta + move"]
+
+    def conjugate(self, step: str) -> list[str]:
+        """Fletcher and Reeves's directions, with the step that is exact for least squares."""
+        self.iterations = self.pick([4, 8, 20])
+        self.setup += ["direction = beta * 0", "size = 1"]
+        turn = ["direction = sum(g ^ 2) / size * direction - g", "size = sum(g ^ 2)"]
+        bend = f"{self.model.curvature} * sum(direction * (t(X) %*% (X %*% direction))) / nrow(X)"
+        return [
+            *self.gradient("beta"),
+            *turn,
+            f"beta = beta + size / ({bend} + {self.ridge} * sum(direction ^ 2)) * direction",
+        ]
+
+    def multinomial(self, step: str) -> list[str]:
+        self.setup += ["classes = toOneHot(1 + (y > 0.5) + (X[, 1] > 0), 3)", "B = cbind(beta, beta, beta)"]
+        self.results = ["B"]
+        shares = self.pick(["softmax(X %*% B)", "exp(X %*% B) / rowSums(exp(X %*% B))"])
+        gradient = f"g = t(X) %*% ({shares} - classes) / nrow(X) + {self.ridge} * B"
+        return [gradient, f"B = B - {step} * {self.model.curvature * 2} * g", "beta = B[, 1]"]
+
+    def alternating(self, step: str) -> list[str]:
+        """Two aggregates in turn, the second of which depends on the first."""
+        self.setup.append("spread = 1")
+        self.results.append("as.matrix(spread)")
+        rescale = f"spread = sqrt(0.5 + mean(({self.slope.format('(X %*% beta)')}) ^ 2))"
+        return [*self.gradient("beta", "X %*% beta / spread"), f"beta = beta - {step} * g", rescale]
 
     def averaged(self, step: str) -> list[str]:
         self.setup.append("average = beta")

@@ -9,7 +9,7 @@ from .arithmetic import Double
 from .draft import literal, literal_matrix
 from .functions import Undefined
 from .interpreter import Interpreter
-from .syntax import Node, parse, parse_expression, show
+from .syntax import Node, parse, parse_expression, show, without_dead_code
 
 _EXPRESSIONS = ("unary", "binary", "call", "index")
 _MOST_TRIALS = 1200
@@ -19,7 +19,7 @@ def shrink(script: str, still_fails: Callable[[str], bool]) -> str:
     best, tried = parse(script), {script}
     while True:
         trees = [*_smaller(best, _constants(best)), *_inlined(best)]
-        candidates = {show(_without_dead_code(tree)) + "\n" for tree in trees} - tried
+        candidates = {show(without_dead_code(tree)) + "\n" for tree in trees} - tried
         for candidate in sorted(candidates, key=lambda text: (len(text), text)):
             tried.add(candidate)
             if _cost(parse(candidate)) < _cost(best) and still_fails(candidate):
@@ -81,21 +81,3 @@ def _constants(tree: Node) -> dict[str, Node]:
         for name, value in small.items()
         if np.isfinite(value).all()
     }
-
-
-def _without_dead_code(tree: Node) -> Node:
-    used = {node.value for node in tree.walk() if node.kind in ("name", "call")}
-    used |= {name for node in tree.walk() if node.kind == "function" for _, name in node.value[2]}
-
-    def is_live(node: Node) -> bool:
-        if node.kind in ("assign", "update"):
-            return node.value in used
-        if node.kind in ("unpack", "function"):
-            return not used.isdisjoint(node.value if node.kind == "unpack" else node.value[:1])
-        return True
-
-    def pruned(node: Node) -> Node:
-        return node._replace(children=tuple(pruned(child) for child in node.children if is_live(child)))
-
-    smaller = pruned(tree)
-    return tree if smaller == tree else _without_dead_code(smaller)

@@ -198,3 +198,21 @@ def show(node: Node) -> str:
 
 def braced(body: str) -> str:
     return "{\n" + "".join(f"  {line}\n" for line in body.splitlines()) + "}"
+
+
+def without_dead_code(tree: Node) -> Node:
+    used = {node.value for node in tree.walk() if node.kind in ("name", "call")}
+    used |= {name for node in tree.walk() if node.kind == "function" for _, name in node.value[2]}
+
+    def is_live(node: Node) -> bool:
+        if node.kind in ("assign", "update"):
+            return node.value in used
+        if node.kind in ("unpack", "function"):
+            return not used.isdisjoint(node.value if node.kind == "unpack" else node.value[:1])
+        return True
+
+    def pruned(node: Node) -> Node:
+        return node._replace(children=tuple(pruned(child) for child in node.children if is_live(child)))
+
+    smaller = pruned(tree)
+    return tree if smaller == tree else without_dead_code(smaller)
