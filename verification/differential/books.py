@@ -138,10 +138,11 @@ class Book:
         The gradient along that column is zero, or nearly, so a step that is too long for it shows only late.
         """
         random, rows = self._random, self.rows // 2
-        width, lender = random.choice([4, 6, 10, 24]), self.lender[::2]
+        width, lender = random.choice([4, 6, 10, 24, 48]), self.lender[::2]
         by_lender = lambda low, high: random.uniform(low, high, (len(self.sizes), width))[lender]
         features = random.normal(size=(rows, width)) + random.uniform(0, 1) * random.normal(size=(rows, 1))
-        features = features * by_lender(0.7, 1.4) + by_lender(-0.4, 0.4)
+        unlike = random.choice([0.1, 0.4])
+        features = features * by_lender(1 - unlike, 1 + unlike) + by_lender(-unlike, unlike)
         score = features @ random.normal(size=width) * random.choice([0.3, 1, 1, 3]) / width**0.5
         score += random.uniform(-1.5, 0.5)
         mean = np.exp(np.clip(score, -4, 4) / 2)

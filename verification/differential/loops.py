@@ -74,7 +74,7 @@ class Fit:
         optimizers += [self.conjugate, self.multinomial, self.alternating]
         loop = self.repeated(self.pick(optimizers)(self.step()))
         results = self.results + self.random.sample(
-            [f"as.matrix({self.loss('beta')})", "colMeans(X %*% beta)"], self.pick([0, 0, 1])
+            [f"as.matrix({self.loss('beta')})", "colSds(X %*% beta)"], self.pick([0, 0, 1])
         )
         writes = [f'out{at} = {result}\nwrite(out{at}, "out{at}")' for at, result in enumerate(results, 1)]
         return self.draft.text() + "\n".join([*self.setup, loop, *writes]) + "\n"
@@ -116,7 +116,9 @@ class Fit:
         """In units of the longest step that is stable at the start: well inside it, about it, or far beyond."""
         design = self.draft.value("X")
         limit = 2 / (self.model.curvature * np.linalg.eigvalsh(design.T @ design / len(design))[-1] + self.ridge)
-        low, high = self.pick([(0.01, 0.1), (0.05, 0.5), (0.05, 0.5), (0.3, 1), (0.8, 3), (2, 30)])
+        low, high = self.pick([(0.01, 0.1), (0.05, 0.5), (0.05, 0.5), (0.3, 1), (0.8, 3), (1, 10), (2, 30)])
+        if low >= 1:
+            self.iterations = self.pick([150, 300, 300])  # for a rounding error to grow
         return literal(limit * low * (high / low) ** self.random.random(), 4)
 
     def gradient(self, at: str, score: str | None = None) -> list[str]:

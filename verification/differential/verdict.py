@@ -44,17 +44,22 @@ class Reference:
         return self._answer(Extended())
 
     @cached_property
+    def reordered(self) -> list[dict | None]:
+        return [self._answer(Reordered(seed)) for seed in range(REORDERINGS)]
+
+    @cached_property
     def noise(self) -> float:
-        """How far apart correct engines in double precision are. Any value past the tolerance will do."""
-        noise = 0.0
-        for seed in range(REORDERINGS):
-            if noise <= TOLERANCE:
-                noise = max(noise, distance(self._answer(Reordered(seed)), self.double))
-        return noise
+        """How far apart correct engines in double precision are."""
+        return max(distance(answer, self.double) for answer in self.reordered)
+
+    @property
+    def is_noisy(self) -> bool:
+        """They disagree, and not merely because none of them has a finite answer."""
+        return self.noise > STABLE and any(distance(answer, answer) == 0 for answer in (self.double, *self.reordered))
 
     @cached_property
     def is_stable(self) -> bool:
-        return self.noise <= STABLE and distance(self.extended, self.double) <= STABLE
+        return distance(self.extended, self.double) <= STABLE and self.noise <= STABLE
 
     def _answer(self, arithmetic: Double) -> dict | None:
         interpreter = Interpreter(books.read, arithmetic)
@@ -104,5 +109,4 @@ def _judge_result(reference: Reference, outputs: dict) -> tuple[Kind, str]:
         return Kind.RIGHT, f"{error:.1e} from NumPy"
     from_exact = distance(outputs, reference.extended)
     detail = f"{error:.1e} from NumPy, {from_exact:.1e} from extended precision; NumPy moves by {reference.noise:.1e}"
-    is_noisy = reference.noise > STABLE and distance(reference.double, reference.double) == 0
-    return Kind.EXACT if from_exact <= TOLERANCE and is_noisy else Kind.WRONG, detail
+    return Kind.EXACT if from_exact <= TOLERANCE and reference.is_noisy else Kind.WRONG, detail
