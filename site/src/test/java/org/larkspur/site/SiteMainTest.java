@@ -131,9 +131,9 @@ class SiteMainTest {
 
     @Test
     void aBadFirstVersionEndsTheSiteWithOneLine() throws Exception {
-        Path file = Files.writeString(config.sourceDir().resolve("loans.csv"), "id,a\n1,2\n");
+        Path file = Files.writeString(config.sourceDir().resolve("loans.csv"), "a,a\n1,2\n");
         assertThat(output(start()))
-                .contains("error: " + file + ": column 'key' is missing\n")
+                .contains("error: " + file + ": column 'a' appears twice\n")
                 .doesNotContain("\tat ");
     }
 

@@ -80,12 +80,12 @@ public final class Catalog {
                     "The datasets are " + maps.keySet() + ".");
         }
         for (Holding holding : map.holdings()) {
-            if (!holding.columns().equals(map.columns())) {
+            if (!holding.schema().equals(map.schema())) {
                 throw new LarkspurException(
                         ErrorCode.SCRIPT_ERROR,
-                        "%s and %s publish '%s' with different columns"
-                                .formatted(map.sites().getFirst(), holding.site(), dataset),
-                        "Ask their owners to publish the same columns in the same order.");
+                        "%s and %s publish '%s' with different columns: %s"
+                                .formatted(map.sites().getFirst(), holding.site(), dataset, map.schema().differenceFrom(holding.schema())),
+                        "Ask their owners to publish it with the same " + dataset + ".schema.json.");
             }
         }
         return map;

@@ -14,12 +14,13 @@ public record FederationMap(DatasetName dataset, List<Holding> holdings) {
                 .toList();
     }
 
-    public List<String> columns() {
-        return holdings.getFirst().columns();
-    }
+    public Schema schema() { return holdings.getFirst().schema(); }
+
+/** Whether it can be joined to another dataset. */
+public boolean hasKeys() { return holdings.stream().allMatch(Holding::hasKeys); }
 
     public int cols() {
-        return columns().size();
+        return schema().size();
     }
 
     public long rows() {
@@ -55,7 +56,7 @@ public record FederationMap(DatasetName dataset, List<Holding> holdings) {
 
     /** Whether the two datasets describe the same borrowers, wherever they are held. */
     public boolean hasKeysOf(FederationMap other) {
-        return rows() == other.rows() && keys().equals(other.keys());
+        return dataset.equals(other.dataset) || (hasKeys() && rows() == other.rows() && keys().equals(other.keys()));
     }
 
     /** Whether each borrower's rows of the two datasets are at one site. */

@@ -58,7 +58,7 @@ public enum Refusal implements Answer {
     DUPLICATE_KEY(
             ErrorCode.KEY_MISMATCH,
             "two rows of a dataset have the same key",
-            "Ask the site's owner to publish it with one row for each borrower."),
+            "Ask the site's owner to publish it with one row for each borrower, or without keys if it is never joined."),
     NOT_ADMITTED(
             ErrorCode.POLICY_DENIED,
             "the site's policy does not admit this analyst, dataset or script",

@@ -1,5 +1,11 @@
 package org.larkspur.cli.analyst;
 
+import org.larkspur.algebra.catalog.Schema;
+import java.util.Comparator;
+import org.larkspur.language.value.Datasets;
+import java.util.HashSet;
+import org.larkspur.site.source.SchemaFile;
+import java.util.Set;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.DoubleBuffer;
@@ -27,23 +33,25 @@ final class PooledData {
     private static final long MAX_CELLS =
             Math.min(Integer.MAX_VALUE - 8, Runtime.getRuntime().maxMemory() / Double.BYTES / 3);
 
-    /** What a row costs beyond its cells, while it is an entry of a tree. */
-    private static final int CELLS_A_ROW = 10;
+    /** What a row costs beyond its cells, while it is an entry of a list. */
+    private static final int CELLS_A_ROW = 14;
 
     private final SortedMap<String, List<DataFile>> datasets = new TreeMap<>();
-    private final Map<DatasetName, Matrix> loaded = new HashMap<>();
+    private final Map<DatasetName, Datasets.Whole> loaded = new HashMap<>();
 
-    PooledData(Path data) throws IOException {
+    private record Row(long key, double[] cells) {}
+
+PooledData(Path data) throws IOException {
         for (DataFile file : DataFile.inDataFolder(data)) {
             datasets.computeIfAbsent(file.dataset(), _ -> new ArrayList<>()).add(file);
         }
     }
 
-    Matrix read(DatasetName name) {
+    Datasets.Whole read(DatasetName name) {
         return loaded.computeIfAbsent(name, this::load);
     }
 
-    private Matrix load(DatasetName name) {
+    private Datasets.Whole load(DatasetName name) {
         List<DataFile> files = datasets.get(name.toString());
         if (files == null) {
             throw new LarkspurException(
@@ -51,39 +59,37 @@ final class PooledData {
                     "there is no dataset named " + name,
                     "The datasets are " + datasets.keySet() + ".");
         }
-        SortedMap<Long, double[]> rows = new TreeMap<>();
-        List<String> columns = List.of();
-        for (DataFile file : files) {
-            try {
-                RowSource source = SourceFiles.open(file.path());
-                if (!columns.isEmpty() && !columns.equals(source.columns())) {
-                    throw new ImportException("it does not have the columns of "
-                            + files.getFirst().path());
-                }
-                columns = source.columns();
-                collect(name, source, rows);
-            } catch (ImportException refused) {
-                throw new CommandFailure(refused.in(file.path()).getMessage());
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+List<Row> rows = new ArrayList<>();
+Schema schema;
+try {
+    Map<DataFile, SchemaFile> schemas = DataFile.schemas(files);
+    schema = collect(files.getFirst(), schemas, rows);
+    for (DataFile file : files.subList(1, files.size())) {
+        if (!collect(file, schemas, rows).equals(schema)) {
+            throw new CommandFailure(file.path() + ": it does not have the columns of " + files.getFirst().path());
         }
-        DoubleBuffer cells = DoubleBuffer.allocate(rows.size() * columns.size());
-        rows.values().forEach(cells::put);
-        return new Matrix(rows.size(), columns.size(), cells.array());
     }
+} catch (IOException e) {
+    throw new UncheckedIOException(e);
+}
+rows.sort(Comparator.comparingLong(Row::key));
+DoubleBuffer cells = DoubleBuffer.allocate(rows.size() * schema.size());
+rows.forEach(row -> cells.put(row.cells));
+return new Datasets.Whole(new Matrix(rows.size(), schema.size(), cells.array()), schema);
+}
 
-    private static void collect(DatasetName name, RowSource source, SortedMap<Long, double[]> rows)
-            throws IOException, ImportException {
-        int width = source.columns().size();
-        source.sendTo((key, cells, from) -> {
-            if (rows.put(key, Arrays.copyOfRange(cells, from, from + width)) != null) {
-                throw new ImportException("a key occurs twice in " + name);
-            }
+/** Two sites may use the same key. Rows without keys stay in the order of the sites' names and of their files. */
+private static Schema collect(DataFile file, Map<DataFile, SchemaFile> schemas, List<Row> rows) throws IOException {
+try {
+RowSource source = SourceFiles.open(file.path(), schemas.get(file));
+int width = source.columns().size();
+boolean keyed = source.hasKeys();
+Set<Long> keys = new HashSet<>();
+source.sendTo((key, cells, from) -> {
+if (!keys.add(key)) { throw new ImportException("a key occurs twice in " + file.dataset()); }
+rows.add(new Row(keyed ? key : Long.MAX_VALUE, Arrays.copyOfRange(cells, from, from + width)));
             if ((long) rows.size() * (width + CELLS_A_ROW) > MAX_CELLS) {
                 throw new LarkspurException(
-                        ErrorCode.LIMIT_EXCEEDED, name + " is too large to pool in memory", "Develop on a sample.");
-            }
-        });
+                        ErrorCode.LIMIT_EXCEEDED, file.dataset() + " is too large to pool in memory", "Develop on a sample."); } }); return source.schema(); } catch (ImportException refused) { throw new CommandFailure(refused.in(file.path()).getMessage()); }
     }
 }

@@ -1,5 +1,6 @@
 package org.larkspur.cli.analyst;
 
+import org.larkspur.language.value.Datasets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -76,7 +77,7 @@ public final class RunCommand implements Callable<Integer> {
 
     private void runPooled(SubmitRequest request) throws IOException {
         try {
-            report.finished(Script.compile(request.script()).runPooled(request.args(), new PooledData(pooled)::read));
+            report.finished(Script.compile(request.script()).runOn(request.args(), new Datasets.Pooled(new PooledData(pooled)::read)));
         } catch (LarkspurException failure) {
             report.refused(failure);
             throw failure;

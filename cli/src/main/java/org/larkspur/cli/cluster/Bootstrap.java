@@ -1,5 +1,8 @@
 package org.larkspur.cli.cluster;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import org.larkspur.site.source.SchemaFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -71,7 +74,12 @@ public record Bootstrap(Origin origin, int coordinators, int analysts) {
             checkName(file, coordinatorNames);
             RetainedSources.keep(file, folder.node(file.site()).source());
         }
-        SortedMap<String, Double> shares = RetainedSources.shares(files);
+        for (List<DataFile> dataset : files.stream().collect(Collectors.groupingBy(DataFile::dataset)).values()) {
+ for (Map.Entry<DataFile, SchemaFile> part : DataFile.schemas(dataset).entrySet()) {
+  part.getValue().saveIn(folder.node(part.getKey().site()).source(), part.getKey().dataset());
+ }
+}
+SortedMap<String, Double> shares = RetainedSources.shares(files);
         Folders.delete(folder.generated());
         return shares;
     }

@@ -1,5 +1,6 @@
 package org.larkspur.cli.cluster;
 
+import org.larkspur.site.source.SchemaFile;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,10 +32,9 @@ record PublishVersion(RunFolder folder, Layout layout, String site) {
         RunFolder.Node node = folder.node(site);
         List<DataFile> files = DataFile.inSiteFolder(source.toAbsolutePath().normalize());
         Path kept = Files.createTempDirectory(Files.createDirectories(node.published()), "version-");
-        for (DataFile file : files) {
-            Files.copy(file.path(), kept.resolve(file.path().getFileName()));
-        }
         try {
+for (DataFile file : files) { Files.copy(file.path(), kept.resolve(file.path().getFileName()));
+SchemaFile.in(source, file.dataset(), SchemaFile.NONE).saveIn(kept, file.dataset()); }
             DataVersion version = SiteAdmin.publish(SiteConfig.read(node.config()), kept);
             awaitAnnouncement(version);
             return version;

@@ -1,5 +1,6 @@
 package org.larkspur.cli.main;
 
+import org.larkspur.cli.node.SchemaCommand;
 import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.algebra.ByteSize;
@@ -53,7 +54,7 @@ import picocli.CommandLine.ScopeType;
             SiteCommand.class,
             CoordinatorCommand.class,
             SparkCommand.class,
-            PublishCommand.class,
+            SchemaCommand.class, PublishCommand.class,
             ApproveCommand.class,
             AuthorityCommand.class,
             EnrolCommand.class,

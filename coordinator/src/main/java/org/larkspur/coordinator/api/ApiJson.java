@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.api;
 
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
@@ -20,7 +21,7 @@ final class ApiJson {
                     JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+            .enable(SerializationFeature.WRITE_ENUMS_USING_TO_STRING).enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
             // An output that breaks off half way must not look whole.
             .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
             .build();

@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.api;
 
+import org.larkspur.algebra.catalog.Column;
 import io.javalin.http.Context;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.larkspur.coordinator.ledger.ReplicaStatus;
 /** The catalog, the sites, and whether jobs can run. */
 final class ConsortiumRoutes {
     private record Dataset(
-            String name, long rows, List<String> columns, List<Range> federationMap, List<String> sameKeysAs) {}
+            String name, long rows, List<String> columns, List<Column> schema, List<Range> federationMap, List<String> sameKeysAs) {}
 
     /** Positions count from 0. Mean keys and key digests stay with the coordinator. */
     private record Range(String site, String version, long firstRow, long rows) {}
@@ -127,6 +128,6 @@ final class ConsortiumRoutes {
                 .filter(other -> !other.dataset().equals(map.dataset()) && other.hasKeysOf(map))
                 .map(other -> other.dataset().name())
                 .toList();
-        return new Dataset(map.dataset().name(), map.rows(), map.columns(), ranges, sameKeys);
+        return new Dataset(map.dataset().name(), map.rows(), map.schema().names(), map.schema().columns(), ranges, sameKeys);
     }
 }

@@ -1,5 +1,7 @@
 package org.larkspur.language.machine;
 
+import org.larkspur.algebra.catalog.Schema;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -68,8 +70,10 @@ public final class Script {
     }
 
     /** Runs on whole matrices in this process, with no rewrites, no privacy rules and no limit on memory. */
-    public Progress.Finished runPooled(Map<String, Object> args, Function<DatasetName, Matrix> data) {
-        return (Progress.Finished)
-                new Run(program, args, new Datasets.Pooled(data), Rounding.NONE, Speculation.OFF).advance();
-    }
+    public Progress.Finished runOn(Map<String, Object> args, Datasets.Pooled data) { return (Progress.Finished) new Run(program, args, data, Rounding.NONE, Speculation.OFF).advance(); }
+
+/** The same, on matrices whose columns have no names. */
+public Progress.Finished runPooled(Map<String, Object> args, Function<DatasetName, Matrix> data) {
+return runOn(args, new Datasets.Pooled(data.andThen(cells -> cells == null ? null : new Datasets.Whole(cells, new Schema(List.of())))));
+}
 }

@@ -1,5 +1,6 @@
 package org.larkspur.language.value;
 
+import org.larkspur.algebra.catalog.Schema;
 import java.util.List;
 import java.util.function.Function;
 import org.larkspur.algebra.Matrix;
@@ -37,15 +38,17 @@ public sealed interface Datasets {
         }
     }
 
-    /** Datasets that are ordinary matrices. */
-    record Pooled(Function<DatasetName, Matrix> matrices) implements Datasets {
+    /** All the rows of a dataset. */
+record Whole(Matrix cells, Schema schema) {}
+
+/** Datasets that are ordinary matrices. */
+ record Pooled(Function<DatasetName, Whole> tables) implements Datasets {
         @Override
         public Value read(Graph graph, DatasetName name) {
-            Matrix matrix = matrices.apply(name);
-            if (matrix == null) {
+            Whole whole = tables.apply(name); if (whole == null) {
                 throw Errors.script("there is no dataset named '" + name + "'", "Check the name.");
             }
-            return Central.of(matrix);
+            return Central.of(whole.cells);
         }
 
         @Override

@@ -69,11 +69,12 @@ public record RowSet(FederationMap base, List<Lazy<RowExpr>> filters) {
 
     /** Fails unless row i of one set is, for every i, the same borrower as row i of the other. */
     public void requireSame(Graph graph, RowSet other) {
-        if (!base.dataset().equals(other.base.dataset()) && !base.hasKeysOf(other.base)) {
+        if (!base.hasKeysOf(other.base)) {
+ boolean keyed = base.hasKeys() && other.base.hasKeys();
             throw new LarkspurException(
                     ErrorCode.KEY_MISMATCH,
-                    "'%s' and '%s' do not have the same keys".formatted(base.dataset(), other.base.dataset()),
-                    "Ask their owners to publish them for the same borrowers.");
+                    "'%s' and '%s' %s".formatted(base.dataset(), other.base.dataset(), keyed ? "do not have the same keys" : "cannot be joined, since some site's file has no column 'key'"),
+ "Ask their owners to publish them for the same borrowers, with a key for each.");
         }
         if (filters.equals(other.filters)) {
             return;

@@ -124,7 +124,7 @@ public final class Approver {
         return new Catalog(catalog.datasets().stream()
                 .flatMap(map -> map.holdings().stream())
                 .map(old -> new Holding(
-                        old.site(), old.dataset(), old.columns(), 3 * old.rows(), old.meanKey(), old.keys()))
+                        old.site(), old.dataset(), old.schema(), 3 * old.rows(), old.meanKey(), old.keys()))
                 .toList());
     }
 }

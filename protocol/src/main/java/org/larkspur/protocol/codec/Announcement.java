@@ -1,5 +1,8 @@
 package org.larkspur.protocol.codec;
 
+import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.catalog.Column;
+import java.util.TreeMap;
 import static org.larkspur.protocol.codec.Messages.require;
 
 import java.util.ArrayList;
@@ -51,7 +54,7 @@ public record Announcement(
             holdings.add(new Holding(
                     site,
                     new DatasetName(holding.getDataset()),
-                    holding.getColumnsList(),
+                    schemaOf(holding),
                     holding.getRows(),
                     holding.getMeanKey(),
                     new KeyDigest(holding.getKeysHigh(), holding.getKeysLow())));
@@ -73,7 +76,7 @@ public record Announcement(
         for (Holding holding : holdings) {
             announcement.addHoldings(Wire.Holding.newBuilder()
                     .setDataset(holding.dataset().name())
-                    .addAllColumns(holding.columns())
+                    .addAllColumns(holding.schema().names()).putAllTypes(typesOf(holding.schema()))
                     .setRows(holding.rows())
                     .setMeanKey(holding.meanKey())
                     .setKeysHigh(holding.keys().high())
@@ -121,4 +124,25 @@ public record Announcement(
         return Stream.concat(
                 holdings.stream().map(Holding::dataset), withheld.stream().map(Withheld::dataset));
     }
+
+
+private static Schema schemaOf(Wire.Holding holding) {
+    List<Column> columns = new ArrayList<>();
+    for (String name : holding.getColumnsList()) {
+        Wire.Holding.ColumnType type = holding.getTypesMap().get(columns.size());
+        columns.add(type == null ? Column.number(name) : new Column(name, Column.Kind.valueOf(type.getKind()), type.getLevelsList()));
+    }
+    return new Schema(columns);
+}
+
+private static Map<Integer, Wire.Holding.ColumnType> typesOf(Schema schema) {
+    Map<Integer, Wire.Holding.ColumnType> types = new TreeMap<>();
+    for (int i = 0; i < schema.size(); i++) {
+        Column column = schema.columns().get(i);
+        if (column.kind() != Column.Kind.NUMBER) {
+            types.put(i, Wire.Holding.ColumnType.newBuilder().setKind(column.kind().name()).addAllLevels(column.levels()).build());
+        }
+    }
+    return types;
+}
 }

@@ -1,5 +1,6 @@
 package org.larkspur.site.source;
 
+import org.larkspur.algebra.catalog.Schema;
 import java.io.IOException;
 import java.util.List;
 
@@ -7,8 +8,16 @@ import java.util.List;
 public interface RowSource {
     String KEY = "key";
 
+/** Far from any key that a lender would use. */
+long FIRST_ROW_NUMBER = Long.MIN_VALUE;
+
     /** Without the key. */
     List<String> columns();
+
+default Schema schema() { return Schema.numeric(columns()); }
+
+/** If not, rows are numbered from {@link #FIRST_ROW_NUMBER} in place of keys. */
+default boolean hasKeys() { return true; }
 
     void sendTo(Sink sink) throws IOException, ImportException;
 

@@ -1,5 +1,6 @@
 package org.larkspur.site.source;
 
+import org.larkspur.algebra.catalog.Schema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -30,9 +31,10 @@ public final class SortedRows implements RowSource {
     }
 
     @Override
-    public List<String> columns() {
-        return source.columns();
-    }
+    public List<String> columns() { return source.columns(); }
+
+@Override
+public Schema schema() { return source.schema(); }
 
     @Override
     public void sendTo(Sink sink) throws IOException, ImportException {

@@ -1,5 +1,9 @@
 package org.larkspur.site.source;
 
+import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.catalog.Column;
+import java.util.List;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +15,7 @@ import org.larkspur.algebra.id.DatasetName;
 /** The {@code <dataset>.parquet} and {@code <dataset>.csv} files of a folder. */
 public final class SourceFiles {
     private static final String PARQUET = ".parquet";
-    private static final String CSV = ".csv";
+    static final String CSV = ".csv";
 
     private SourceFiles() {}
 
@@ -35,12 +39,28 @@ public final class SourceFiles {
         return datasets;
     }
 
-    public static RowSource open(Path file) throws IOException, ImportException {
-        if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
-            throw new ImportException("it is not a file that the site can read");
-        }
-        return file.toString().endsWith(CSV) ? new CsvSource(file) : new ParquetSource(file);
+public static RowSource open(Path file, SchemaFile agreed) throws IOException, ImportException {
+    FormatReader reader = FormatReader.open(file);
+    return new Decoded(reader, agreed, agreed.fit(reader.columns()));
+}
+
+private record Decoded(FormatReader reader, SchemaFile agreed, Schema schema) implements RowSource {
+    @Override
+    public List<String> columns() { return schema.names(); }
+
+    @Override
+    public boolean hasKeys() { return reader.hasKeys(); }
+
+    @Override
+    public void sendTo(Sink sink) throws IOException, ImportException {
+reader.read(schema.columns().stream().map(this::fieldOf).toList(), sink);
+}
+
+    private FormatReader.Field fieldOf(Column column) {
+        Set<String> rare = agreed.rare().getOrDefault(column.name(), Set.of());
+        return new FormatReader.Field(column.name(), column.kind(), Decoders.of(column, rare));
     }
+}
 
     private static boolean holdsData(Path file) {
         String name = file.getFileName().toString();

@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import org.larkspur.algebra.catalog.Column;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -77,12 +78,12 @@ final class Fingerprints implements AutoCloseable {
 
     /**
      * The same for rows that are known by their cells alone. Empty unless most rows can be told apart that way: among
-     * labels, 100 defaults and 90 cures would look like ten changes.
+     * labels, 100 defaults and 90 cures would look like ten changes. Rows without keys have nothing else to be known by.
      */
-    static OptionalLong differingButForKeys(Path before, Path after) throws IOException {
+    static OptionalLong differingButForKeys(Path before, Path after, boolean keyed) throws IOException {
         int[] surplus = new int[BUCKETS];
         count(after, surplus, 1);
-        if (Arrays.stream(surplus).filter(rows -> rows > 0).count() < Math.min(SURELY_DISTINCTIVE, rowsOf(after) / 2)) {
+        if (keyed && Arrays.stream(surplus).filter(rows -> rows > 0).count() < Math.min(SURELY_DISTINCTIVE, rowsOf(after) / 2)) {
             return OptionalLong.empty();
         }
         count(before, surplus, -1);
@@ -100,10 +101,10 @@ final class Fingerprints implements AutoCloseable {
     }
 
     /** Writes the fingerprints that the table would have with only these columns. */
-    static void writeFor(TableFile table, List<String> columns, Path own, Path target) throws IOException {
-        int width = table.footer().columns().size();
+    static void writeFor(TableFile table, List<Column> columns, Path own, Path target) throws IOException {
+        int width = table.footer().schema().size();
         int[] positions =
-                columns.stream().mapToInt(table.footer().columns()::indexOf).toArray();
+                columns.stream().mapToInt(table.footer().schema().columns()::indexOf).toArray();
         double[] row = new double[positions.length];
         try (Fingerprints rows = new Fingerprints(own);
                 BlockBuffer buffer = new BlockBuffer();

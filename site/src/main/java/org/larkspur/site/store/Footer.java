@@ -1,5 +1,7 @@
 package org.larkspur.site.store;
 
+import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.catalog.Column;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -22,8 +24,7 @@ import org.larkspur.algebra.catalog.KeyDigest;
  */
 record Footer(
         TableId id,
-        List<String> columns,
-        long rows,
+        Schema schema, long rows,
         double meanKey,
         KeyDigest keys,
         long secretMark,
@@ -42,10 +43,9 @@ record Footer(
         out.writeLong(keys.high());
         out.writeLong(keys.low());
         out.writeLong(secretMark);
-        out.writeInt(columns.size());
-        for (int i = 0; i < columns.size(); i++) {
+        out.writeInt(schema.size()); for (int i = 0; i < schema.size(); i++) {
             ColumnStatistics column = statistics.get(i);
-            out.writeUTF(columns.get(i));
+            out.writeUTF(schema.columns().get(i).name());
             out.writeDouble(column.min());
             out.writeDouble(column.max());
             out.writeDouble(column.mean());
@@ -56,7 +56,12 @@ record Footer(
         for (int checksum : checksums) {
             out.writeInt(checksum);
         }
-        byte[] body = bytes.toByteArray();
+        for (Column column : schema.columns()) {
+ out.writeUTF(column.kind().name());
+ out.writeInt(column.levels().size());
+ for (String level : column.levels()) { out.writeUTF(level); }
+}
+byte[] body = bytes.toByteArray();
         out.writeInt(body.length);
         out.writeInt(Checksum.of(body));
         return ByteBuffer.wrap(bytes.toByteArray());
@@ -84,7 +89,7 @@ record Footer(
     }
 
     long rowBytes() {
-        return (long) columns.size() * Double.BYTES;
+        return (long) schema.size() * Double.BYTES;
     }
 
     private static Footer decode(DataInputStream in) throws IOException {
@@ -104,6 +109,18 @@ record Footer(
         for (int block = 0; block < checksums.length; block++) {
             checksums[block] = in.readInt();
         }
-        return new Footer(id, columns, rows, meanKey, keys, secretMark, statistics, checksums);
+        return new Footer(id, in.available() == 0 ? Schema.numeric(columns) : typed(columns, in), rows, meanKey, keys, secretMark, statistics, checksums);
     }
+
+/** A footer that was written before columns had kinds ends without them. */
+private static Schema typed(List<String> names, DataInputStream in) throws IOException {
+    List<Column> columns = new ArrayList<>();
+    for (String name : names) {
+        Column.Kind kind = Column.Kind.valueOf(in.readUTF());
+        List<String> levels = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) { levels.add(in.readUTF()); }
+        columns.add(new Column(name, kind, levels));
+    }
+    return new Schema(columns);
+}
 }

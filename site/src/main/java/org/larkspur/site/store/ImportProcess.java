@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import org.larkspur.site.source.SchemaFile;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,7 +26,7 @@ public final class ImportProcess {
     private ImportProcess() {}
 
     /** @param shownAs the file as its owner knows it */
-    record Task(Path source, Path shownAs, Draft draft) {}
+    record Task(Path source, Path schema, Path shownAs, Draft draft) {}
 
     /** @return each task's table, in order */
     static List<TableId> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException, ImportException {
@@ -46,7 +47,7 @@ public final class ImportProcess {
                 ImportProcess.class.getName(),
                 keySecret.file().toString()));
         for (Task task : tasks) {
-            command.addAll(List.of(task.source().toString(), task.draft().stem().toString()));
+            command.addAll(List.of(task.source().toString(), task.schema().toString(), task.draft().stem().toString()));
         }
         Process child = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
@@ -75,15 +76,15 @@ public final class ImportProcess {
         throw new IOException(task.shownAs() + ": the reader was killed, or crashed on this file");
     }
 
-    /** Takes the key secret's file, and then a source and a draft for each table. */
+    /** Takes the key secret's file, and then a source, a schema and a draft for each table. */
     public static void main(String[] arguments) {
         Thread.ofPlatform().daemon().start(ImportProcess::dieWithTheSite);
         PrintStream reports = new PrintStream(System.out, true, StandardCharsets.UTF_8);
         Secret keySecret = new Secret(Path.of(arguments[0]));
         try {
-            for (int i = 1; i < arguments.length; i += 2) {
-                RowSource source = SourceFiles.open(Path.of(arguments[i]));
-                TableId table = TableWriter.write(source, new Draft(Path.of(arguments[i + 1])), keySecret);
+            for (int i = 1; i < arguments.length; i += 3) {
+                RowSource source = SourceFiles.open(Path.of(arguments[i]), SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE));
+                TableId table = TableWriter.write(source, new Draft(Path.of(arguments[i + 2])), keySecret);
                 reports.println(WRITTEN + table.hex());
             }
         } catch (ImportException e) {

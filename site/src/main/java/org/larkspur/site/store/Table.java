@@ -37,7 +37,7 @@ public interface Table {
     }
 
     default int cols() {
-        return holding().columns().size();
+        return holding().schema().size();
     }
 
     default int blocks() {

@@ -1,5 +1,7 @@
 package org.larkspur.site.store;
 
+import java.util.Optional;
+import org.larkspur.site.source.SchemaFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,17 +32,19 @@ final class TableImporter {
 
     /** For a folder that stays where it is. A dataset with a duplicate key is taken in, so that the site can start. */
     List<Part> inPlace(Path folder) throws IOException, ImportException {
-        return read(SourceFiles.in(folder).entrySet().stream()
-                .map(file -> new Origin(file.getKey(), file.getValue().toString(), file.getValue()))
-                .toList());
-    }
+List<Origin> origins = new ArrayList<>();
+for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
+    origins.add(originOf(file.getKey(), file.getValue(), file.getValue().toString(), SchemaFile.NONE));
+}
+return read(origins);
+}
 
-    /** Reads the archive's copies, so that what is retained is exactly what was imported. */
-    List<Part> retaining(Path folder) throws IOException, ImportException {
-        List<Origin> origins = new ArrayList<>();
-        for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
-            origins.add(new Origin(file.getKey(), archive.retain(file.getValue()), file.getValue()));
-        }
+/** Reads the archive's copies, so that what is retained is exactly what was imported. */
+List<Part> retaining(Path folder) throws IOException, ImportException {
+List<Origin> origins = new ArrayList<>();
+for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
+    origins.add(originOf(file.getKey(), file.getValue(), archive.retain(file.getValue()), servedSchema(file.getKey())));
+}
         List<Part> parts = read(origins);
         for (int i = 0; i < parts.size(); i++) {
             if (hasDuplicateKey(parts.get(i))) {
@@ -85,11 +89,25 @@ final class TableImporter {
         return parts;
     }
 
-    private List<Part> read(List<Origin> origins) throws IOException, ImportException {
+    private Origin originOf(DatasetName dataset, Path file, String source, SchemaFile fallback) throws IOException, ImportException {
+ Durable.write(archive.schema(source), SchemaFile.in(file.getParent(), dataset.name(), fallback).json());
+ return new Origin(dataset, source, file);
+}
+
+/** It holds for the next version too, unless that brings its own. */
+private SchemaFile servedSchema(DatasetName dataset) throws IOException, ImportException {
+ Optional<Part> served = archive.publications().reversed().stream().flatMap(version -> version.part(dataset).stream()).findFirst();
+ if (served.isEmpty()) { return SchemaFile.NONE; }
+ SchemaFile schema = SchemaFile.read(archive.schema(served.get().source()), SchemaFile.NONE);
+ List<String> names = shelf.find(served.get().table()).orElseThrow().footer().schema().names();
+ return schema.columns().isEmpty() ? SchemaFile.keepingOrder(names) : schema;
+}
+
+private List<Part> read(List<Origin> origins) throws IOException, ImportException {
         List<ImportProcess.Task> tasks = new ArrayList<>();
         for (Origin origin : origins) {
             tasks.add(new ImportProcess.Task(
-                    archive.locate(origin.source()), origin.shownAs(), draftOf(origin.dataset())));
+                    archive.locate(origin.source()), archive.schema(origin.source()), origin.shownAs(), draftOf(origin.dataset())));
         }
         List<TableId> tables = tasks.isEmpty() ? List.of() : ImportProcess.run(tasks, shelf.draftFolder(), keySecret);
         List<Part> parts = new ArrayList<>();
@@ -111,7 +129,7 @@ final class TableImporter {
     }
 
     private static ImportException duplicateKey() {
-        return new ImportException("column 'key' has a duplicate: two rows have the same key (KEY_MISMATCH)");
+        return new ImportException("column 'key' has a duplicate: two rows have the same key (KEY_MISMATCH). A dataset that is never joined may leave the column out");
     }
 
     private Draft draftOf(DatasetName dataset) throws IOException {

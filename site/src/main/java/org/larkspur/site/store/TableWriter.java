@@ -1,5 +1,7 @@
 package org.larkspur.site.store;
 
+import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.catalog.Column;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -28,7 +30,7 @@ final class TableWriter implements RowSource.Sink {
     /** Statistics are gathered down the columns of a tile of rows that fits the processor's cache. */
     private static final int TILE_ROWS = 64;
 
-    private final List<String> columns;
+    private final Schema schema; private final boolean hasKeys;
     private final int width;
     private final FileChannel table;
     private final FileChannel fingerprints;
@@ -64,16 +66,15 @@ final class TableWriter implements RowSource.Sink {
             throws IOException, ImportException {
         try (FileChannel table = FileChannel.open(draft.table(), CREATE, TRUNCATE_EXISTING, WRITE);
                 FileChannel fingerprints = FileChannel.open(draft.fingerprints(), CREATE, TRUNCATE_EXISTING, WRITE)) {
-            TableWriter writer = new TableWriter(source.columns(), table, fingerprints, keySecret);
+            TableWriter writer = new TableWriter(source, table, fingerprints, keySecret);
             source.sendTo(writer);
             return writer.finish();
         }
     }
 
-    private TableWriter(List<String> columns, FileChannel table, FileChannel fingerprints, Secret keySecret)
+    private TableWriter(RowSource source, FileChannel table, FileChannel fingerprints, Secret keySecret)
             throws IOException {
-        this.columns = columns;
-        this.width = columns.size();
+        this.schema = source.schema(); this.hasKeys = source.hasKeys(); this.width = schema.size();
         this.table = table;
         this.fingerprints = fingerprints;
         this.secretMark = KeyTally.markOf(keySecret);
@@ -82,7 +83,13 @@ final class TableWriter implements RowSource.Sink {
         this.cells = new double[Table.BLOCK_ROWS * width];
         this.block = ByteBuffer.allocate(cells.length * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         Lineage.Builder names = Lineage.of("columns");
-        columns.forEach(names::add);
+        for (Column column : schema.columns()) {
+ names.add(column.name());
+ if (column.kind() != Column.Kind.NUMBER) {
+  names.add(column.kind().name()).add(column.levels().size());
+  column.levels().forEach(names::add);
+ }
+}
         content.update(names.build().toString().getBytes(StandardCharsets.US_ASCII));
     }
 
@@ -137,10 +144,7 @@ final class TableWriter implements RowSource.Sink {
                 tallies.stream().map(ColumnTally::statistics).toList();
         int[] blocks = checksums.build().toArray();
         Footer footer = new Footer(
-                id,
-                columns,
-                rows,
-                keyTally.mean(),
+                id, schema, rows, hasKeys ? keyTally.mean() : Double.NaN,
                 duplicate ? KeyDigest.AMBIGUOUS : keyTally.digest(),
                 secretMark,
                 statistics,

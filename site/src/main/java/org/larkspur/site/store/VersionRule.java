@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import org.larkspur.algebra.catalog.Column;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,8 +36,9 @@ final class VersionRule {
                     next.part(before.dataset()).map(Publication.Part::table).orElse(before.table());
             if (!served.equals(Optional.of(after)) && !after.equals(before.table())) {
                 try {
-                    compare(archive.fingerprints(before.table()), archive.fingerprints(after), "");
-                    compareCommonColumns(before.table(), after);
+                    boolean keyed = !Double.isNaN(shelf.find(after).orElseThrow().footer().meanKey());
+compare(archive.fingerprints(before.table()), archive.fingerprints(after), keyed, "");
+                    compareCommonColumns(before.table(), after, keyed);
                 } catch (FewChanges few) {
                     throw new ImportException(
                             "TOO_FEW_ROWS: dataset '%s' differs from an earlier version in %s; it must differ in none, or in at least %d"
@@ -46,30 +48,29 @@ final class VersionRule {
         }
     }
 
-    private void compare(Path before, Path after, String where) throws IOException, FewChanges {
+    private void compare(Path before, Path after, boolean keyed, String where) throws IOException, FewChanges {
         long rows = Fingerprints.differingRows(before, after);
         requireEnough(rows, where);
-        if (2 * rows > Fingerprints.rowsOf(after)) {
-            requireEnough(Fingerprints.differingButForKeys(before, after).orElse(0), where + ", keys aside");
+        if (!keyed || 2 * rows > Fingerprints.rowsOf(after)) {
+            requireEnough(Fingerprints.differingButForKeys(before, after, keyed).orElse(0), where + ", keys aside");
         }
     }
 
     /** This needs the earlier table's cells, so it reaches back only as far as those are kept. */
-    private void compareCommonColumns(TableId before, TableId after) throws IOException, FewChanges {
+    private void compareCommonColumns(TableId before, TableId after, boolean keyed) throws IOException, FewChanges {
         Optional<TableFile> old = shelf.find(before);
         TableFile fresh = shelf.find(after).orElseThrow();
         if (old.isPresent()
-                && !old.get().footer().columns().equals(fresh.footer().columns())) {
-            List<String> common = new ArrayList<>(fresh.footer().columns());
-            common.retainAll(old.get().footer().columns());
+                && !old.get().footer().schema().equals(fresh.footer().schema())) {
+            List<Column> common = new ArrayList<>(fresh.footer().schema().columns()); common.retainAll(old.get().footer().schema().columns());
             if (!common.isEmpty()) {
-                compare(narrowed(old.get(), common), narrowed(fresh, common), " of the columns that both have");
+                compare(narrowed(old.get(), common), narrowed(fresh, common), keyed, " of the columns that both have");
             }
         }
     }
 
     /** The file goes with the other drafts, once the publication is over. */
-    private Path narrowed(TableFile table, List<String> columns) throws IOException {
+    private Path narrowed(TableFile table, List<Column> columns) throws IOException {
         Path file = Files.createTempFile(shelf.draftFolder(), "common", ".rows");
         Fingerprints.writeFor(
                 table, columns, archive.fingerprints(table.footer().id()), file);

@@ -47,7 +47,7 @@ class SourceFilesTest {
     @Test
     void csvAsSpreadsheetsAndRWriteIt() throws Exception {
         Path file = csv("\uFEFF\"key\",\"a, b\",c\r\n7, 1e3 ,TRUE\r\n\r\n-2,NA,\r\n9,\"-inf\",false");
-        assertThat(SourceFiles.open(file).columns()).containsExactly("a, b", "c");
+        assertThat(SourceFiles.open(file, SchemaFile.NONE).columns()).containsExactly("a, b", "c");
         assertThat(read(file))
                 .isEqualTo(Map.of(
                         7L, List.of(1000.0, 1.0),
@@ -57,7 +57,6 @@ class SourceFilesTest {
 
     @ParameterizedTest
     @org.junit.jupiter.params.provider.CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            id,a;1,2            | column 'key' is missing
             key,a,a;1,2,3       | column 'a' appears twice
             key,,a;1,2,3        | column 2 has no name
             key;1               | no column but 'key'
@@ -84,7 +83,7 @@ class SourceFilesTest {
         Path file = parquet("""
                 SELECT 3::TINYINT a, i::INTEGER AS key, 0.25::FLOAT "b ""x"" c", 1.5::DECIMAL(9, 2) d, i % 2 = 0 e,
                        nullif(i, 4000)::UBIGINT f, i / 7 g, i __index_level_0__ FROM range(5000) t(i)""", codec);
-        assertThat(SourceFiles.open(file).columns()).containsExactly("a", "b \"x\" c", "d", "e", "f", "g");
+        assertThat(SourceFiles.open(file, SchemaFile.NONE).columns()).containsExactly("a", "b \"x\" c", "d", "e", "f", "g");
         Map<Long, List<Double>> rows = read(file);
         assertThat(rows).hasSize(5000);
         assertThat(rows.get(4000L)).containsExactly(3.0, 0.25, 1.5, 1.0, Double.NaN, 4000 / 7.0);
@@ -93,11 +92,10 @@ class SourceFilesTest {
 
     @ParameterizedTest
     @org.junit.jupiter.params.provider.CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            SELECT 1 id, 2 a                       | column 'key' is missing
             SELECT 1.0::DOUBLE AS key, 2 a         | column 'key' is DOUBLE
             SELECT NULL::BIGINT AS key, 2 a        | column 'key' has a value that is null
-            SELECT 1 AS key, 'x' region            | column 'region' is VARCHAR
-            SELECT 1 AS key, DATE '2020-01-01' due | column 'due' is DATE
+            SELECT 1 AS key, 'x' region            | column 'region' is not a number in row 1
+            SELECT 1 AS key, DATE '2020-01-01' due | column 'due' is not a number in row 1
             """)
     void aBadParquetFileIsRefusedByColumn(String query, String problem) throws SQLException {
         Path file = parquet(query, "snappy");
@@ -110,7 +108,7 @@ class SourceFilesTest {
         byte[] bytes = Files.readAllBytes(file);
         Arrays.fill(bytes, bytes.length * 6 / 8, bytes.length * 7 / 8, (byte) -1);
         Files.write(file, bytes);
-        assertThatThrownBy(() -> SourceFiles.open(file).sendTo((key, cells, from) -> {}))
+        assertThatThrownBy(() -> SourceFiles.open(file, SchemaFile.NONE).sendTo((key, cells, from) -> {}))
                 .hasMessageContaining("damaged");
 
         Files.write(file, Arrays.copyOf(bytes, 1000));
@@ -145,7 +143,7 @@ class SourceFilesTest {
                 .map(key -> key + "," + key % 1000 + ",1\n")
                 .collect(Collectors.joining("", "key,a,b\n", "")));
         List<Long> seen = new ArrayList<>();
-        new SortedRows(SourceFiles.open(file), folder.resolve("runs"), 5000).sendTo((key, cells, from) -> {
+        new SortedRows(SourceFiles.open(file, SchemaFile.NONE), folder.resolve("runs"), 5000).sendTo((key, cells, from) -> {
             assertThat(cells[from]).isEqualTo((double) (key % 1000));
             seen.add(key);
         });
@@ -168,7 +166,7 @@ class SourceFilesTest {
     }
 
     private static Map<Long, List<Double>> read(Path file) throws IOException, ImportException {
-        RowSource source = SourceFiles.open(file);
+        RowSource source = SourceFiles.open(file, SchemaFile.NONE);
         int width = source.columns().size();
         Map<Long, List<Double>> rows = new HashMap<>();
         source.sendTo((key, cells, from) ->

@@ -137,7 +137,7 @@ class PublishingTest {
 
             assertThatThrownBy(() -> store.publish(next))
                     .isInstanceOf(ImportException.class)
-                    .hasMessage(next.resolve("margins.csv") + ": column 'rate' is not a number in line 2");
+                    .hasMessageStartingWith(next.resolve("margins.csv") + ": column 'rate' is not a number in line 2");
             assertThat(store.current()).isSameAs(before);
             assertThat(disks.files(disks.root())).isEqualTo(files);
         }

@@ -1,0 +1,87 @@
+package org.larkspur.site.source;
+
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Dates;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.Set;
+import com.fasterxml.jackson.core.io.NumberInput;
+/** From the text of a cell to the number that a script sees. */
+final class Decoders {
+    /** The ways in which spreadsheets, databases, R and pandas write a missing cell, in lower case. */
+    private static final Set<String> MISSING = Set.of("", "na", "n/a", "#n/a", "<na>", "nan", "-nan", "nat", "null", "\\n", "?", ".");
+
+    private static final Pattern INFINITY = Pattern.compile("[+-]?inf(inity)?", Pattern.CASE_INSENSITIVE);
+
+    private Decoders() {}
+
+    /** @param rare the values that count as {@link SchemaFile#OTHER} */
+    static FormatReader.Decoder of(Column column, Set<String> rare) {
+        return switch (column.kind()) {
+            case NUMBER -> text -> checked(number(text), text, "a number");
+            case BOOLEAN -> text -> checked(zeroOrOne(number(text)), text, "true or false");
+            case DATE -> text -> checked(Dates.parse(text), text, "a date such as 2024-01-31");
+            case TEXT -> {
+                Map<String, Double> codes = new HashMap<>();
+                column.levels().forEach(level -> codes.put(level, codes.size() + 1.0));
+                double other = codes.getOrDefault(SchemaFile.OTHER, Double.NaN);
+                rare.forEach(value -> codes.putIfAbsent(value, other));
+                double unlisted = rare.contains(SchemaFile.ANY) ? other : Double.NaN;
+                yield text -> checked(codes.getOrDefault(text, Double.isNaN(unlisted) || isMissing(text) ? Double.NaN : unlisted), text, "one of the schema's levels");
+            }
+        };
+    }
+
+    /** The narrowest kind of column that could hold a cell that is not missing. */
+    static Column.Kind kindOf(String text) {
+        if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
+            return Column.Kind.BOOLEAN;
+        } else if (!Double.isNaN(number(text))) {
+            return Column.Kind.NUMBER;
+        }
+        return Double.isNaN(Dates.parse(text)) ? Column.Kind.TEXT : Column.Kind.DATE;
+    }
+
+    static boolean isMissing(String text) {
+        return text.length() <= 4 && MISSING.contains(text.toLowerCase(Locale.ROOT));
+    }
+
+    private static double checked(double value, String text, String expected) throws ImportException {
+        if (Double.isNaN(value) && !isMissing(text)) {
+            throw new ImportException(expected);
+        }
+        return value;
+    }
+
+    private static double zeroOrOne(double value) {
+        return value == 0 || value == 1 ? value : Double.NaN;
+    }
+
+    /** NaN if it is none. Most text is turned away before it costs an exception. */
+    private static double number(String text) {
+        if (looksNumeric(text)) {
+            try {
+                return NumberInput.parseDouble(text, true);
+            } catch (NumberFormatException _) {
+                return Double.NaN;
+            }
+        } else if (INFINITY.matcher(text).matches()) {
+            return text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+        }
+        return text.equalsIgnoreCase("true") ? 1 : text.equalsIgnoreCase("false") ? 0 : Double.NaN;
+    }
+
+    private static boolean looksNumeric(String text) {
+        char before = 'e';
+        for (int i = 0; i < text.length(); before = text.charAt(i++)) {
+            char next = text.charAt(i);
+            boolean sign = (next == '-' || next == '+') && (before == 'e' || before == 'E');
+            if (!(next >= '0' && next <= '9') && next != '.' && !sign && !(i > 0 && (next == 'e' || next == 'E'))) {
+                return false;
+            }
+        }
+        return !text.isEmpty();
+    }
+}
