@@ -1,5 +1,6 @@
 package org.larkspur.coordinator;
 
+import org.larkspur.algebra.AxisNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -88,9 +89,9 @@ public final class ScriptedEngine implements Engine {
         Matrix drawn = new Matrix(rows, cols, draw(argument(submission, "seed"), rows * cols));
         return new JobResult(
                 List.of(
-                        new JobResult.Output("attempt", Matrix.scalar(attempt.number()), 0),
-                        new JobResult.Output("drawn", drawn, 1e-13),
-                        new JobResult.Output("out/last", Matrix.row(-0.0, 0.1), 0)),
+                        new JobResult.Output("attempt", Matrix.scalar(attempt.number()), AxisNames.NONE, 0),
+                        new JobResult.Output("drawn", drawn, AxisNames.NONE, 1e-13),
+                        new JobResult.Output("out/last", Matrix.row(-0.0, 0.1), AxisNames.NONE, 0)),
                 List.of("done"));
     }
 

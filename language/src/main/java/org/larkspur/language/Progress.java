@@ -1,5 +1,6 @@
 package org.larkspur.language;
 
+import org.larkspur.algebra.AxisNames;
 import java.util.List;
 import org.larkspur.algebra.Matrix;
 
@@ -11,5 +12,5 @@ public sealed interface Progress {
     /** @param outputs in the order of writing; a scalar is 1 x 1 */
     record Finished(List<Output> outputs, List<String> printed) implements Progress {}
 
-    record Output(String name, Matrix value, int line) {}
+    record Output(String name, Matrix value, AxisNames names, int line) {}
 }

@@ -1,5 +1,7 @@
 package org.larkspur.spark;
 
+import java.util.List;
+import org.larkspur.algebra.rows.RowOp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.larkspur.spark.Loans.ALL;
 import static org.larkspur.spark.Loans.column;
@@ -287,4 +289,15 @@ class LostWorkersTest {
     private WorkerGauges workforce() {
         return yard.divided.workforce();
     }
+
+@Test
+void randomFoldsAreTheSameAtWorkersAsInTheGatewayAfterALoss() throws IOException {
+ RowExpr fold = RowExpr.of(new RowOp.RandomFold(5, 7), List.of());
+ Fragment sums = new Fragment.Cross(ALL, fold, Loans.ordinary());
+ assertThat(yard.agreed(sums)).isInstanceOf(Cells.class);
+ yard.kill(1);
+ yard.pass(Duration.ofSeconds(5));
+ yard.agreed(sums);
+ assertThat(workforce().passesInGateway()).isZero();
+}
 }

@@ -45,7 +45,8 @@ public final class Spelling {
             case RowOp.Product(Matrix factor) -> "times " + of(factor, bound);
             case RowOp.Fold(RowFold function) -> "fold " + function.name();
             case RowOp.HeldBy(List<SiteId> sites) -> "held by " + sites;
-            case RowOp.Keep _, RowOp.Recall _ -> throw new IllegalArgumentException("another name for a value");
+            case RowOp.RandomFold(int count, long seed) -> "one of " + count + " random folds by seed " + seed;
+case RowOp.Keep _, RowOp.Recall _ -> throw new IllegalArgumentException("another name for a value");
         };
     }
 

@@ -29,7 +29,7 @@ final class RowShapes {
                 require(factor.rows() == inputs.getFirst().cols(), "a factor of the wrong height");
                 yield factor.cols();
             }
-            case RowOp.Fold _, RowOp.HeldBy _ -> 1;
+            case RowOp.Fold _, RowOp.HeldBy _, RowOp.RandomFold _ -> 1;
         };
         require(cols > 0, "no columns");
         return cols;
@@ -37,7 +37,7 @@ final class RowShapes {
 
     private static int arity(RowOp op) {
         return switch (op) {
-            case RowOp.Source _, RowOp.Constant _, RowOp.Recall _ -> 0;
+            case RowOp.Source _, RowOp.Constant _, RowOp.Recall _, RowOp.RandomFold _ -> 0;
             case RowOp.Select _,
                     RowOp.Concat _,
                     RowOp.Unary _,

@@ -1,5 +1,9 @@
 package org.larkspur.cli.client;
 
+import org.larkspur.algebra.AxisNames;
+import java.util.function.Function;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.language.Progress;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -60,12 +64,13 @@ public final class ApiClient {
         return new RemoteJob(get(jobPath(id) + "?wait=" + wait.toSeconds()));
     }
 
-    public Matrix output(String id, String name) throws IOException, InterruptedException {
+    public Progress.Output output(String id, String name) throws IOException, InterruptedException {
         JsonNode output = get(jobPath(id) + "/outputs/" + escape(name));
         JsonNode cells = output.path("values");
         double[] values = new double[cells.size()];
         Arrays.setAll(values, cell -> cells.get(cell).asDouble());
-        return new Matrix(output.path("rows").asInt(), output.path("cols").asInt(), values);
+        Function<String, List<String>> names = axis -> output.path(axis).valueStream().map(JsonNode::asText).toList();
+return new Progress.Output(name, new Matrix(output.path("rows").asInt(), output.path("cols").asInt(), values), new AxisNames(names.apply("row_names"), names.apply("col_names")), LarkspurException.NO_LINE);
     }
 
     public void cancel(String id) throws IOException, InterruptedException {

@@ -81,7 +81,7 @@ final class DemoCommand implements Callable<Integer> {
         }
         job.printed().forEach(line -> out().println("  " + line));
         for (String name : job.outputs()) {
-            Matrix value = api.output(job.id(), name);
+            Matrix value = api.output(job.id(), name).value();
             out().println("  " + name + " " + value + " = " + firstValues(value));
         }
     }

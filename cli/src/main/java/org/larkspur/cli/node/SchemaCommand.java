@@ -1,14 +1,16 @@
 package org.larkspur.cli.node;
 
 import java.util.concurrent.Callable;
-import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import org.larkspur.site.source.ImportException;
 import java.util.List;
-import scala.Option;
-import org.apache.ratis.conf.Parameters;
 import java.nio.file.Path;
 import java.io.PrintWriter;
 import org.larkspur.site.source.SchemaDraft;

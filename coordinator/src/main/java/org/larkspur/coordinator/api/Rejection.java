@@ -74,6 +74,6 @@ final class Rejection extends RuntimeException {
     }
 
     private static Rejection of(int status, String code, String message, String hint) {
-        return new Rejection(status, new Failure(code, message, null, hint));
+        return new Rejection(status, new Failure(code, message, null, hint, null));
     }
 }

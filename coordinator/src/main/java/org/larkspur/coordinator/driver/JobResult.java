@@ -1,10 +1,11 @@
 package org.larkspur.coordinator.driver;
 
+import org.larkspur.algebra.AxisNames;
 import java.util.List;
 import org.larkspur.algebra.Matrix;
 
 /** What a completed job returns. */
 public record JobResult(List<Output> outputs, List<String> printed) {
     /** @param estimatedError relative, in the Frobenius norm */
-    public record Output(String name, Matrix value, double estimatedError) {}
+    public record Output(String name, Matrix value, AxisNames names, double estimatedError) {}
 }

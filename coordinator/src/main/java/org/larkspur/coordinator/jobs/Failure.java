@@ -1,10 +1,11 @@
 package org.larkspur.coordinator.jobs;
 
+import org.larkspur.algebra.RefusalDetail;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 
 /** The {@code error} object of the API. */
-public record Failure(String code, String message, Integer line, String hint) {
+public record Failure(String code, String message, Integer line, String hint, RefusalDetail refusal) {
     private static final int MAX_CHARACTERS = 10_000;
 
     /** Says nothing of the cause, whose text nobody has checked for what it reveals. */
@@ -12,12 +13,12 @@ public record Failure(String code, String message, Integer line, String hint) {
             ErrorCode.INTERNAL, "the coordinator met an unexpected fault", "This is a bug. Its log has the details.");
 
     public Failure(ErrorCode code, String message, String hint) {
-        this(code.name(), message, null, hint);
+        this(code.name(), message, null, hint, null);
     }
 
     public static Failure of(LarkspurException e) {
         Integer line = e.line() == LarkspurException.NO_LINE ? null : e.line();
-        return new Failure(e.code().name(), shorten(e.getMessage()), line, shorten(e.hint()));
+        return new Failure(e.code().name(), shorten(e.getMessage()), line, shorten(e.hint()), e.refusal().orElse(null));
     }
 
     /** A script's own {@code stop} can say anything, at any length. */

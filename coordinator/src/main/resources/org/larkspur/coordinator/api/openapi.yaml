@@ -110,6 +110,8 @@ paths:
                 properties:
                   rows: {type: integer}
                   cols: {type: integer}
+                  row_names: {type: array, items: {type: string}}
+                  col_names: {type: array, items: {type: string}}
                   values: {type: array, items: {type: number}}
         "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
@@ -343,6 +345,22 @@ components:
         message: {type: string}
         line: {type: integer}
         hint: {type: string}
+        refusal:
+          description: Present if a site refused.
+          type: object
+          required: [rule, site, columns]
+          additionalProperties: false
+          properties:
+            rule: {type: string, examples: [FEW_ROWS_IN_CELL, DOMINATED_CELL, NARROW_FILTER, NEARLY_CONSTANT]}
+            site: {type: string}
+            columns:
+              description: Those that are refused even when asked for one by one.
+              type: array
+              items:
+                type: object
+                required: [dataset, column]
+                additionalProperties: false
+                properties: {dataset: {type: string}, column: {type: string}, level: {type: string}}
 
     JobSummary:
       type: object
@@ -449,6 +467,17 @@ components:
         name: {type: string}
         rows: {type: integer}
         columns: {type: array, items: {type: string}}
+        schema:
+          description: Text is coded from 1 in the order of its levels, and a date is the days since 1970-01-01.
+          type: array
+          items:
+            type: object
+            required: [name, kind, levels]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              kind: {enum: [number, boolean, date, text]}
+              levels: {type: array, items: {type: string}}
         same_keys_as: {type: array, items: {type: string}, description: The datasets that describe the same borrowers.}
         federation_map:
           description: Which site holds which rows, by position from 0.

@@ -69,7 +69,9 @@ function columns(dataset) {
     ),
     html(
       "ol",
-      dataset.columns.map((name) => html("li", html("code", name))),
+      dataset.schema.map(({ name, kind, levels }) =>
+        html("li", html("code", name), kind !== "number" && html("span.note", ` ${levels.join(", ") || kind}`)),
+      ),
     ),
   );
 }

@@ -59,18 +59,20 @@ function preview(name, matrix) {
   );
 }
 
-function firstCells({ values }) {
-  const entry = (value, index) => html("span", html("span.note", index + 1), html("code", (value < 0 ? "" : " ") + cell(value)));
+function firstCells({ values, cols, row_names, col_names }) {
+  const names = cols === 1 && values.length > 1 ? row_names : (col_names ?? row_names);
+  const entry = (value, index) =>
+    html("span", html("span.note", names?.[index] || index + 1), html("code", (value < 0 ? "" : " ") + cell(value)));
   return html("div.vector.scroll", values.slice(0, VECTOR_CELLS).map(entry));
 }
 
 function corner(matrix) {
   const columns = upTo(Math.min(matrix.cols, COLUMNS));
   const rows = upTo(Math.min(matrix.rows, ROWS)).map((row) => [
-    html("span.note", row + 1),
+    html("span.note", matrix.row_names?.[row] || row + 1),
     ...columns.map((column) => html("code", cell(matrix.values[row * matrix.cols + column]))),
   ]);
-  return table([">", ...columns.map((column) => `>${column + 1}`)], rows);
+  return table([">", ...columns.map((column) => `>${matrix.col_names?.[column] || column + 1}`)], rows);
 }
 
 function download(name, { rows, cols, values }) {

@@ -1,5 +1,6 @@
 package org.larkspur.language.builtin;
 
+import org.larkspur.language.value.Labels;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.language.operator.Wording;
 import org.larkspur.language.value.Central;
@@ -18,10 +19,11 @@ final class InputOutput {
         // A script must give the same result each time that it is run, so its clock stands still.
         library.define("time", "...", _ -> Central.ZERO);
         library.define("read", "name, data_type?, ...", InputOutput::read);
-        library.defineEffect("write", "value, name, ...", InputOutput::write);
+        library.defineEffect("write", "value, name, rownames?, colnames?, ...", InputOutput::write);
         library.defineEffect("print", "value?, ...", InputOutput::print);
         library.define("toString", "target, rows?, cols?, decimal?, sparse?, sep?, linesep?", InputOutput::toText);
-        library.defineEffect("stop", "message?", call -> {
+        library.define("ifRefused", "value, fallback", call -> call.graph().unlessRefused(call.central("value"), call.number("fallback")));
+library.defineEffect("stop", "message?", call -> {
             throw Errors.script(call.text("message", "the script stopped"), "The script called stop.");
         });
         library.defineEffect("assert", "condition", call -> {
@@ -44,7 +46,7 @@ final class InputOutput {
         } catch (IllegalArgumentException _) {
             throw Errors.script("read takes the name of a dataset, not a path", "Pass the name, such as X=loans.");
         }
-        return call.graph().datasets().read(call.graph(), dataset);
+        return call.graph().read(dataset);
     }
 
     private static void write(Call call) {
@@ -56,7 +58,9 @@ final class InputOutput {
         if (name.isEmpty() || name.length() > MAX_NAME || name.chars().anyMatch(Character::isISOControl)) {
             throw Errors.script("an output's name is 1 to " + MAX_NAME + " printable characters", "Shorten it.");
         }
-        call.graph().effects().write(name, value, call.graph().line());
+        Labels own = Labels.of(call.value("value"));
+Labels labels = new Labels(Naming.given(call, "rownames", own.rows(), value.rows()), Naming.given(call, "colnames", own.cols(), value.cols()));
+call.graph().effects().write(name, (Central) labels.on(value), call.graph().line());
     }
 
     private static void print(Call call) {

@@ -90,8 +90,8 @@ final class Statistics {
                 call.value("A"),
                 call.value("B"),
                 shifted ? Central.ONE : call.optional("weights").orElse(Central.ONE),
-                size(call, shifted ? "weights" : "odim1"),
-                size(call, shifted ? "odim1" : "odim2"));
+                size(call, shifted ? "weights" : "odim1", "A"),
+                size(call, shifted ? "odim1" : "odim2", "B"));
     }
 
     private static Value aggregate(Call call) {
@@ -101,10 +101,10 @@ final class Statistics {
                 call.value("groups"),
                 call.optional("weights").orElse(Central.ONE),
                 call.text("fn"),
-                size(call, "ngroups"));
+                size(call, "ngroups", "groups"));
     }
 
-    private static Optional<Central> size(Call call, String parameter) {
-        return call.optional(parameter).map(_ -> call.scalar(parameter));
+    /** The size that is given, or else the number of a text column's levels. */
+private static Optional<Central> size(Call call, String parameter, String codes) { int levels = Naming.levelsOf(call.value(codes)).size(); return call.optional(parameter).map(_ -> call.scalar(parameter)).or(() -> Optional.of(Central.integer(levels)).filter(_ -> levels > 0));
     }
 }

@@ -1,5 +1,6 @@
 package org.larkspur.language.machine;
 
+import org.larkspur.language.builtin.Naming;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -136,7 +137,7 @@ final class Machine {
         for (int i = 0; i < positions.length; i++) {
             operands[positions[i]] = stack.get(stack.size() - positions.length + i);
         }
-        Value result = builtin.body().apply(new Call(graph, builtin, operands, apply.furtherNames()));
+        Call call = new Call(graph, builtin, operands, apply.furtherNames()); Value result = Naming.of(call, builtin.body().apply(call));
         drop(positions.length);
         if (builtin.results() > 1) {
             stack.addAll(((Items) result).values().subList(0, apply.results()));

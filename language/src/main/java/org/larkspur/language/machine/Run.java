@@ -1,5 +1,6 @@
 package org.larkspur.language.machine;
 
+import org.larkspur.algebra.fragment.Fragment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -38,10 +39,10 @@ sealed class Run implements Execution permits RehearsedRun {
 
     final Graph graph;
     Machine machine;
-    private final Speculation speculation;
+    private final Speculation speculation; private final boolean recovers;
     private final List<Guess> guesses = new ArrayList<>();
     private Optional<Lazy<?>> awaited = Optional.empty();
-    private boolean atBackEdge;
+    private Optional<RefusalDiagnosis> diagnosis = Optional.empty(); private boolean atBackEdge;
 
     /** @param before the machine at the branch */
     private record Guess(Central condition, boolean outcome, Machine before, Effects.Mark effects, long instructions) {}
@@ -67,12 +68,21 @@ sealed class Run implements Execution permits RehearsedRun {
             Optional<Trace> rehearsal) {
         this.graph = new Graph(datasets, rounding, new Meter(limits, this::liveCells), rehearsal);
         this.machine = new Machine(program, Map.copyOf(args), graph);
-        this.speculation = speculation;
+        this.speculation = speculation; this.recovers = program.recovers();
     }
 
     @Override
     public Progress advance() {
-        while (true) {
+ if (diagnosis.isEmpty()) {
+  try { return proceed(); } catch (LarkspurException failure) {
+   Fragment refused = graph.refusedBy(failure).orElseThrow(() -> failure);
+   diagnosis = Optional.of(new RefusalDiagnosis(failure, refused, ((Datasets.Federated) graph.datasets()).catalog()));
+  }
+ }
+ return diagnosis.get().advance();
+}
+
+private Progress proceed() { while (true) {
             // Answers first settle the nodes, and the nodes the guesses; only then is it known where to go on from.
             boolean pending = sweep().finish();
             settleGuesses();
@@ -92,18 +102,16 @@ sealed class Run implements Execution permits RehearsedRun {
     private Sweep sweep() {
         Sweep sweep = graph.sweep();
         Effects effects = graph.effects();
-        Consumer<Lazy<?>> visitor = sweep::certain;
+        Consumer<Lazy<?>> visitor = sweep::certain; Consumer<Lazy<?>> variables = recovers ? sweep::live : sweep::certain;
         for (Guess guess : guesses) {
             effects.visitUnsettled(guess.effects, visitor);
-            guess.before.visitLive(visitor);
-            guess.condition.visit(visitor);
+            guess.before.visitLive(variables); guess.condition.visit(visitor);
             if (!isConfirmed(guess)) {
-                visitor = sweep::speculative;
+                visitor = sweep::speculative; variables = visitor;
             }
         }
         effects.visitUnsettled(effects.mark(), visitor);
-        machine.visitLive(visitor);
-        awaited.ifPresent(visitor);
+        machine.visitLive(variables); awaited.ifPresent(visitor);
         return sweep;
     }
 

@@ -4,7 +4,7 @@ import java.util.function.Consumer;
 import org.larkspur.algebra.Matrix;
 
 /** A scalar or a matrix at the coordinator. A scalar is held as one cell. */
-public record Central(Type type, int rows, int cols, Lazy<Matrix> cells) implements Value {
+public record Central(Type type, int rows, int cols, Lazy<Matrix> cells, Labels labels) implements Value {
     public static final Central ZERO = integer(0);
     public static final Central ONE = integer(1);
 
@@ -15,7 +15,9 @@ public record Central(Type type, int rows, int cols, Lazy<Matrix> cells) impleme
         MATRIX
     }
 
-    public static Central of(Matrix matrix) {
+    public Central(Type type, int rows, int cols, Lazy<Matrix> cells) { this(type, rows, cols, cells, Labels.NONE); }
+
+public static Central of(Matrix matrix) {
         return new Central(Type.MATRIX, matrix.rows(), matrix.cols(), Lazy.known(matrix));
     }
 

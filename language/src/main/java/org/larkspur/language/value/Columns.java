@@ -1,5 +1,6 @@
 package org.larkspur.language.value;
 
+import org.larkspur.algebra.BinaryOp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +36,9 @@ public final class Columns {
                 return RowExpr.constant(Matrix.row(
                         IntStream.of(picked).mapToDouble(col -> row.get(0, col)).toArray()));
             }
-            return source.get().select(picked);
+            // Tests of many bins are often asked one by one, and each should cost only itself.
+boolean isTest = source.get().op() instanceof RowOp.Binary(BinaryOp function) && function.isLogical();
+return isTest && picked.length == 1 ? source.get().column(picked[0]) : source.get().select(picked);
         }
     }
 

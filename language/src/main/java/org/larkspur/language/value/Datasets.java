@@ -25,7 +25,7 @@ public sealed interface Datasets {
         public Value read(Graph graph, DatasetName name) {
             FederationMap map = catalog.map(name);
             Columns columns = Columns.of(graph, map.cols(), () -> RowExpr.source(name, map.cols()));
-            return new Rows(new RowSet(map, List.of()), columns, false);
+            return new Rows(new RowSet(map, List.of()), columns, false, new Labels(List.of(), map.schema().columns()));
         }
 
         @Override
@@ -48,7 +48,7 @@ record Whole(Matrix cells, Schema schema) {}
             Whole whole = tables.apply(name); if (whole == null) {
                 throw Errors.script("there is no dataset named '" + name + "'", "Check the name.");
             }
-            return Central.of(whole.cells);
+            return new Labels(List.of(), whole.schema.columns()).on(Central.of(whole.cells));
         }
 
         @Override

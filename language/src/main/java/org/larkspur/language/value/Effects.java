@@ -1,5 +1,7 @@
 package org.larkspur.language.value;
 
+import org.larkspur.algebra.AxisNames;
+import org.larkspur.algebra.catalog.Schema;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,7 +88,9 @@ public final class Effects {
         Map<String, Progress.Output> outputs = new LinkedHashMap<>();
         for (Written output : written) {
             if (output.value.isKnown()) {
-                outputs.put(output.name, new Progress.Output(output.name, output.value.matrix(), output.line));
+                Labels labels = output.value.labels();
+AxisNames names = new AxisNames(new Schema(labels.rows()).names(), new Schema(labels.cols()).names());
+outputs.put(output.name, new Progress.Output(output.name, output.value.matrix(), names, output.line));
             }
         }
         List<String> lines =

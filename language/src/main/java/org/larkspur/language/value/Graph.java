@@ -1,5 +1,10 @@
 package org.larkspur.language.value;
 
+import org.larkspur.algebra.id.DatasetName;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.larkspur.algebra.RefusalDetail;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -32,7 +37,7 @@ public final class Graph {
     private final Map<Lazy<Matrix>, RowSet> counted = new WeakHashMap<>();
     private final Map<Lazy<Matrix>, Central> transposes = new WeakHashMap<>();
     private final Map<Lazy<Matrix>, Central> diagonals = new WeakHashMap<>();
-    private int sweeps;
+    private final Map<DatasetName, Value> read = new LinkedHashMap<>(); private final Map<RefusalDetail, Fragment> refused = new IdentityHashMap<>(); private int sweeps;
     private int line;
 
     /** @param rehearsal present if no further aggregate is ever to be known */
@@ -50,17 +55,17 @@ public final class Graph {
         meter.work(rows * cols);
         meter.expect(rows * cols);
         Lazy<?>[] nodes = new Lazy<?>[inputs.length];
-        long read = 0;
+        long known = 0;
         for (int i = 0; i < inputs.length; i++) {
             nodes[i] = inputs[i].cells();
-            read += inputs[i].isKnown() ? inputs[i].size() : 0;
+            known += inputs[i].isKnown() ? inputs[i].size() : 0;
         }
         Lazy<Matrix> cells = derive(recipe, nodes);
         if (rehearsal.isPresent()) {
             rehearsal.get().central(name, rows, cols, cells, nodes);
         }
         if (cells.isPending()) {
-            backlog.addCells(read);
+            backlog.addCells(known);
         }
         return new Central(type, (int) rows, (int) cols, cells);
     }
@@ -83,7 +88,23 @@ public final class Graph {
         return add(node);
     }
 
-    /** A recipe for the sites. It reads central inputs through {@link #broadcast}. */
+    /** The value, or the fallback in every cell if a gate refuses an aggregate on which it rests. */
+public Central unlessRefused(Central value, double fallback) {
+ Lazy<Matrix> cells = value.cells();
+ Supplier<Matrix> recipe = () -> cells.isKnown() ? cells.get() : Matrix.filled(value.rows(), value.cols(), fallback);
+ Lazy<Matrix> node = new Lazy<>(Lazy.Kind.RECOVERING, line, recipe, new Lazy<?>[] {cells});
+ node.origin = cells.origin;
+ return new Central(value.isScalar() ? Central.Type.DOUBLE : value.type(), value.rows(), value.cols(), add(node));
+}
+
+public Value read(DatasetName dataset) { return read.computeIfAbsent(dataset, name -> datasets.read(this, name)); }
+
+public List<Value> datasetsRead() { return List.copyOf(read.values()); }
+
+/** The aggregate whose refusal by a gate this failure is. */
+public Optional<Fragment> refusedBy(LarkspurException failure) { return failure.refusal().map(refused::get); }
+
+/** A recipe for the sites. It reads central inputs through {@link #broadcast}. */
     public <T> Lazy<T> describe(Supplier<T> recipe, Lazy<?>... inputs) {
         meter.work(Meter.WORK_OF_A_RECIPE);
         return add(new Lazy<>(Lazy.Kind.DESCRIBED, line, recipe, inputs));
@@ -127,7 +148,7 @@ public final class Graph {
         int trips = 0;
         boolean unknown = false;
         for (Lazy<?> input : node.inputs) {
-            if (input.state == Lazy.State.FAILED) {
+            if (input.state == Lazy.State.FAILED && !(node.kind == Lazy.Kind.RECOVERING && input.isRefused())) {
                 node.fail(input.failure);
                 return;
             }
@@ -144,7 +165,7 @@ public final class Graph {
             @SuppressWarnings("unchecked")
             Lazy<Matrix> aggregate = (Lazy<Matrix>) node;
             collect(aggregate);
-        } else if (unknown && node.kind == Lazy.Kind.COMPUTED) {
+        } else if (unknown && node.kind != Lazy.Kind.DESCRIBED) {
             node.settle(Lazy.State.UNKNOWN);
         } else {
             node.value = node.recipe.get();
@@ -164,7 +185,9 @@ public final class Graph {
         }
         PendingAggregate question = aggregate.question;
         if (question.refusal != null) {
-            aggregate.fail(question.refusal);
+            LarkspurException own = question.refusal.naming(List.of(), "", question.refusal.hint());
+aggregate.fail(own);
+own.refusal().filter(_ -> aggregate.isRefused()).ifPresent(detail -> refused.put(detail, fragment));
         } else if (question.answer != null) {
             boolean real = rehearsal.isEmpty() || question.foreknown;
             aggregate.value = real ? question.answer : null;

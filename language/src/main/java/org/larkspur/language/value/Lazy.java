@@ -1,6 +1,7 @@
 package org.larkspur.language.value;
 
 import java.util.Optional;
+import org.larkspur.algebra.ErrorCode;
 import java.util.function.Supplier;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.fragment.Fragment;
@@ -21,7 +22,9 @@ public final class Lazy<T> {
     enum Kind {
         /** Computed at the centre from its inputs' contents. */
         COMPUTED,
-        /** A recipe for the sites, for which placeholders will do as inputs. */
+        /** The same, but a gate's refusal of its input does not fail it. */
+RECOVERING,
+/** A recipe for the sites, for which placeholders will do as inputs. */
         DESCRIBED,
         /** The answer to the fragment that is its one input, or else what its recipe gives. */
         AGGREGATE
@@ -76,7 +79,10 @@ public final class Lazy<T> {
         return state == State.PENDING;
     }
 
-    public int trips() {
+    /** Whether it has failed for a gate's refusal, from which a script can recover. */
+boolean isRefused() { return state == State.FAILED && failure.code() == ErrorCode.TOO_FEW_ROWS; }
+
+public int trips() {
         return trips;
     }
 

@@ -3,7 +3,9 @@ package org.larkspur.language.value;
 import java.util.function.Consumer;
 
 /** A value that stays at the sites: some columns, over some borrowers. */
-public record Rows(RowSet set, Columns columns, boolean transposed) implements Tall {
+public record Rows(RowSet set, Columns columns, boolean transposed, Labels labels) implements Tall {
+public Rows(RowSet set, Columns columns, boolean transposed) { this(set, columns, transposed, Labels.NONE); }
+
     @Override
     public int width() {
         return columns.count();

@@ -46,7 +46,7 @@ record CountBound(long callerSets, long hostSets) {
         long factors = RowExpr.inputsFirst(List.of(side.left(), side.weight())).stream()
                 .filter(node -> !(node.op() instanceof RowOp.Select || node.op() instanceof RowOp.Concat))
                 .flatMap(node -> node.inputs().stream())
-                .filter(input -> !input.datasets().isEmpty())
+                .filter(RowExpr::variesByRow)
                 .mapToLong(RowExpr::cols)
                 .sum();
         long sets = SETS_OF_A_SIDE + (long) SETS_OF_A_COLUMN * side.left().cols() + SETS_OF_A_FACTOR * factors;

@@ -92,7 +92,7 @@ public final class PushFilter {
         if (node.cols() == 1
                 && own.logical()
                 && !own.fitted()
-                && !node.datasets().isEmpty()) {
+                && node.variesByRow()) {
             return Set.of(node);
         }
         return switch (node.op()) {
@@ -112,7 +112,7 @@ public final class PushFilter {
                     case DIVIDE, POWER -> leavesZeroAlone(function, node.input(1)) ? inputs.getFirst() : Set.of();
                     default -> Set.of();
                 };
-            case RowOp.Source _, RowOp.Constant _, RowOp.HeldBy _, RowOp.Keep _, RowOp.Recall _ -> Set.of();
+            case RowOp.Source _, RowOp.Constant _, RowOp.HeldBy _, RowOp.RandomFold _, RowOp.Keep _, RowOp.Recall _ -> Set.of();
         };
     }
 

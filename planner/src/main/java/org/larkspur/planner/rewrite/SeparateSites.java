@@ -112,7 +112,7 @@ public final class SeparateSites {
         Object[] owner = new Object[node.cols()];
         switch (node.op()) {
             case RowOp.Source source -> Arrays.fill(owner, groups.of(source.dataset()));
-            case RowOp.Constant _, RowOp.Recall _ -> Arrays.fill(owner, ANYONE);
+            case RowOp.Constant _, RowOp.Recall _, RowOp.RandomFold _ -> Arrays.fill(owner, ANYONE);
             case RowOp.Select(int[] columns) -> Arrays.setAll(owner, col -> inputs.getFirst()[columns[col]]);
             case RowOp.Concat _ ->
                 inputs.stream().flatMap(Arrays::stream).toList().toArray(owner);

@@ -1,5 +1,6 @@
 package org.larkspur.spark.gateway;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.ValueLayout;
@@ -71,7 +72,7 @@ final class BlockServer implements GatewayEndpoint {
 
     private TableMetadata[] describe(DataVersion version) throws IOException {
         try (Pin pin = store.pin(version).orElseThrow(() -> new IOException("version " + version + " is gone"))) {
-            return remember(pin.snapshot()).stream().map(TableMetadata::of).toArray(TableMetadata[]::new);
+            return remember(pin.snapshot()).stream().map(table -> TableMetadata.of(table, pin.snapshot().keyHashes().containsValue(table))).toArray(TableMetadata[]::new);
         }
     }
 
@@ -100,7 +101,7 @@ final class BlockServer implements GatewayEndpoint {
 
     private List<StoredTable> remember(Snapshot snapshot) {
         List<StoredTable> tables =
-                snapshot.tables().values().stream().map(StoredTable.class::cast).toList();
+                Stream.concat(snapshot.tables().values().stream(), snapshot.keyHashes().values().stream()).map(StoredTable.class::cast).toList();
         versions.put(snapshot.version(), tables);
         return tables;
     }

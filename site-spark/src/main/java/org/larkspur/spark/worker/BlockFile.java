@@ -178,7 +178,7 @@ final class BlockFile implements AutoCloseable {
     }
 
     private long rowBytes() {
-        return (long) card.holding().columns().size() * Double.BYTES;
+        return (long) card.holding().schema().size() * Double.BYTES;
     }
 
     private long rows() {

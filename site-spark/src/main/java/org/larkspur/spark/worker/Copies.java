@@ -1,5 +1,8 @@
 package org.larkspur.spark.worker;
 
+import java.util.stream.Collectors;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.site.store.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +29,9 @@ final class Copies implements AutoCloseable {
     private final Map<String, BlockFile> files = new HashMap<>();
     private final Map<DataVersion, List<TableCopy>> versions = new HashMap<>();
 
-    Copies(Path folder, GatewayEndpoint gateway) {
+    private final Map<DataVersion, List<TableMetadata>> keyHashes = new HashMap<>();
+
+Copies(Path folder, GatewayEndpoint gateway) {
         this.folder = folder;
         this.gateway = gateway;
     }
@@ -40,7 +45,12 @@ final class Copies implements AutoCloseable {
         return tables;
     }
 
-    /** A pass that still reads a deleted table keeps its mapping. */
+    /** For a version that has been stocked. */
+synchronized Map<KeyDigest, Table> keyHashes(DataVersion version, Shard shard) {
+ return keyHashes.getOrDefault(version, List.of()).stream().collect(Collectors.toMap(card -> card.holding().keys(), card -> new KeyHashCopy(card, this, shard)));
+}
+
+/** A pass that still reads a deleted table keeps its mapping. */
     synchronized void keepOnly(Set<String> digests) throws IOException {
         for (String digest : List.copyOf(files.keySet())) {
             if (!digests.contains(digest)) {
@@ -49,7 +59,8 @@ final class Copies implements AutoCloseable {
         }
         versions.values()
                 .removeIf(tables -> !tables.stream().map(TableCopy::file).allMatch(files::containsValue));
-        try (Stream<Path> listed = Files.list(Files.createDirectories(folder))) {
+        keyHashes.keySet().retainAll(versions.keySet());
+try (Stream<Path> listed = Files.list(Files.createDirectories(folder))) {
             for (Path file : listed.toList()) {
                 String name = file.getFileName().toString();
                 if (name.endsWith(SUFFIX) && !digests.contains(name.substring(0, name.length() - SUFFIX.length()))) {
@@ -64,11 +75,10 @@ final class Copies implements AutoCloseable {
         if (known != null && known.stream().allMatch(this::isCurrent)) {
             return known;
         }
-        List<TableCopy> copies = new ArrayList<>();
+        List<TableCopy> copies = new ArrayList<>(); List<TableMetadata> hashes = new ArrayList<>();
         for (TableMetadata card : ObjectCodec.unpack(
                 gateway.answer(ObjectCodec.pack(new GatewayCall.Describe(version))), TableMetadata[].class)) {
-            copies.add(new TableCopy(card, fileFor(card)));
-        }
+            if (card.holdsKeyHashes()) { hashes.add(card); } else { copies.add(new TableCopy(card, fileFor(card))); } } keyHashes.put(version, hashes);
         versions.put(version, copies);
         return copies;
     }
@@ -77,7 +87,7 @@ final class Copies implements AutoCloseable {
         return files.containsValue(table.file()) && table.file().isOnDisk();
     }
 
-    private BlockFile fileFor(TableMetadata card) throws IOException {
+    synchronized BlockFile fileFor(TableMetadata card) throws IOException {
         BlockFile known = files.get(card.digest());
         if (known != null && known.isOnDisk()) {
             return known;

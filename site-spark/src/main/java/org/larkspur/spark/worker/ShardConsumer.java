@@ -1,5 +1,9 @@
 package org.larkspur.spark.worker;
 
+import org.larkspur.algebra.catalog.KeyDigest;
+import java.util.Map;
+import org.larkspur.site.store.Table;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -29,11 +33,8 @@ final class ShardConsumer {
     private final Cohort cohort;
     private final CompletableFuture<Divisible<?>> consumer = new CompletableFuture<>();
 
-    ShardConsumer(PassRequest ticket, Shard shard, List<TableCopy> tables, KeptValues kept) {
-        Snapshot snapshot = new Snapshot(
-                ticket.version(),
-                tables.stream()
-                        .collect(Collectors.toMap(table -> table.holding().dataset(), table -> table)));
+    ShardConsumer(PassRequest ticket, Shard shard, List<TableCopy> tables, Map<KeyDigest, Table> keyHashes, KeptValues kept) {
+Snapshot snapshot = new Snapshot(ticket.version(), tables.stream().collect(Collectors.toMap(table -> table.holding().dataset(), table -> table)), keyHashes);
         kept.follow(ticket.kept());
         request = new Request(
                 ticket.attempt(),

@@ -160,7 +160,7 @@ public final class ShardScanner implements AutoCloseable {
                 .map(ticket -> new ShardConsumer(
                         ticket,
                         ticket.cut().shard(shard),
-                        tables.get(ticket.version()),
+                        tables.get(ticket.version()), copies.keyHashes(ticket.version(), ticket.cut().shard(shard)),
                         guests.computeIfAbsent(ticket.guest(), _ -> new KeptValues(memory))))
                 .toList();
         if (abandoned.getAsBoolean()) {

@@ -1,5 +1,6 @@
 package org.larkspur.site.executor;
 
+import org.larkspur.site.scan.FoldLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +32,7 @@ record Inspection(Optional<Verdict> objection, List<KeptName> keeps) {
             CohortName cohort = request.nameOf(fragment.cohort());
             inspect(request, fragment.cohort().filters(), cohort.unfiltered(), keeps);
             inspect(request, fragment.operands(), cohort, keeps);
-            if ((long) fragment.resultRows() * fragment.resultCols() > MOST_CELLS) {
+            FoldLimit.check(request, fragment.roots(), cohort.rows()); if ((long) fragment.resultRows() * fragment.resultCols() > MOST_CELLS) {
                 throw Declined.because(Refusal.TOO_LARGE);
             }
             return new Inspection(Optional.empty(), keeps);

@@ -1,5 +1,6 @@
 package org.larkspur.site.masked;
 
+import org.larkspur.site.scan.FoldLimit;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -107,7 +108,7 @@ final class Exchange {
                 || shape.rows() > base().rows() - first
                 || !theirs.equals(
                         here.store().keysOf(snapshot.version(), base().holding().dataset(), first, shape.rows()))) {
-            throw Declined.because(Refusal.DIFFERENT_KEYS);
+            throw Declined.because(Refusal.KEYS_INTERLEAVE);
         }
         if (!here.cuts().admit(snapshot.version(), base().holding(), first, shape.rows(), ownRules)) {
             throw Declined.because(Refusal.NARROW_FILTER);
@@ -217,8 +218,7 @@ final class Exchange {
 
     private RowCursor range(List<RowExpr> roots) {
         Purpose purpose = assignment.purpose();
-        Request request = here.evaluator().request(purpose.stamp().attempt(), purpose.analyst(), snapshot, ownRules);
-        return here.evaluator()
+        Request request = here.evaluator().request(purpose.stamp().attempt(), purpose.analyst(), snapshot, ownRules); FoldLimit.check(request, assignment.side().roots(), shape.rows()); return here.evaluator()
                 .cursor(
                         request,
                         base().holding().dataset(),

@@ -1,5 +1,7 @@
 package org.larkspur.site.memory;
 
+import java.util.concurrent.ConcurrentHashMap;
+import org.larkspur.algebra.rows.RowOp;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -14,8 +16,7 @@ public final class KeptValues {
 
     private final RowMemory memory;
     private final Map<KeptName, KeptValue> held = new HashMap<>();
-    private long steps;
-    private volatile boolean closed;
+    private final Set<RowOp.RandomFold> folds = ConcurrentHashMap.newKeySet(); private long steps; private volatile boolean closed;
 
     /** What the attempt holds once so many steps have ended. */
     public record Inventory(long steps, Set<Lineage> values) {}
@@ -28,7 +29,10 @@ public final class KeptValues {
         return Optional.ofNullable(held.get(name)).filter(value -> !value.freed());
     }
 
-    public Drafts newDrafts() {
+    /** The random folds on which any of its values, past or present, may depend. */
+public Set<RowOp.RandomFold> folds() { return folds; }
+
+public Drafts newDrafts() {
         return new Drafts();
     }
 

@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.algebra.rows.RowOp;
 import java.util.Arrays;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
@@ -110,4 +111,11 @@ final class CellSteps {
         }
         return best + 1;
     }
+
+static Step randomFold(RowOp.RandomFold fold, Table keyHashes, double[] out) {
+ return tile -> {
+  double[] hashes = tile.column(keyHashes, 0);
+  for (int i = 0; i < tile.count(); i++) { out[i] = fold.of((long) hashes[i]); }
+ };
+}
 }

@@ -37,7 +37,7 @@ public record InnerFilter(RowExpr vector, boolean condition) {
         Map<RowExpr, ColumnView> views = ViewFinder.among(nodes);
         return nodes.stream()
                 .flatMap(node -> suspects(node, views).stream())
-                .filter(filter -> !filter.vector.datasets().isEmpty() && !findsGaps(filter.vector, views))
+                .filter(filter -> filter.vector.variesByRow() && !findsGaps(filter.vector, views))
                 .map(filter ->
                         filter.condition ? filter.vector.zip(BinaryOp.NOT_EQUAL, RowExpr.constant(0)) : filter.vector)
                 .distinct()

@@ -19,13 +19,7 @@ final class KeyTally {
     private long least = Long.MAX_VALUE;
 
     KeyTally(Secret secret) throws IOException {
-        try {
-            // Each key is one block, so this is AES as a keyed function, and not a mode of encryption.
-            aes = Cipher.getInstance("AES/ECB/NoPadding");
-            aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(secret.derive("key digest"), "AES"));
-        } catch (GeneralSecurityException e) {
-            throw new AssertionError(e);
-        }
+aes = secret.blockHash("key digest");
     }
 
     /** Tells one secret from another, so that digests made under an old one are not announced. */

@@ -1,5 +1,7 @@
 package org.larkspur.site.store;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -235,7 +237,7 @@ public final class SiteStore implements AutoCloseable {
         new VersionRule(archive, shelf, settings.threshold().getAsInt()).check(last, next);
     }
 
-    private void commit(Publication next, Duration grace) throws IOException {
+    private void commit(Publication next, Duration grace) throws IOException, ImportException {
         Snapshot snapshot = snapshotOf(next);
         List<Publication> all = new ArrayList<>(versions.publications());
         Publication current = all.stream()
@@ -250,13 +252,13 @@ public final class SiteStore implements AutoCloseable {
         LOG.info("Serving version {}", current.version());
     }
 
-    private Snapshot snapshotOf(Publication publication) {
+    private Snapshot snapshotOf(Publication publication) throws IOException, ImportException { Map<KeyDigest, Table> keyHashes = new HashMap<>();
         Map<DatasetName, Table> tables = new HashMap<>();
         for (Part part : publication.parts()) {
             TableFile file = shelf.find(part.table()).orElseThrow();
             tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file));
-        }
-        return new Snapshot(publication.version(), tables);
+if (!file.footer().keys().equals(KeyDigest.AMBIGUOUS)) { keyHashes.put(file.footer().keys(), new MappedTable(settings.site(), KeyHashes.NAME, intake.keyHashesOf(file))); } }
+        return new Snapshot(publication.version(), tables, keyHashes);
     }
 
     /** The list is rewritten before the archive is cleared, so that it never names a source that is gone. */
@@ -268,7 +270,9 @@ public final class SiteStore implements AutoCloseable {
             List<Publication> served = versions.publications();
             List<Part> parts =
                     served.stream().flatMap(version -> version.parts().stream()).toList();
-            shelf.keepOnly(parts.stream().map(Part::table).collect(Collectors.toSet()));
+            Set<TableId> wanted = parts.stream().map(Part::table).collect(Collectors.toCollection(HashSet::new));
+parts.forEach(part -> shelf.find(part.table()).ifPresent(file -> wanted.add(KeyHashes.idFor(file.footer().keys()))));
+shelf.keepOnly(wanted);
             if (!archive.publications().equals(served)) {
                 archive.record(served);
             }

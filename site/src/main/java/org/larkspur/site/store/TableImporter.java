@@ -135,4 +135,18 @@ private List<Part> read(List<Origin> origins) throws IOException, ImportExceptio
     private Draft draftOf(DatasetName dataset) throws IOException {
         return new Draft(shelf.draftFolder().resolve(dataset.name()));
     }
+
+/** Made from the archive's list of the table's keys, unless the state disk has it. That list is checked by its digest. */
+TableFile keyHashesOf(TableFile table) throws IOException, ImportException {
+ TableId id = KeyHashes.idFor(table.footer().keys());
+ if (shelf.find(id).isEmpty()) {
+  Draft draft = draftOf(KeyHashes.NAME);
+  Path keys = archive.fingerprints(table.footer().id());
+  if (!TableWriter.write(new KeyHashes(keys, keySecret), draft, keySecret).equals(id)) {
+   throw new IOException(keys + " is damaged: delete it, and the table will be imported again");
+  }
+  shelf.shelve(draft, id);
+ }
+ return shelf.find(id).orElseThrow();
+}
 }

@@ -68,7 +68,7 @@ final class TableWriter implements RowSource.Sink {
                 FileChannel fingerprints = FileChannel.open(draft.fingerprints(), CREATE, TRUNCATE_EXISTING, WRITE)) {
             TableWriter writer = new TableWriter(source, table, fingerprints, keySecret);
             source.sendTo(writer);
-            return writer.finish();
+            return writer.finish(source instanceof KeyHashes);
         }
     }
 
@@ -132,14 +132,14 @@ final class TableWriter implements RowSource.Sink {
         filled = 0;
     }
 
-    private TableId finish() throws IOException, ImportException {
+    private TableId finish(boolean namedByKeys) throws IOException, ImportException {
         if (rows == 0) {
             throw new ImportException("it has no rows");
         }
         if (filled > 0) {
             flush();
         }
-        TableId id = new TableId(HexFormat.of().formatHex(content.digest()));
+        TableId id = namedByKeys ? KeyHashes.idFor(keyTally.digest()) : new TableId(HexFormat.of().formatHex(content.digest()));
         List<ColumnStatistics> statistics =
                 tallies.stream().map(ColumnTally::statistics).toList();
         int[] blocks = checksums.build().toArray();

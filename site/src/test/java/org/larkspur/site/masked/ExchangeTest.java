@@ -147,7 +147,7 @@ class ExchangeTest {
         start(AUTHORITY.issueToSite("partner"), AUTHORITY.issueToSite("lender"));
         Try shifted = begin(FIRST_ROW + 1, seed(1), seed(2));
 
-        assertThat(refusalOf(shifted.partners)).isEqualTo(Refusal.DIFFERENT_KEYS);
+        assertThat(refusalOf(shifted.partners)).isEqualTo(Refusal.KEYS_INTERLEAVE);
         assertThat(refusalOf(shifted.lenders)).isEqualTo(Refusal.PEER_LOST);
         assertThat(tap.toCaller.size()).isZero();
         assertNothingMasked();

@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import org.larkspur.algebra.catalog.Schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -105,7 +106,7 @@ class TableTest {
         checksums[checksums.length - 1] = Checksum.of(lastBlock.putDouble(lastBlock.capacity() - 8, 42));
         var statistics = List.of(new ColumnStatistics(0, 0, 0, 0, 0, 0));
         Footer footer =
-                new Footer(new TableId("large"), List.of("a"), rows, 0, KeyDigest.EMPTY, 0, statistics, checksums);
+                new Footer(new TableId("large"), Schema.numeric(List.of("a")), rows, 0, KeyDigest.EMPTY, 0, statistics, checksums);
         Path path = root.resolve("large");
         try (FileChannel file = FileChannel.open(
                 path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, StandardOpenOption.SPARSE)) {

@@ -1,0 +1,44 @@
+package org.larkspur.site.scan;
+
+import java.util.HashSet;
+import java.util.List;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import java.util.Set;
+/**
+ * Keeps random folds from addressing rows. Folds of many seeds together tell every row from every other, and would do so
+ * alike at a lender and at a partner. So those of one aggregate may cut the rows only into parts that are expected to pass
+ * rule 3 (journal/0252).
+ */
+public final class FoldLimit {
+    private FoldLimit() {}
+
+    /** @param rows how many the site brings to the aggregate, before any filter */
+    public static void check(Request request, List<RowExpr> roots, long rows) {
+        List<RowExpr> nodes = RowExpr.inputsFirst(roots);
+        Set<RowOp.RandomFold> folds = foldsAmong(nodes);
+        // A recalled value has no recipe, so it is taken to depend on every fold that the attempt has had kept.
+        if (nodes.stream().anyMatch(node -> node.op() instanceof RowOp.Recall)) {
+            folds.addAll(request.kept().folds());
+        }
+        double parts = folds.stream().mapToDouble(RowOp.RandomFold::count).reduce(1, (a, b) -> a * b);
+        if (!folds.isEmpty() && parts * request.rules().threshold() > (double) rows) {
+            throw Declined.because(Refusal.FINE_FOLDS);
+        }
+        if (!folds.isEmpty()) {
+            List<RowExpr> kept = nodes.stream().filter(node -> node.op() instanceof RowOp.Keep).toList();
+            request.kept().folds().addAll(foldsAmong(RowExpr.inputsFirst(kept)));
+        }
+    }
+
+    private static Set<RowOp.RandomFold> foldsAmong(List<RowExpr> nodes) {
+        Set<RowOp.RandomFold> folds = new HashSet<>();
+        for (RowExpr node : nodes) {
+            if (node.op() instanceof RowOp.RandomFold fold) {
+                folds.add(fold);
+            }
+        }
+        return folds;
+    }
+}

@@ -1,0 +1,52 @@
+package org.larkspur.site.store;
+
+import java.nio.ByteBuffer;
+import org.larkspur.algebra.id.DatasetName;
+import java.nio.file.Files;
+import java.util.HexFormat;
+import java.io.IOException;
+import org.larkspur.site.source.ImportException;
+import java.io.InputStream;
+import org.larkspur.algebra.catalog.KeyDigest;
+import java.util.List;
+import java.nio.file.Path;
+import org.larkspur.site.source.RowSource;
+import org.larkspur.algebra.Sha256;
+import java.nio.charset.StandardCharsets;
+import javax.crypto.Cipher;
+/**
+ * A table's keys, each with 53 bits of its hash under the secret that all sites share. They are stored as a table of
+ * their own, so that they are checksummed, scanned and copied to workers like any other.
+ */
+record KeyHashes(Path fingerprints, Secret secret) implements RowSource {
+    static final DatasetName NAME = new DatasetName("key-hashes");
+
+    /** The same for all the tables that have these keys. */
+    static TableId idFor(KeyDigest keys) {
+        return new TableId(HexFormat.of().formatHex(Sha256.begin().digest(("key hashes " + keys.high() + " " + keys.low()).getBytes(StandardCharsets.US_ASCII))));
+    }
+
+    @Override
+    public List<String> columns() {
+        return List.of("hash");
+    }
+
+    @Override
+    public void sendTo(Sink sink) throws IOException, ImportException {
+        Cipher aes = secret.blockHash("random folds");
+        double[] hash = new double[1];
+        try (InputStream in = Files.newInputStream(fingerprints)) {
+            for (byte[] rows; (rows = in.readNBytes(Table.BLOCK_ROWS * Fingerprints.ROW_BYTES)).length > 0; ) {
+                ByteBuffer keys = ByteBuffer.wrap(rows);
+                for (int at = 0; at < rows.length; at += Fingerprints.ROW_BYTES) {
+                    keys.putLong(at + Long.BYTES, 0);
+                }
+                ByteBuffer hashes = ByteBuffer.wrap(aes.update(rows));
+                for (int at = 0; at < rows.length; at += Fingerprints.ROW_BYTES) {
+                    hash[0] = (double) (hashes.getLong(at) >>> 11);
+                    sink.accept(keys.getLong(at), hash, 0);
+                }
+            }
+        }
+    }
+}
