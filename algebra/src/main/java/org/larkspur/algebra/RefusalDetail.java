@@ -1,6 +1,7 @@
 package org.larkspur.algebra;
 
 import java.util.List;
+
 /**
  * A site's refusal, for programs.
  *

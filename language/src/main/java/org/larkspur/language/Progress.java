@@ -1,7 +1,7 @@
 package org.larkspur.language;
 
-import org.larkspur.algebra.AxisNames;
 import java.util.List;
+import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.Matrix;
 
 /** Where an {@link Execution} has stopped. */

@@ -46,7 +46,7 @@ public final class Spelling {
             case RowOp.Fold(RowFold function) -> "fold " + function.name();
             case RowOp.HeldBy(List<SiteId> sites) -> "held by " + sites;
             case RowOp.RandomFold(int count, long seed) -> "one of " + count + " random folds by seed " + seed;
-case RowOp.Keep _, RowOp.Recall _ -> throw new IllegalArgumentException("another name for a value");
+            case RowOp.Keep _, RowOp.Recall _ -> throw new IllegalArgumentException("another name for a value");
         };
     }
 

@@ -41,7 +41,8 @@ public record Interval(double low, double high) {
         return switch (node.op()) {
             case RowOp.Source _, RowOp.Recall _ -> UNKNOWN;
             case RowOp.Constant(Matrix row) -> around(row.values());
-            case RowOp.HeldBy _ -> TRUTH; case RowOp.RandomFold fold -> new Interval(1, fold.count());
+            case RowOp.HeldBy _ -> TRUTH;
+            case RowOp.RandomFold fold -> new Interval(1, fold.count());
             case RowOp.Select _, RowOp.Keep _ -> inputs.getFirst();
             case RowOp.Concat _ -> inputs.stream().reduce(Interval::or).orElseThrow();
             case RowOp.Unary(UnaryOp function) -> inputs.getFirst().map(function);

@@ -84,7 +84,11 @@ public final class Catalog {
                 throw new LarkspurException(
                         ErrorCode.SCRIPT_ERROR,
                         "%s and %s publish '%s' with different columns: %s"
-                                .formatted(map.sites().getFirst(), holding.site(), dataset, map.schema().differenceFrom(holding.schema())),
+                                .formatted(
+                                        map.sites().getFirst(),
+                                        holding.site(),
+                                        dataset,
+                                        map.schema().differenceFrom(holding.schema())),
                         "Ask their owners to publish it with the same " + dataset + ".schema.json.");
             }
         }

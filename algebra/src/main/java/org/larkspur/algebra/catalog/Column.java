@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+
 /**
  * What the numbers in one column of a dataset stand for. A missing cell is NaN in every kind.
  *

@@ -1,12 +1,11 @@
 package org.larkspur.algebra.catalog;
 
+import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.time.DateTimeException;
-import java.time.format.DateTimeFormatter;
-import java.time.temporal.TemporalAccessor;
+
 /** Dates as files and scripts spell them: year first, and perhaps a time, which is in UTC unless it has an offset. */
 public final class Dates {
     private static final int DATE_LENGTH = "2000-01-31".length();

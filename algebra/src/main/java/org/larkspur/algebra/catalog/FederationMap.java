@@ -14,10 +14,14 @@ public record FederationMap(DatasetName dataset, List<Holding> holdings) {
                 .toList();
     }
 
-    public Schema schema() { return holdings.getFirst().schema(); }
+    public Schema schema() {
+        return holdings.getFirst().schema();
+    }
 
-/** Whether it can be joined to another dataset. */
-public boolean hasKeys() { return holdings.stream().allMatch(Holding::hasKeys); }
+    /** Whether it can be joined to another dataset. */
+    public boolean hasKeys() {
+        return holdings.stream().allMatch(Holding::hasKeys);
+    }
 
     public int cols() {
         return schema().size();

@@ -1,8 +1,9 @@
 package org.larkspur.algebra.catalog;
 
-import org.larkspur.algebra.id.DatasetName;
 import java.util.List;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+
 /**
  * What one site says of one of its datasets.
  *

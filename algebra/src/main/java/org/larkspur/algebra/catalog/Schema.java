@@ -1,6 +1,7 @@
 package org.larkspur.algebra.catalog;
 
 import java.util.List;
+
 /** A dataset's columns, in the order in which a script sees them. All the sites that hold it must have the same. */
 public record Schema(List<Column> columns) {
     public Schema {
@@ -27,7 +28,8 @@ public record Schema(List<Column> columns) {
             if (!mine.name().equals(theirs.name())) {
                 return "column %d is '%s' at one and '%s' at the other".formatted(i + 1, mine.name(), theirs.name());
             } else if (!mine.equals(theirs)) {
-                return "'%s' has %s".formatted(mine.name(), mine.kind() == theirs.kind() ? "other levels" : "another kind");
+                return "'%s' has %s"
+                        .formatted(mine.name(), mine.kind() == theirs.kind() ? "other levels" : "another kind");
             }
         }
         return "one has %d and the other %d".formatted(size(), other.size());

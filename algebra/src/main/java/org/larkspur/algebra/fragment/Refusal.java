@@ -2,9 +2,9 @@ package org.larkspur.algebra.fragment;
 
 import java.util.List;
 import java.util.Optional;
-import org.larkspur.algebra.RefusalDetail;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.RefusalDetail;
 import org.larkspur.algebra.id.SiteId;
 
 /** Why a site will not answer. Only the constant crosses the boundary; the words are added at the coordinator. */
@@ -26,8 +26,11 @@ public enum Refusal implements Answer {
             ErrorCode.TOO_FEW_ROWS,
             "a summed column is the same in all but a few rows",
             "Merge rare categories, or leave the column out."),
-    FINE_FOLDS(ErrorCode.TOO_FEW_ROWS, "the random folds of this aggregate, taken together, would cut the site's rows into parts of too few", "Use fewer folds, and give each seed aggregates of its own: the counts of folds of different seeds multiply."),
-RARE_EXTREME(
+    FINE_FOLDS(
+            ErrorCode.TOO_FEW_ROWS,
+            "the random folds of this aggregate, taken together, would cut the site's rows into parts of too few",
+            "Use fewer folds, and give each seed aggregates of its own: the counts of folds of different seeds multiply."),
+    RARE_EXTREME(
             ErrorCode.TOO_FEW_ROWS,
             "too few rows share this minimum or maximum",
             "Count the rows beyond a threshold instead. For a scale or a step size, use a mean or a deviation."),
@@ -59,8 +62,11 @@ RARE_EXTREME(
             ErrorCode.KEY_MISMATCH,
             "the datasets do not have the same keys",
             "Ask the site's owner to publish them for the same borrowers."),
-    KEYS_INTERLEAVE(ErrorCode.KEY_MISMATCH, "a lender's keys are not one unbroken range of the partner's, since the lenders' keys interleave", "Have each lender add an offset of its own to its keys, such as 10^12 times its number, and have the partner publish under the new keys. Work that needs no masked product runs as it is."),
-DUPLICATE_KEY(
+    KEYS_INTERLEAVE(
+            ErrorCode.KEY_MISMATCH,
+            "a lender's keys are not one unbroken range of the partner's, since the lenders' keys interleave",
+            "Have each lender add an offset of its own to its keys, such as 10^12 times its number, and have the partner publish under the new keys. Work that needs no masked product runs as it is."),
+    DUPLICATE_KEY(
             ErrorCode.KEY_MISMATCH,
             "two rows of a dataset have the same key",
             "Ask the site's owner to publish it with one row for each borrower, or without keys if it is never joined."),
@@ -89,7 +95,12 @@ DUPLICATE_KEY(
     }
 
     public LarkspurException by(SiteId site) {
-        return new LarkspurException(code, site + " refused: " + reason, hint, LarkspurException.NO_LINE, Optional.of(new RefusalDetail(name(), site.name(), List.of())));
+        return new LarkspurException(
+                code,
+                site + " refused: " + reason,
+                hint,
+                LarkspurException.NO_LINE,
+                Optional.of(new RefusalDetail(name(), site.name(), List.of())));
     }
 
     public ErrorCode code() {

@@ -113,7 +113,8 @@ public final class PlainEvaluator {
         int cols = node.cols();
         return switch (node.op()) {
             case RowOp.Source source -> Objects.requireNonNull(data.get(source.dataset()), "a dataset is missing");
-            case RowOp.Keep _ -> in.getFirst(); case RowOp.RandomFold fold -> tabulate(height, 1, (row, _) -> fold.of(row));
+            case RowOp.Keep _ -> in.getFirst();
+            case RowOp.RandomFold fold -> tabulate(height, 1, (row, _) -> fold.of(row));
             case RowOp.Recall _ -> throw new IllegalArgumentException("a recalled value has no recipe to evaluate");
             case RowOp.HeldBy _ -> throw new IllegalArgumentException("datasets in memory have no sites");
             case RowOp.Constant(Matrix values) -> tabulate(height, cols, (_, col) -> values.get(0, col));

@@ -27,18 +27,23 @@ public final class RowExpr {
 
     private static final int STEPS_NARROWED = 8;
 
-private final RowOp op;
+    private final RowOp op;
     private final List<RowExpr> inputs;
     private final int cols;
     private final Lineage lineage;
-    private final Set<DatasetName> datasets; private final boolean variesByRow;
+    private final Set<DatasetName> datasets;
+    private final boolean variesByRow;
 
     private RowExpr(RowOp op, List<RowExpr> inputs) {
         this.op = op;
         this.inputs = inputs;
         this.cols = RowShapes.colsOf(op, inputs);
         this.lineage = hash(op, inputs);
-        this.datasets = op instanceof RowOp.Source source ? Set.of(source.dataset()) : datasetsOf(inputs); this.variesByRow = !datasets.isEmpty() || op instanceof RowOp.RandomFold || inputs.stream().anyMatch(RowExpr::variesByRow); }
+        this.datasets = op instanceof RowOp.Source source ? Set.of(source.dataset()) : datasetsOf(inputs);
+        this.variesByRow = !datasets.isEmpty()
+                || op instanceof RowOp.RandomFold
+                || inputs.stream().anyMatch(RowExpr::variesByRow);
+    }
 
     /** @throws IllegalArgumentException if the inputs do not fit the operator */
     public static RowExpr of(RowOp op, List<RowExpr> inputs) {
@@ -66,25 +71,38 @@ private final RowOp op;
     }
 
     /** One column, by a recipe that does not compute the others, as far as its last few steps go cell by cell. */
-public RowExpr column(int col) { return column(col, STEPS_NARROWED); }
+    public RowExpr column(int col) {
+        return column(col, STEPS_NARROWED);
+    }
 
-private RowExpr column(int col, int steps) {
- if (cols == 1) { return this; }
- return switch (op) {
-  case RowOp.Constant(Matrix row) -> constant(row.get(0, col));
-  case RowOp.Select(int[] columns) when steps > 0 -> input(0).column(columns[col], steps - 1);
-  case RowOp.Concat _ when steps > 0 -> {
-   int part = 0;
-   int rest = col;
-   while (rest >= input(part).cols) { rest -= input(part++).cols; }
-   yield input(part).column(rest, steps - 1);
-  }
-  case RowOp.Unary _, RowOp.Binary _, RowOp.Choose _ when steps > 0 -> of(op, inputs.stream().map(input -> input.column(col, steps - 1)).toList());
-  default -> select(col);
- };
-}
+    private RowExpr column(int col, int steps) {
+        if (cols == 1) {
+            return this;
+        }
+        return switch (op) {
+            case RowOp.Constant(Matrix row) -> constant(row.get(0, col));
+            case RowOp.Select(int[] columns) when steps > 0 -> input(0).column(columns[col], steps - 1);
+            case RowOp.Concat _
+            when steps > 0 -> {
+                int part = 0;
+                int rest = col;
+                while (rest >= input(part).cols) {
+                    rest -= input(part++).cols;
+                }
+                yield input(part).column(rest, steps - 1);
+            }
+            case RowOp.Unary _, RowOp.Binary _, RowOp.Choose _
+            when steps > 0 ->
+                of(
+                        op,
+                        inputs.stream()
+                                .map(input -> input.column(col, steps - 1))
+                                .toList());
+            default -> select(col);
+        };
+    }
 
-public RowExpr map(UnaryOp function) {
+    public RowExpr map(UnaryOp function) {
         return of(new RowOp.Unary(function), List.of(this));
     }
 
@@ -147,10 +165,14 @@ public RowExpr map(UnaryOp function) {
     }
 
     /** The datasets that the recipe reads, not counting those behind a {@link RowOp.Recall}. */
-    public Set<DatasetName> datasets() { return datasets; }
+    public Set<DatasetName> datasets() {
+        return datasets;
+    }
 
-/** Whether it reads a dataset or a random fold, again not counting what is behind a {@link RowOp.Recall}. */
-public boolean variesByRow() { return variesByRow; }
+    /** Whether it reads a dataset or a random fold, again not counting what is behind a {@link RowOp.Recall}. */
+    public boolean variesByRow() {
+        return variesByRow;
+    }
 
     /**
      * Every object under the roots once, each after its inputs. A value and the {@link RowOp.Keep} around it are equal,
@@ -219,8 +241,9 @@ public boolean variesByRow() { return variesByRow; }
                 sites.forEach(site -> hash.add(site.name()));
                 yield over(inputs, hash);
             }
-            case RowOp.RandomFold(int count, long seed) -> Lineage.of("random fold").add(count).add(Long.toString(seed)).build();
-case RowOp.Keep _ -> inputs.getFirst().lineage;
+            case RowOp.RandomFold(int count, long seed) ->
+                Lineage.of("random fold").add(count).add(Long.toString(seed)).build();
+            case RowOp.Keep _ -> inputs.getFirst().lineage;
             case RowOp.Recall recall -> recall.kept();
         };
     }

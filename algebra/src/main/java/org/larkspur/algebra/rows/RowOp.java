@@ -39,23 +39,27 @@ public sealed interface RowOp {
     record HeldBy(List<SiteId> sites) implements RowOp {}
 
     /** A number from 1 to {@code count}, drawn for each row from a secret hash of its key. No inputs. */
-record RandomFold(int count, long seed) implements RowOp {
- public RandomFold { if (count < 2) { throw new IllegalArgumentException("fewer than two folds"); } }
+    record RandomFold(int count, long seed) implements RowOp {
+        public RandomFold {
+            if (count < 2) {
+                throw new IllegalArgumentException("fewer than two folds");
+            }
+        }
 
- /** Folds of other counts or seeds are independent. The mixing is SplitMix64's. */
- public int of(long keyHash) {
-  return 1 + (int) Math.unsignedMultiplyHigh(mix(keyHash ^ mix(mix(seed) + count)), count);
- }
+        /** Folds of other counts or seeds are independent. The mixing is SplitMix64's. */
+        public int of(long keyHash) {
+            return 1 + (int) Math.unsignedMultiplyHigh(mix(keyHash ^ mix(mix(seed) + count)), count);
+        }
 
- private static long mix(long bits) {
-  long mixed = bits + 0x9E37_79B9_7F4A_7C15L;
-  mixed = (mixed ^ (mixed >>> 30)) * 0xBF58_476D_1CE4_E5B9L;
-  mixed = (mixed ^ (mixed >>> 27)) * 0x94D0_49BB_1331_11EBL;
-  return mixed ^ (mixed >>> 31);
- }
-}
+        private static long mix(long bits) {
+            long mixed = bits + 0x9E37_79B9_7F4A_7C15L;
+            mixed = (mixed ^ (mixed >>> 30)) * 0xBF58_476D_1CE4_E5B9L;
+            mixed = (mixed ^ (mixed >>> 27)) * 0x94D0_49BB_1331_11EBL;
+            return mixed ^ (mixed >>> 31);
+        }
+    }
 
-/** The input, which the site is asked to hold for later steps of the attempt. It has its input's lineage. */
+    /** The input, which the site is asked to hold for later steps of the attempt. It has its input's lineage. */
     record Keep() implements RowOp {}
 
     /** What an earlier {@link Keep} left, under the same filters. It has that value's lineage, and no inputs. */

@@ -1,6 +1,5 @@
 package org.larkspur.language.builtin;
 
-import org.larkspur.language.value.Rows;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -15,6 +14,7 @@ import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.Wording;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
 
@@ -66,12 +66,14 @@ final class Arithmetic {
     }
 
     private static Value operator(Call call, BinaryOp function) {
-        Value left = call.value("x"); Value right = call.value("y");
-if (function.isLogical() && isMatrix(left) && Conversions.unwrapped(right) instanceof Text) {
- return Naming.compare(call, function, left, call.graph().need(((Text) Conversions.unwrapped(right)).characters()));
-} else if (function.isLogical() && isMatrix(right) && left instanceof Text) {
- return Naming.compare(call, function, right, call.text("x"));
-} else if (left instanceof Text || right instanceof Text) {
+        Value left = call.value("x");
+        Value right = call.value("y");
+        if (function.isLogical() && isMatrix(left) && Conversions.unwrapped(right) instanceof Text) {
+            return Naming.compare(
+                    call, function, left, call.graph().need(((Text) Conversions.unwrapped(right)).characters()));
+        } else if (function.isLogical() && isMatrix(right) && left instanceof Text) {
+            return Naming.compare(call, function, right, call.text("x"));
+        } else if (left instanceof Text || right instanceof Text) {
             if (function == BinaryOp.ADD) {
                 return Wording.join(call.graph(), call.wording(left), call.wording(right));
             }
@@ -98,9 +100,11 @@ if (function.isLogical() && isMatrix(left) && Conversions.unwrapped(right) insta
         return Elementwise.choose(call.graph(), call.value("test"), yes, no);
     }
 
-    private static boolean isMatrix(Value value) { return value instanceof Rows || (value instanceof Central central && !central.isScalar()); }
+    private static boolean isMatrix(Value value) {
+        return value instanceof Rows || (value instanceof Central central && !central.isScalar());
+    }
 
-private static boolean isScalar(Value value) {
+    private static boolean isScalar(Value value) {
         return value instanceof Central central && central.isScalar();
     }
 

@@ -1,10 +1,10 @@
 package org.larkspur.language.builtin;
 
-import org.larkspur.language.value.Labels;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.language.operator.Wording;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Labels;
 import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
 
@@ -22,8 +22,11 @@ final class InputOutput {
         library.defineEffect("write", "value, name, rownames?, colnames?, ...", InputOutput::write);
         library.defineEffect("print", "value?, ...", InputOutput::print);
         library.define("toString", "target, rows?, cols?, decimal?, sparse?, sep?, linesep?", InputOutput::toText);
-        library.define("ifRefused", "value, fallback", call -> call.graph().unlessRefused(call.central("value"), call.number("fallback")));
-library.defineEffect("stop", "message?", call -> {
+        library.define(
+                "ifRefused",
+                "value, fallback",
+                call -> call.graph().unlessRefused(call.central("value"), call.number("fallback")));
+        library.defineEffect("stop", "message?", call -> {
             throw Errors.script(call.text("message", "the script stopped"), "The script called stop.");
         });
         library.defineEffect("assert", "condition", call -> {
@@ -59,8 +62,12 @@ library.defineEffect("stop", "message?", call -> {
             throw Errors.script("an output's name is 1 to " + MAX_NAME + " printable characters", "Shorten it.");
         }
         Labels own = Labels.of(call.value("value"));
-Labels labels = new Labels(Naming.given(call, "rownames", own.rows(), value.rows()), Naming.given(call, "colnames", own.cols(), value.cols()));
-call.graph().effects().write(name, (Central) labels.on(value), call.graph().line());
+        Labels labels = new Labels(
+                Naming.given(call, "rownames", own.rows(), value.rows()),
+                Naming.given(call, "colnames", own.cols(), value.cols()));
+        call.graph()
+                .effects()
+                .write(name, (Central) labels.on(value), call.graph().line());
     }
 
     private static void print(Call call) {

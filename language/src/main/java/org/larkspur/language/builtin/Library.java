@@ -28,7 +28,9 @@ public final class Library {
         LinearAlgebra.defineIn(this);
         Distributions.defineIn(this);
         Conversions.defineIn(this);
-        InputOutput.defineIn(this); Naming.defineIn(this); Resampling.defineIn(this);
+        InputOutput.defineIn(this);
+        Naming.defineIn(this);
+        Resampling.defineIn(this);
         LoopRanges.defineIn(this);
         Unimplemented.defineIn(this);
     }

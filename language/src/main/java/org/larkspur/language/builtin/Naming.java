@@ -1,27 +1,34 @@
 package org.larkspur.language.builtin;
 
 import java.util.ArrayList;
-import org.larkspur.algebra.BinaryOp;
-import org.larkspur.language.value.Central;
 import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Dates;
+import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
-import java.util.function.Function;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Labels;
-import java.util.List;
-import java.util.stream.Stream;
 import org.larkspur.language.value.Tall;
 import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
+
 /** How the names of rows and columns pass from a built-in's operands to its result. */
 public final class Naming {
     private Naming() {}
 
     static void defineIn(Library library) {
-        library.define("colnames", "X", call -> texts(Labels.of(call.value("X")).cols().stream().map(Column::name)));
-        library.define("rownames", "X", call -> texts(Labels.of(call.value("X")).rows().stream().map(Column::name)));
+        library.define(
+                "colnames",
+                "X",
+                call -> texts(Labels.of(call.value("X")).cols().stream().map(Column::name)));
+        library.define(
+                "rownames",
+                "X",
+                call -> texts(Labels.of(call.value("X")).rows().stream().map(Column::name)));
         library.define("levels", "X", call -> texts(levelsOf(call.value("X")).stream()));
     }
 
@@ -40,10 +47,13 @@ public final class Naming {
             case "t" -> first.turned();
             case "inv", "inverse" -> new Labels(plain(first.cols()), plain(first.rows()));
             case "%*%" -> new Labels(plain(first.rows()), plain(second.cols()));
-            case "solve" -> new Labels(plain(first.cols().isEmpty() ? second.rows() : first.cols()), plain(second.cols()));
+            case "solve" ->
+                new Labels(plain(first.cols().isEmpty() ? second.rows() : first.cols()), plain(second.cols()));
             case "diag" -> new Labels(first.rows(), first.rows());
             case "cbind", "append" -> sideBySide(operands, given, false);
-            case "rbind" -> sideBySide(operands, given.stream().map(Labels::turned).toList(), true).turned();
+            case "rbind" ->
+                sideBySide(operands, given.stream().map(Labels::turned).toList(), true)
+                        .turned();
             case "table", "ctable" -> new Labels(groups(first, false), groups(second, first.isEmpty()));
             case "aggregate" -> new Labels(groups(second, false), plain(first.cols()));
             case "order", "rev", "matrix", "outer", "quantile", "fold", "lower.tri", "upper.tri" -> Labels.NONE;
@@ -60,7 +70,9 @@ public final class Naming {
         if (!names.contains(name)) {
             throw Errors.script(
                     "there is no %s named '%s'".formatted(what, name),
-                    names.isEmpty() ? "This matrix has no names there; use a position." : "The names are " + names + ".");
+                    names.isEmpty()
+                            ? "This matrix has no names there; use a position."
+                            : "The names are " + names + ".");
         }
         return Central.integer(names.indexOf(name) + 1);
     }
@@ -71,11 +83,16 @@ public final class Naming {
         List<String> levels = levelsOf(column);
         double code = levels.isEmpty() ? Dates.parse(text) : levels.indexOf(text) + 1;
         if (levels.isEmpty() && Double.isNaN(code)) {
-            throw Errors.script("a matrix is compared with '" + text + "', which is not a date such as 2024-01-31", "Only a single text column has levels: write X[, \"name\"] == \"level\".");
+            throw Errors.script(
+                    "a matrix is compared with '" + text + "', which is not a date such as 2024-01-31",
+                    "Only a single text column has levels: write X[, \"name\"] == \"level\".");
         } else if (!levels.isEmpty() && code == 0) {
-            throw Errors.script("column '%s' has no level '%s'".formatted(name, text), "Its levels are " + levels + ".");
+            throw Errors.script(
+                    "column '%s' has no level '%s'".formatted(name, text), "Its levels are " + levels + ".");
         }
-        Value result = column == call.value("x") ? call.apply(function, column, Central.number(code)) : call.apply(function, Central.number(code), column);
+        Value result = column == call.value("x")
+                ? call.apply(function, column, Central.number(code))
+                : call.apply(function, Central.number(code), column);
         return new Labels(List.of(), List.of(Column.number(name + "=" + text))).on(result);
     }
 
@@ -87,20 +104,29 @@ public final class Naming {
     static List<Column> given(Call call, String parameter, List<Column> own, int length) {
         if (!call.has(parameter)) {
             return own;
-        } else if (call.value(parameter) instanceof Items names && names.values().size() == length) {
-            return names.values().stream().map(name -> Column.number(call.graph().need(call.wording(Conversions.unwrapped(name)).characters()))).toList();
+        } else if (call.value(parameter) instanceof Items names
+                && names.values().size() == length) {
+            return names.values().stream()
+                    .map(name -> Column.number(call.graph()
+                            .need(call.wording(Conversions.unwrapped(name)).characters())))
+                    .toList();
         }
         throw Errors.script(parameter + " is not a list of " + length + " strings", "Give a name for each position.");
     }
 
     /** An axis keeps the names on which all the operands that have them agree. */
     private static Labels cellwise(List<Labels> given, Value result) {
-        List<Labels> fitting = given.stream().map(labels -> Labels.of(labels.on(result))).toList();
+        List<Labels> fitting =
+                given.stream().map(labels -> Labels.of(labels.on(result))).toList();
         return new Labels(agreed(fitting, Labels::rows), agreed(fitting, Labels::cols));
     }
 
     private static List<Column> agreed(List<Labels> operands, Function<Labels, List<Column>> axis) {
-        List<List<Column>> named = operands.stream().map(axis).filter(names -> !names.isEmpty()).map(Naming::plain).toList();
+        List<List<Column>> named = operands.stream()
+                .map(axis)
+                .filter(names -> !names.isEmpty())
+                .map(Naming::plain)
+                .toList();
         return !named.isEmpty() && named.stream().allMatch(named.getFirst()::equals) ? named.getFirst() : List.of();
     }
 
@@ -112,15 +138,21 @@ public final class Naming {
                 case Tall part -> part.width();
                 default -> 1;
             };
-            cols.addAll(given.get(i).cols().isEmpty() ? Collections.nCopies(width, Column.number("")) : given.get(i).cols());
+            cols.addAll(
+                    given.get(i).cols().isEmpty()
+                            ? Collections.nCopies(width, Column.number(""))
+                            : given.get(i).cols());
         }
-        return new Labels(agreed(given, Labels::rows), given.stream().allMatch(labels -> labels.cols().isEmpty()) ? List.of() : cols);
+        return new Labels(
+                agreed(given, Labels::rows),
+                given.stream().allMatch(labels -> labels.cols().isEmpty()) ? List.of() : cols);
     }
 
     /** @param qualified whether to write "home=rent" for "rent", as one-hot columns need */
     private static List<Column> groups(Labels codes, boolean qualified) {
         return codes.only().stream()
-                .flatMap(column -> column.levels().stream().map(level -> Column.number(qualified ? column.name() + "=" + level : level)))
+                .flatMap(column -> column.levels().stream()
+                        .map(level -> Column.number(qualified ? column.name() + "=" + level : level)))
                 .toList();
     }
 

@@ -1,12 +1,11 @@
 package org.larkspur.language.builtin;
 
-import org.larkspur.algebra.catalog.Column;
-import java.util.stream.IntStream;
-import org.larkspur.language.value.Labels;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.language.operator.Filters;
 import org.larkspur.language.operator.Joins;
 import org.larkspur.language.operator.Shapes;
@@ -17,6 +16,7 @@ import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
+import org.larkspur.language.value.Labels;
 import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
 
@@ -48,25 +48,31 @@ final class Rearranging {
                     items.names().subList(range.from(), range.to()));
         }
         if (call.value("col") instanceof Items names && names.total() > 0) {
- List<Value> columns = names.values().stream().map(name -> slice(call, span(call, name, null, false))).toList();
- List<Column> all = columns.stream().flatMap(column -> Labels.of(column).cols().stream()).toList();
- return new Labels(Labels.of(columns.getFirst()).rows(), all).on(Joins.sideBySide(call.graph(), columns));
-}
-return slice(call, span(call, "col", "lastCol"));
-}
+            List<Value> columns = names.values().stream()
+                    .map(name -> slice(call, span(call, name, null, false)))
+                    .toList();
+            List<Column> all = columns.stream()
+                    .flatMap(column -> Labels.of(column).cols().stream())
+                    .toList();
+            return new Labels(Labels.of(columns.getFirst()).rows(), all).on(Joins.sideBySide(call.graph(), columns));
+        }
+        return slice(call, span(call, "col", "lastCol"));
+    }
 
-private static Value slice(Call call, Span cols) {
- Span rows = span(call, "row", "lastRow");
- Labels whole = Labels.of(call.value("target"));
- Value slice = Slices.read(call.graph(), call.value("target"), rows, cols);
- return new Labels(within(call, whole.rows(), rows), within(call, whole.cols(), cols)).on(slice);
-}
+    private static Value slice(Call call, Span cols) {
+        Span rows = span(call, "row", "lastRow");
+        Labels whole = Labels.of(call.value("target"));
+        Value slice = Slices.read(call.graph(), call.value("target"), rows, cols);
+        return new Labels(within(call, whole.rows(), rows), within(call, whole.cols(), cols)).on(slice);
+    }
 
-private static List<Column> within(Call call, List<Column> names, Span span) {
- if (names.isEmpty()) { return names; }
- Span.Range range = span.within(call.graph(), names.size(), "names");
- return List.copyOf(names.subList(range.from(), range.to()));
-}
+    private static List<Column> within(Call call, List<Column> names, Span span) {
+        if (names.isEmpty()) {
+            return names;
+        }
+        Span.Range range = span.within(call.graph(), names.size(), "names");
+        return List.copyOf(names.subList(range.from(), range.to()));
+    }
 
     private static Value write(Call call) {
         Value value = call.value("value");
@@ -94,20 +100,23 @@ private static List<Column> within(Call call, List<Column> names, Span span) {
 
     private static Span span(Call call, String first, String last) {
         return call.has(first) ? span(call, call.value(first), call.value(last), first.equals("row")) : new Span.All();
-}
+    }
 
-/** @param last null for a single position */
-private static Span span(Call call, Value first, Value last, boolean rows) {
- Central from = index(call, first, rows);
- return new Span.Between(from, last == null ? from : index(call, last, rows));
-}
+    /** @param last null for a single position */
+    private static Span span(Call call, Value first, Value last, boolean rows) {
+        Central from = index(call, first, rows);
+        return new Span.Between(from, last == null ? from : index(call, last, rows));
+    }
 
-private static Central index(Call call, Value index, boolean rows) {
- Labels labels = Labels.of(call.value("target"));
- return Conversions.unwrapped(index) instanceof Text name
-   ? Naming.position(rows ? labels.rows() : labels.cols(), call.graph().need(name.characters()), rows ? "row" : "column")
-   : Shapes.scalar(call.graph(), index, "an index");
-}
+    private static Central index(Call call, Value index, boolean rows) {
+        Labels labels = Labels.of(call.value("target"));
+        return Conversions.unwrapped(index) instanceof Text name
+                ? Naming.position(
+                        rows ? labels.rows() : labels.cols(),
+                        call.graph().need(name.characters()),
+                        rows ? "row" : "column")
+                : Shapes.scalar(call.graph(), index, "an index");
+    }
 
     static List<Value> parts(Call call) {
         boolean listed = call.further().isEmpty() && call.value("x") instanceof Items items && items.total() > 0;
@@ -133,19 +142,34 @@ private static Central index(Call call, Value index, boolean rows) {
     private static Value removeEmpty(Call call) {
         Graph graph = call.graph();
         boolean neverEmpty = call.flag("empty.return", true);
-        Labels labels = Labels.of(call.value("target")); return switch (call.text("margin")) {
-            case "rows" -> remaining(call, labels).on(Filters.keepRows(graph, call.value("target"), call.optional("select"), neverEmpty));
+        Labels labels = Labels.of(call.value("target"));
+        return switch (call.text("margin")) {
+            case "rows" ->
+                remaining(call, labels)
+                        .on(Filters.keepRows(graph, call.value("target"), call.optional("select"), neverEmpty));
             case "cols" -> {
                 Value turned = Shapes.transpose(graph, call.value("target"));
-                yield remaining(call, labels.turned()).turned().on(Shapes.transpose(graph, Filters.keepRows(graph, turned, call.optional("select"), neverEmpty)));
+                yield remaining(call, labels.turned())
+                        .turned()
+                        .on(Shapes.transpose(
+                                graph, Filters.keepRows(graph, turned, call.optional("select"), neverEmpty)));
             }
             default -> throw Errors.script("the margin is neither \"rows\" nor \"cols\"", "Give one of them.");
         };
     }
 
-/** The names that are left once {@code select} has dropped some rows. */
-private static Labels remaining(Call call, Labels all) {
- double[] kept = call.value("select") instanceof Central mask && mask.isKnown() && mask.size() == all.rows().size() ? mask.matrix().values() : new double[0];
- return new Labels(IntStream.range(0, kept.length).filter(i -> kept[i] != 0).mapToObj(all.rows()::get).toList(), all.cols());
-}
+    /** The names that are left once {@code select} has dropped some rows. */
+    private static Labels remaining(Call call, Labels all) {
+        double[] kept = call.value("select") instanceof Central mask
+                        && mask.isKnown()
+                        && mask.size() == all.rows().size()
+                ? mask.matrix().values()
+                : new double[0];
+        return new Labels(
+                IntStream.range(0, kept.length)
+                        .filter(i -> kept[i] != 0)
+                        .mapToObj(all.rows()::get)
+                        .toList(),
+                all.cols());
+    }
 }

@@ -105,6 +105,10 @@ final class Statistics {
     }
 
     /** The size that is given, or else the number of a text column's levels. */
-private static Optional<Central> size(Call call, String parameter, String codes) { int levels = Naming.levelsOf(call.value(codes)).size(); return call.optional(parameter).map(_ -> call.scalar(parameter)).or(() -> Optional.of(Central.integer(levels)).filter(_ -> levels > 0));
+    private static Optional<Central> size(Call call, String parameter, String codes) {
+        int levels = Naming.levelsOf(call.value(codes)).size();
+        return call.optional(parameter)
+                .map(_ -> call.scalar(parameter))
+                .or(() -> Optional.of(Central.integer(levels)).filter(_ -> levels > 0));
     }
 }

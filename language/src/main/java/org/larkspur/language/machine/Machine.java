@@ -1,6 +1,5 @@
 package org.larkspur.language.machine;
 
-import org.larkspur.language.builtin.Naming;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.builtin.Builtin;
 import org.larkspur.language.builtin.Call;
 import org.larkspur.language.builtin.Conversions;
+import org.larkspur.language.builtin.Naming;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.program.Instruction;
 import org.larkspur.language.program.Program;
@@ -137,7 +137,8 @@ final class Machine {
         for (int i = 0; i < positions.length; i++) {
             operands[positions[i]] = stack.get(stack.size() - positions.length + i);
         }
-        Call call = new Call(graph, builtin, operands, apply.furtherNames()); Value result = Naming.of(call, builtin.body().apply(call));
+        Call call = new Call(graph, builtin, operands, apply.furtherNames());
+        Value result = Naming.of(call, builtin.body().apply(call));
         drop(positions.length);
         if (builtin.results() > 1) {
             stack.addAll(((Items) result).values().subList(0, apply.results()));

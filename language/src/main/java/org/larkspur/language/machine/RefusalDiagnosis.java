@@ -30,7 +30,7 @@ final class RefusalDiagnosis {
     private static final int MAX_NAMED = 8;
 
     private final LarkspurException failure;
-    private final Catalog catalog;
+    private final Catalog catalog; private final Fragment asked;
 
     /** A round trip each, from the plainest cause to the most involved. The first in which something is refused decides. */
     private final Deque<List<Probe>> rounds = new ArrayDeque<>();
@@ -39,7 +39,7 @@ final class RefusalDiagnosis {
 
     RefusalDiagnosis(LarkspurException failure, Fragment fragment, Catalog catalog) {
         this.failure = failure;
-        this.catalog = catalog;
+        this.catalog = catalog; this.asked = fragment;
         FederationMap base = catalog.map(fragment.cohort().base());
         // Across sites, each question would be a masked product.
         boolean local = RowExpr.datasetsOf(fragment.roots()).stream().map(catalog::map).allMatch(base::liesWith);
@@ -56,14 +56,16 @@ final class RefusalDiagnosis {
             RowExpr narrow = left.cols() >= right.cols() ? right : left;
             rounds.add(eachColumn(wide, Cause.PAIR, column -> new Fragment.Cross(cohort, column, narrow)).toList());
         }
-        rounds.removeIf(List::isEmpty);
+        rounds.removeIf(round -> round.isEmpty() || failure.refusal().orElseThrow().rule().equals(Refusal.FINE_FOLDS.name()));
     }
 
     /** @throws LarkspurException the refusal, once there is no more to ask */
     Progress advance() {
-        if (refused.isEmpty() && !rounds.isEmpty() && !failure.refusal().orElseThrow().rule().equals(Refusal.FINE_FOLDS.name())) {
-            return new Progress.Waiting(List.copyOf(rounds.remove()));
-        }
+if (refused.isEmpty() && !rounds.isEmpty()) {
+ List<Probe> round = rounds.remove();
+ if (!round.getFirst().fragment.equals(asked)) { return new Progress.Waiting(List.copyOf(round)); }
+ refused.add(round.getFirst());
+}
         List<RefusalDetail.Culprit> columns = refused.stream()
                 
                 .flatMap(probe -> Provenance.of(probe.column, catalog).stream())

@@ -1,6 +1,5 @@
 package org.larkspur.language.machine;
 
-import org.larkspur.algebra.fragment.Fragment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Progress;
@@ -39,10 +39,12 @@ sealed class Run implements Execution permits RehearsedRun {
 
     final Graph graph;
     Machine machine;
-    private final Speculation speculation; private final boolean recovers;
+    private final Speculation speculation;
+    private final boolean recovers;
     private final List<Guess> guesses = new ArrayList<>();
     private Optional<Lazy<?>> awaited = Optional.empty();
-    private Optional<RefusalDiagnosis> diagnosis = Optional.empty(); private boolean atBackEdge;
+    private Optional<RefusalDiagnosis> diagnosis = Optional.empty();
+    private boolean atBackEdge;
 
     /** @param before the machine at the branch */
     private record Guess(Central condition, boolean outcome, Machine before, Effects.Mark effects, long instructions) {}
@@ -68,21 +70,26 @@ sealed class Run implements Execution permits RehearsedRun {
             Optional<Trace> rehearsal) {
         this.graph = new Graph(datasets, rounding, new Meter(limits, this::liveCells), rehearsal);
         this.machine = new Machine(program, Map.copyOf(args), graph);
-        this.speculation = speculation; this.recovers = program.recovers();
+        this.speculation = speculation;
+        this.recovers = program.recovers();
     }
 
     @Override
     public Progress advance() {
- if (diagnosis.isEmpty()) {
-  try { return proceed(); } catch (LarkspurException failure) {
-   Fragment refused = graph.refusedBy(failure).orElseThrow(() -> failure);
-   diagnosis = Optional.of(new RefusalDiagnosis(failure, refused, ((Datasets.Federated) graph.datasets()).catalog()));
-  }
- }
- return diagnosis.get().advance();
-}
+        if (diagnosis.isEmpty()) {
+            try {
+                return proceed();
+            } catch (LarkspurException failure) {
+                Fragment refused = graph.refusedBy(failure).orElseThrow(() -> failure);
+                diagnosis = Optional.of(
+                        new RefusalDiagnosis(failure, refused, ((Datasets.Federated) graph.datasets()).catalog()));
+            }
+        }
+        return diagnosis.get().advance();
+    }
 
-private Progress proceed() { while (true) {
+    private Progress proceed() {
+        while (true) {
             // Answers first settle the nodes, and the nodes the guesses; only then is it known where to go on from.
             boolean pending = sweep().finish();
             settleGuesses();
@@ -102,16 +109,20 @@ private Progress proceed() { while (true) {
     private Sweep sweep() {
         Sweep sweep = graph.sweep();
         Effects effects = graph.effects();
-        Consumer<Lazy<?>> visitor = sweep::certain; Consumer<Lazy<?>> variables = recovers ? sweep::live : sweep::certain;
+        Consumer<Lazy<?>> visitor = sweep::certain;
+        Consumer<Lazy<?>> variables = recovers ? sweep::live : sweep::certain;
         for (Guess guess : guesses) {
             effects.visitUnsettled(guess.effects, visitor);
-            guess.before.visitLive(variables); guess.condition.visit(visitor);
+            guess.before.visitLive(variables);
+            guess.condition.visit(visitor);
             if (!isConfirmed(guess)) {
-                visitor = sweep::speculative; variables = visitor;
+                visitor = sweep::speculative;
+                variables = visitor;
             }
         }
         effects.visitUnsettled(effects.mark(), visitor);
-        machine.visitLive(variables); awaited.ifPresent(visitor);
+        machine.visitLive(variables);
+        awaited.ifPresent(visitor);
         return sweep;
     }
 

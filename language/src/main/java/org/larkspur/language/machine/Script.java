@@ -1,6 +1,5 @@
 package org.larkspur.language.machine;
 
-import org.larkspur.algebra.catalog.Schema;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +10,7 @@ import java.util.stream.Collectors;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Progress;
@@ -70,10 +70,15 @@ public final class Script {
     }
 
     /** Runs on whole matrices in this process, with no rewrites, no privacy rules and no limit on memory. */
-    public Progress.Finished runOn(Map<String, Object> args, Datasets.Pooled data) { return (Progress.Finished) new Run(program, args, data, Rounding.NONE, Speculation.OFF).advance(); }
+    public Progress.Finished runOn(Map<String, Object> args, Datasets.Pooled data) {
+        return (Progress.Finished) new Run(program, args, data, Rounding.NONE, Speculation.OFF).advance();
+    }
 
-/** The same, on matrices whose columns have no names. */
-public Progress.Finished runPooled(Map<String, Object> args, Function<DatasetName, Matrix> data) {
-return runOn(args, new Datasets.Pooled(data.andThen(cells -> cells == null ? null : new Datasets.Whole(cells, new Schema(List.of())))));
-}
+    /** The same, on matrices whose columns have no names. */
+    public Progress.Finished runPooled(Map<String, Object> args, Function<DatasetName, Matrix> data) {
+        return runOn(
+                args,
+                new Datasets.Pooled(data.andThen(
+                        cells -> cells == null ? null : new Datasets.Whole(cells, new Schema(List.of())))));
+    }
 }

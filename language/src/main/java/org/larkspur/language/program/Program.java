@@ -1,8 +1,8 @@
 package org.larkspur.language.program;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.larkspur.language.builtin.Resources;
 import org.larkspur.language.syntax.Definition;
 import org.larkspur.language.syntax.ParsedScript;
@@ -28,7 +28,10 @@ public record Program(List<Routine> functions, Routine main, int branches, ReadN
         }
         Definition body = new Definition("the script", List.of(), List.of(), script.statements(), 1);
         Routine main = RoutineCompiler.compile(scope, body, withLines);
-        boolean recovers = Stream.concat(functions.stream().skip(prelude.size()), Stream.of(main)).flatMap(routine -> Stream.of(routine.code())).anyMatch(step -> step instanceof Instruction.Apply apply && apply.builtin().name().equals("ifRefused"));
-return new Program(List.copyOf(functions), main, scope.branches(), scope.readNames(), recovers);
+        boolean recovers = Stream.concat(functions.stream().skip(prelude.size()), Stream.of(main))
+                .flatMap(routine -> Stream.of(routine.code()))
+                .anyMatch(step -> step instanceof Instruction.Apply apply
+                        && apply.builtin().name().equals("ifRefused"));
+        return new Program(List.copyOf(functions), main, scope.branches(), scope.readNames(), recovers);
     }
 }

@@ -15,9 +15,11 @@ public record Central(Type type, int rows, int cols, Lazy<Matrix> cells, Labels 
         MATRIX
     }
 
-    public Central(Type type, int rows, int cols, Lazy<Matrix> cells) { this(type, rows, cols, cells, Labels.NONE); }
+    public Central(Type type, int rows, int cols, Lazy<Matrix> cells) {
+        this(type, rows, cols, cells, Labels.NONE);
+    }
 
-public static Central of(Matrix matrix) {
+    public static Central of(Matrix matrix) {
         return new Central(Type.MATRIX, matrix.rows(), matrix.cols(), Lazy.known(matrix));
     }
 

@@ -1,12 +1,12 @@
 package org.larkspur.language.value;
 
-import org.larkspur.algebra.BinaryOp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -37,8 +37,10 @@ public final class Columns {
                         IntStream.of(picked).mapToDouble(col -> row.get(0, col)).toArray()));
             }
             // Tests of many bins are often asked one by one, and each should cost only itself.
-boolean isTest = source.get().op() instanceof RowOp.Binary(BinaryOp function) && function.isLogical();
-return isTest && picked.length == 1 ? source.get().column(picked[0]) : source.get().select(picked);
+            boolean isTest = source.get().op() instanceof RowOp.Binary(BinaryOp function) && function.isLogical();
+            return isTest && picked.length == 1
+                    ? source.get().column(picked[0])
+                    : source.get().select(picked);
         }
     }
 

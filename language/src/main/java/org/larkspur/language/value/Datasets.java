@@ -1,11 +1,11 @@
 package org.larkspur.language.value;
 
-import org.larkspur.algebra.catalog.Schema;
 import java.util.List;
 import java.util.function.Function;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 
@@ -25,7 +25,11 @@ public sealed interface Datasets {
         public Value read(Graph graph, DatasetName name) {
             FederationMap map = catalog.map(name);
             Columns columns = Columns.of(graph, map.cols(), () -> RowExpr.source(name, map.cols()));
-            return new Rows(new RowSet(map, List.of()), columns, false, new Labels(List.of(), map.schema().columns()));
+            return new Rows(
+                    new RowSet(map, List.of()),
+                    columns,
+                    false,
+                    new Labels(List.of(), map.schema().columns()));
         }
 
         @Override
@@ -39,13 +43,14 @@ public sealed interface Datasets {
     }
 
     /** All the rows of a dataset. */
-record Whole(Matrix cells, Schema schema) {}
+    record Whole(Matrix cells, Schema schema) {}
 
-/** Datasets that are ordinary matrices. */
- record Pooled(Function<DatasetName, Whole> tables) implements Datasets {
+    /** Datasets that are ordinary matrices. */
+    record Pooled(Function<DatasetName, Whole> tables) implements Datasets {
         @Override
         public Value read(Graph graph, DatasetName name) {
-            Whole whole = tables.apply(name); if (whole == null) {
+            Whole whole = tables.apply(name);
+            if (whole == null) {
                 throw Errors.script("there is no dataset named '" + name + "'", "Check the name.");
             }
             return new Labels(List.of(), whole.schema.columns()).on(Central.of(whole.cells));

@@ -1,12 +1,12 @@
 package org.larkspur.language.value;
 
-import org.larkspur.algebra.AxisNames;
-import org.larkspur.algebra.catalog.Schema;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.larkspur.algebra.AxisNames;
+import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.language.Progress;
 
 /** What a run has printed, written and promised to check, in order. A wrong guess takes the latest back. */
@@ -89,8 +89,8 @@ public final class Effects {
         for (Written output : written) {
             if (output.value.isKnown()) {
                 Labels labels = output.value.labels();
-AxisNames names = new AxisNames(new Schema(labels.rows()).names(), new Schema(labels.cols()).names());
-outputs.put(output.name, new Progress.Output(output.name, output.value.matrix(), names, output.line));
+                AxisNames names = new AxisNames(new Schema(labels.rows()).names(), new Schema(labels.cols()).names());
+                outputs.put(output.name, new Progress.Output(output.name, output.value.matrix(), names, output.line));
             }
         }
         List<String> lines =

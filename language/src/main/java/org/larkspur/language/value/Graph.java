@@ -1,10 +1,8 @@
 package org.larkspur.language.value;
 
-import org.larkspur.algebra.id.DatasetName;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.larkspur.algebra.RefusalDetail;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -16,7 +14,9 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.RefusalDetail;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.Rehearsal;
@@ -37,7 +37,9 @@ public final class Graph {
     private final Map<Lazy<Matrix>, RowSet> counted = new WeakHashMap<>();
     private final Map<Lazy<Matrix>, Central> transposes = new WeakHashMap<>();
     private final Map<Lazy<Matrix>, Central> diagonals = new WeakHashMap<>();
-    private final Map<DatasetName, Value> read = new LinkedHashMap<>(); private final Map<RefusalDetail, Fragment> refused = new IdentityHashMap<>(); private int sweeps;
+    private final Map<DatasetName, Value> read = new LinkedHashMap<>();
+    private final Map<RefusalDetail, Fragment> refused = new IdentityHashMap<>();
+    private int sweeps;
     private int line;
 
     /** @param rehearsal present if no further aggregate is ever to be known */
@@ -89,22 +91,30 @@ public final class Graph {
     }
 
     /** The value, or the fallback in every cell if a gate refuses an aggregate on which it rests. */
-public Central unlessRefused(Central value, double fallback) {
- Lazy<Matrix> cells = value.cells();
- Supplier<Matrix> recipe = () -> cells.isKnown() ? cells.get() : Matrix.filled(value.rows(), value.cols(), fallback);
- Lazy<Matrix> node = new Lazy<>(Lazy.Kind.RECOVERING, line, recipe, new Lazy<?>[] {cells});
- node.origin = cells.origin;
- return new Central(value.isScalar() ? Central.Type.DOUBLE : value.type(), value.rows(), value.cols(), add(node));
-}
+    public Central unlessRefused(Central value, double fallback) {
+        Lazy<Matrix> cells = value.cells();
+        Supplier<Matrix> recipe =
+                () -> cells.isKnown() ? cells.get() : Matrix.filled(value.rows(), value.cols(), fallback);
+        Lazy<Matrix> node = new Lazy<>(Lazy.Kind.RECOVERING, line, recipe, new Lazy<?>[] {cells});
+        node.origin = cells.origin;
+        return new Central(
+                value.isScalar() ? Central.Type.DOUBLE : value.type(), value.rows(), value.cols(), add(node));
+    }
 
-public Value read(DatasetName dataset) { return read.computeIfAbsent(dataset, name -> datasets.read(this, name)); }
+    public Value read(DatasetName dataset) {
+        return read.computeIfAbsent(dataset, name -> datasets.read(this, name));
+    }
 
-public List<Value> datasetsRead() { return List.copyOf(read.values()); }
+    public List<Value> datasetsRead() {
+        return List.copyOf(read.values());
+    }
 
-/** The aggregate whose refusal by a gate this failure is. */
-public Optional<Fragment> refusedBy(LarkspurException failure) { return failure.refusal().map(refused::get); }
+    /** The aggregate whose refusal by a gate this failure is. */
+    public Optional<Fragment> refusedBy(LarkspurException failure) {
+        return failure.refusal().map(refused::get);
+    }
 
-/** A recipe for the sites. It reads central inputs through {@link #broadcast}. */
+    /** A recipe for the sites. It reads central inputs through {@link #broadcast}. */
     public <T> Lazy<T> describe(Supplier<T> recipe, Lazy<?>... inputs) {
         meter.work(Meter.WORK_OF_A_RECIPE);
         return add(new Lazy<>(Lazy.Kind.DESCRIBED, line, recipe, inputs));
@@ -186,8 +196,8 @@ public Optional<Fragment> refusedBy(LarkspurException failure) { return failure.
         PendingAggregate question = aggregate.question;
         if (question.refusal != null) {
             LarkspurException own = question.refusal.naming(List.of(), "", question.refusal.hint());
-aggregate.fail(own);
-own.refusal().filter(_ -> aggregate.isRefused()).ifPresent(detail -> refused.put(detail, fragment));
+            aggregate.fail(own);
+            own.refusal().filter(_ -> aggregate.isRefused()).ifPresent(detail -> refused.put(detail, fragment));
         } else if (question.answer != null) {
             boolean real = rehearsal.isEmpty() || question.foreknown;
             aggregate.value = real ? question.answer : null;

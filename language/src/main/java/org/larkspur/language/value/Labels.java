@@ -1,8 +1,9 @@
 package org.larkspur.language.value;
 
-import org.larkspur.algebra.catalog.Column;
 import java.util.List;
 import java.util.Optional;
+import org.larkspur.algebra.catalog.Column;
+
 /** What a matrix's rows and columns are called, as in R. An axis without names has an empty list. */
 public record Labels(List<Column> rows, List<Column> cols) {
     public static final Labels NONE = new Labels(List.of(), List.of());
@@ -31,10 +32,21 @@ public record Labels(List<Column> rows, List<Column> cols) {
     /** The value under these names in place of its own. An axis of another length gets none. */
     public Value on(Value value) {
         return switch (value) {
-            case Central matrix when !matrix.isScalar() && matrix.labels() != this ->
-                new Central(matrix.type(), matrix.rows(), matrix.cols(), matrix.cells(), fitting(matrix.rows(), matrix.cols()));
-            case Rows tall when tall.labels() != this ->
-                new Rows(tall.set(), tall.columns(), tall.transposed(), tall.transposed() ? fitting(tall.width(), 0) : fitting(0, tall.width()));
+            case Central matrix
+            when !matrix.isScalar() && matrix.labels() != this ->
+                new Central(
+                        matrix.type(),
+                        matrix.rows(),
+                        matrix.cols(),
+                        matrix.cells(),
+                        fitting(matrix.rows(), matrix.cols()));
+            case Rows tall
+            when tall.labels() != this ->
+                new Rows(
+                        tall.set(),
+                        tall.columns(),
+                        tall.transposed(),
+                        tall.transposed() ? fitting(tall.width(), 0) : fitting(0, tall.width()));
             case null, default -> value;
         };
     }

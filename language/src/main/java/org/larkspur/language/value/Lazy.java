@@ -1,8 +1,8 @@
 package org.larkspur.language.value;
 
 import java.util.Optional;
-import org.larkspur.algebra.ErrorCode;
 import java.util.function.Supplier;
+import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Rehearsal;
@@ -23,8 +23,8 @@ public final class Lazy<T> {
         /** Computed at the centre from its inputs' contents. */
         COMPUTED,
         /** The same, but a gate's refusal of its input does not fail it. */
-RECOVERING,
-/** A recipe for the sites, for which placeholders will do as inputs. */
+        RECOVERING,
+        /** A recipe for the sites, for which placeholders will do as inputs. */
         DESCRIBED,
         /** The answer to the fragment that is its one input, or else what its recipe gives. */
         AGGREGATE
@@ -80,9 +80,11 @@ RECOVERING,
     }
 
     /** Whether it has failed for a gate's refusal, from which a script can recover. */
-boolean isRefused() { return state == State.FAILED && failure.code() == ErrorCode.TOO_FEW_ROWS; }
+    boolean isRefused() {
+        return state == State.FAILED && failure.code() == ErrorCode.TOO_FEW_ROWS;
+    }
 
-public int trips() {
+    public int trips() {
         return trips;
     }
 

@@ -70,11 +70,17 @@ public record RowSet(FederationMap base, List<Lazy<RowExpr>> filters) {
     /** Fails unless row i of one set is, for every i, the same borrower as row i of the other. */
     public void requireSame(Graph graph, RowSet other) {
         if (!base.hasKeysOf(other.base)) {
- boolean keyed = base.hasKeys() && other.base.hasKeys();
+            boolean keyed = base.hasKeys() && other.base.hasKeys();
             throw new LarkspurException(
                     ErrorCode.KEY_MISMATCH,
-                    "'%s' and '%s' %s".formatted(base.dataset(), other.base.dataset(), keyed ? "do not have the same keys" : "cannot be joined, since some site's file has no column 'key'"),
- "Ask their owners to publish them for the same borrowers, with a key for each.");
+                    "'%s' and '%s' %s"
+                            .formatted(
+                                    base.dataset(),
+                                    other.base.dataset(),
+                                    keyed
+                                            ? "do not have the same keys"
+                                            : "cannot be joined, since some site's file has no column 'key'"),
+                    "Ask their owners to publish them for the same borrowers, with a key for each.");
         }
         if (filters.equals(other.filters)) {
             return;

@@ -4,7 +4,9 @@ import java.util.function.Consumer;
 
 /** A value that stays at the sites: some columns, over some borrowers. */
 public record Rows(RowSet set, Columns columns, boolean transposed, Labels labels) implements Tall {
-public Rows(RowSet set, Columns columns, boolean transposed) { this(set, columns, transposed, Labels.NONE); }
+    public Rows(RowSet set, Columns columns, boolean transposed) {
+        this(set, columns, transposed, Labels.NONE);
+    }
 
     @Override
     public int width() {

@@ -39,9 +39,14 @@ public final class Sweep {
     }
 
     /** A variable of the run as it surely is. The script may yet recover from its refusal. */
-public void live(Lazy<?> root) { walk(root, false); if (!root.isRefused()) { root.throwIfFailed(); } }
+    public void live(Lazy<?> root) {
+        walk(root, false);
+        if (!root.isRefused()) {
+            root.throwIfFailed();
+        }
+    }
 
-/** A root that lies beyond a guess. These come after the certain ones. */
+    /** A root that lies beyond a guess. These come after the certain ones. */
     public void speculative(Lazy<?> root) {
         walk(root, true);
     }

@@ -1,8 +1,5 @@
 package org.larkspur.protocol.codec;
 
-import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.algebra.catalog.Column;
-import java.util.TreeMap;
 import static org.larkspur.protocol.codec.Messages.require;
 
 import java.util.ArrayList;
@@ -12,13 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.MaskedTerms;
+import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.catalog.Withheld;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DataVersion;
@@ -76,7 +76,8 @@ public record Announcement(
         for (Holding holding : holdings) {
             announcement.addHoldings(Wire.Holding.newBuilder()
                     .setDataset(holding.dataset().name())
-                    .addAllColumns(holding.schema().names()).putAllTypes(typesOf(holding.schema()))
+                    .addAllColumns(holding.schema().names())
+                    .putAllTypes(typesOf(holding.schema()))
                     .setRows(holding.rows())
                     .setMeanKey(holding.meanKey())
                     .setKeysHigh(holding.keys().high())
@@ -125,24 +126,31 @@ public record Announcement(
                 holdings.stream().map(Holding::dataset), withheld.stream().map(Withheld::dataset));
     }
 
-
-private static Schema schemaOf(Wire.Holding holding) {
-    List<Column> columns = new ArrayList<>();
-    for (String name : holding.getColumnsList()) {
-        Wire.Holding.ColumnType type = holding.getTypesMap().get(columns.size());
-        columns.add(type == null ? Column.number(name) : new Column(name, Column.Kind.valueOf(type.getKind()), type.getLevelsList()));
-    }
-    return new Schema(columns);
-}
-
-private static Map<Integer, Wire.Holding.ColumnType> typesOf(Schema schema) {
-    Map<Integer, Wire.Holding.ColumnType> types = new TreeMap<>();
-    for (int i = 0; i < schema.size(); i++) {
-        Column column = schema.columns().get(i);
-        if (column.kind() != Column.Kind.NUMBER) {
-            types.put(i, Wire.Holding.ColumnType.newBuilder().setKind(column.kind().name()).addAllLevels(column.levels()).build());
+    private static Schema schemaOf(Wire.Holding holding) {
+        List<Column> columns = new ArrayList<>();
+        for (String name : holding.getColumnsList()) {
+            Wire.Holding.ColumnType type = holding.getTypesMap().get(columns.size());
+            columns.add(
+                    type == null
+                            ? Column.number(name)
+                            : new Column(name, Column.Kind.valueOf(type.getKind()), type.getLevelsList()));
         }
+        return new Schema(columns);
     }
-    return types;
-}
+
+    private static Map<Integer, Wire.Holding.ColumnType> typesOf(Schema schema) {
+        Map<Integer, Wire.Holding.ColumnType> types = new TreeMap<>();
+        for (int i = 0; i < schema.size(); i++) {
+            Column column = schema.columns().get(i);
+            if (column.kind() != Column.Kind.NUMBER) {
+                types.put(
+                        i,
+                        Wire.Holding.ColumnType.newBuilder()
+                                .setKind(column.kind().name())
+                                .addAllLevels(column.levels())
+                                .build());
+            }
+        }
+        return types;
+    }
 }

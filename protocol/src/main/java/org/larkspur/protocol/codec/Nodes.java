@@ -48,7 +48,10 @@ final class Nodes {
             case RowOp.HeldBy(List<SiteId> sites) ->
                 node.setHeldBy(Wire.Node.HeldBy.newBuilder()
                         .addAllSites(sites.stream().map(SiteId::name).toList()));
-            case RowOp.RandomFold(int count, long seed) -> node.setRandomFold(Wire.Node.RandomFold.newBuilder().setCount(count).setSeed(seed)); case RowOp.Keep _ -> node.setKeep(NOTHING);
+            case RowOp.RandomFold(int count, long seed) ->
+                node.setRandomFold(
+                        Wire.Node.RandomFold.newBuilder().setCount(count).setSeed(seed));
+            case RowOp.Keep _ -> node.setKeep(NOTHING);
             case RowOp.Recall(Lineage kept, int cols) ->
                 node.setRecall(Wire.Node.Recall.newBuilder()
                         .setKept(Identifiers.encode(kept))
@@ -89,7 +92,10 @@ final class Nodes {
                 new RowOp.HeldBy(node.getHeldBy().getSitesList().stream()
                         .map(SiteId::new)
                         .toList());
-            case RANDOM_FOLD -> new RowOp.RandomFold(node.getRandomFold().getCount(), node.getRandomFold().getSeed()); case KEEP -> new RowOp.Keep();
+            case RANDOM_FOLD ->
+                new RowOp.RandomFold(
+                        node.getRandomFold().getCount(), node.getRandomFold().getSeed());
+            case KEEP -> new RowOp.Keep();
             case RECALL ->
                 new RowOp.Recall(
                         Identifiers.decode(node.getRecall().getKept()),

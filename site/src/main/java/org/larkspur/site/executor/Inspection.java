@@ -1,6 +1,5 @@
 package org.larkspur.site.executor;
 
-import org.larkspur.site.scan.FoldLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptName;
 import org.larkspur.site.scan.Declined;
+import org.larkspur.site.scan.FoldLimit;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.store.Table;
 
@@ -32,7 +32,8 @@ record Inspection(Optional<Verdict> objection, List<KeptName> keeps) {
             CohortName cohort = request.nameOf(fragment.cohort());
             inspect(request, fragment.cohort().filters(), cohort.unfiltered(), keeps);
             inspect(request, fragment.operands(), cohort, keeps);
-            FoldLimit.check(request, fragment.roots(), cohort.rows()); if ((long) fragment.resultRows() * fragment.resultCols() > MOST_CELLS) {
+            FoldLimit.check(request, fragment.roots(), cohort.rows());
+            if ((long) fragment.resultRows() * fragment.resultCols() > MOST_CELLS) {
                 throw Declined.because(Refusal.TOO_LARGE);
             }
             return new Inspection(Optional.empty(), keeps);

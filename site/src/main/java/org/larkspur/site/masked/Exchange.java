@@ -1,6 +1,5 @@
 package org.larkspur.site.masked;
 
-import org.larkspur.site.scan.FoldLimit;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,6 +28,7 @@ import org.larkspur.site.boundary.Release;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.scan.Declined;
+import org.larkspur.site.scan.FoldLimit;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowCursor;
 import org.larkspur.site.store.Snapshot;
@@ -218,7 +218,9 @@ final class Exchange {
 
     private RowCursor range(List<RowExpr> roots) {
         Purpose purpose = assignment.purpose();
-        Request request = here.evaluator().request(purpose.stamp().attempt(), purpose.analyst(), snapshot, ownRules); FoldLimit.check(request, assignment.side().roots(), shape.rows()); return here.evaluator()
+        Request request = here.evaluator().request(purpose.stamp().attempt(), purpose.analyst(), snapshot, ownRules);
+        FoldLimit.check(request, assignment.side().roots(), shape.rows());
+        return here.evaluator()
                 .cursor(
                         request,
                         base().holding().dataset(),

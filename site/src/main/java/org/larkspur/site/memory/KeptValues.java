@@ -1,14 +1,14 @@
 package org.larkspur.site.memory;
 
-import java.util.concurrent.ConcurrentHashMap;
-import org.larkspur.algebra.rows.RowOp;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.rows.RowOp;
 
 /** The values of one attempt. A step writes drafts, which later steps can recall only once the gate has cleared them. */
 public final class KeptValues {
@@ -16,7 +16,9 @@ public final class KeptValues {
 
     private final RowMemory memory;
     private final Map<KeptName, KeptValue> held = new HashMap<>();
-    private final Set<RowOp.RandomFold> folds = ConcurrentHashMap.newKeySet(); private long steps; private volatile boolean closed;
+    private final Set<RowOp.RandomFold> folds = ConcurrentHashMap.newKeySet();
+    private long steps;
+    private volatile boolean closed;
 
     /** What the attempt holds once so many steps have ended. */
     public record Inventory(long steps, Set<Lineage> values) {}
@@ -30,9 +32,11 @@ public final class KeptValues {
     }
 
     /** The random folds on which any of its values, past or present, may depend. */
-public Set<RowOp.RandomFold> folds() { return folds; }
+    public Set<RowOp.RandomFold> folds() {
+        return folds;
+    }
 
-public Drafts newDrafts() {
+    public Drafts newDrafts() {
         return new Drafts();
     }
 

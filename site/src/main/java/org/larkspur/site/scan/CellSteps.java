@@ -1,10 +1,10 @@
 package org.larkspur.site.scan;
 
-import org.larkspur.algebra.rows.RowOp;
 import java.util.Arrays;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.scan.VectorFunctions;
 import org.larkspur.site.store.Table;
 
@@ -112,10 +112,12 @@ final class CellSteps {
         return best + 1;
     }
 
-static Step randomFold(RowOp.RandomFold fold, Table keyHashes, double[] out) {
- return tile -> {
-  double[] hashes = tile.column(keyHashes, 0);
-  for (int i = 0; i < tile.count(); i++) { out[i] = fold.of((long) hashes[i]); }
- };
-}
+    static Step randomFold(RowOp.RandomFold fold, Table keyHashes, double[] out) {
+        return tile -> {
+            double[] hashes = tile.column(keyHashes, 0);
+            for (int i = 0; i < tile.count(); i++) {
+                out[i] = fold.of((long) hashes[i]);
+            }
+        };
+    }
 }

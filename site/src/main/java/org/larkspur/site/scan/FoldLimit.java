@@ -2,10 +2,11 @@ package org.larkspur.site.scan;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import java.util.Set;
+
 /**
  * Keeps random folds from addressing rows. Folds of many seeds together tell every row from every other, and would do so
  * alike at a lender and at a partner. So those of one aggregate may cut the rows only into parts that are expected to pass
@@ -27,7 +28,9 @@ public final class FoldLimit {
             throw Declined.because(Refusal.FINE_FOLDS);
         }
         if (!folds.isEmpty()) {
-            List<RowExpr> kept = nodes.stream().filter(node -> node.op() instanceof RowOp.Keep).toList();
+            List<RowExpr> kept = nodes.stream()
+                    .filter(node -> node.op() instanceof RowOp.Keep)
+                    .toList();
             request.kept().folds().addAll(foldsAmong(RowExpr.inputsFirst(kept)));
         }
     }

@@ -158,10 +158,10 @@ final class RowCompiler {
                 steps.add(r -> CellSteps.constants(held, r[out]));
             }
             case RowOp.RandomFold fold -> {
- Table hashes = request.snapshot().keyHashes().get(cohort.keys());
- steps.add(r -> CellSteps.randomFold(fold, hashes, r[out]));
-}
-case RowOp.Recall _ -> recall(node, out);
+                Table hashes = request.snapshot().keyHashes().get(cohort.keys());
+                steps.add(r -> CellSteps.randomFold(fold, hashes, r[out]));
+            }
+            case RowOp.Recall _ -> recall(node, out);
             case RowOp.Source _, RowOp.Constant _, RowOp.Keep _ ->
                 throw new IllegalStateException("a view, or another name for its input");
         }

@@ -1,19 +1,20 @@
 package org.larkspur.site.source;
 
-import java.util.ArrayList;
-import org.larkspur.algebra.catalog.Column;
-import java.io.IOException;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import java.util.List;
-import java.nio.file.Path;
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import java.io.CharConversionException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.larkspur.algebra.catalog.Column;
+
 /** A CSV file with a header line. */
 final class CsvReader extends FormatReader {
-    private static final CsvFactory CSV = CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
+    private static final CsvFactory CSV =
+            CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
 
     private final Path file;
     private final List<String> header;
@@ -44,7 +45,8 @@ final class CsvReader extends FormatReader {
 
     @Override
     void read(List<Field> fields, RowSource.Sink sink) throws IOException, ImportException {
-        int[] positions = fields.stream().map(Field::name).mapToInt(header::indexOf).toArray();
+        int[] positions =
+                fields.stream().map(Field::name).mapToInt(header::indexOf).toArray();
         int keyAt = header.indexOf(RowSource.KEY);
         double[] cells = new double[fields.size()];
         List<String> texts = new ArrayList<>();

@@ -1,17 +1,19 @@
 package org.larkspur.site.source;
 
-import org.larkspur.algebra.catalog.Column;
-import org.larkspur.algebra.catalog.Dates;
+import com.fasterxml.jackson.core.io.NumberInput;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.Set;
-import com.fasterxml.jackson.core.io.NumberInput;
+import java.util.regex.Pattern;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Dates;
+
 /** From the text of a cell to the number that a script sees. */
 final class Decoders {
     /** The ways in which spreadsheets, databases, R and pandas write a missing cell, in lower case. */
-    private static final Set<String> MISSING = Set.of("", "na", "n/a", "#n/a", "<na>", "nan", "-nan", "nat", "null", "\\n", "?", ".");
+    private static final Set<String> MISSING =
+            Set.of("", "na", "n/a", "#n/a", "<na>", "nan", "-nan", "nat", "null", "\\n", "?", ".");
 
     private static final Pattern INFINITY = Pattern.compile("[+-]?inf(inity)?", Pattern.CASE_INSENSITIVE);
 
@@ -29,7 +31,10 @@ final class Decoders {
                 double other = codes.getOrDefault(SchemaFile.OTHER, Double.NaN);
                 rare.forEach(value -> codes.putIfAbsent(value, other));
                 double unlisted = rare.contains(SchemaFile.ANY) ? other : Double.NaN;
-                yield text -> checked(codes.getOrDefault(text, Double.isNaN(unlisted) || isMissing(text) ? Double.NaN : unlisted), text, "one of the schema's levels");
+                yield text -> checked(
+                        codes.getOrDefault(text, Double.isNaN(unlisted) || isMissing(text) ? Double.NaN : unlisted),
+                        text,
+                        "one of the schema's levels");
             }
         };
     }

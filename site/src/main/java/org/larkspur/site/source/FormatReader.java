@@ -1,12 +1,13 @@
 package org.larkspur.site.source;
 
-import org.larkspur.algebra.catalog.Column;
-import java.nio.file.Files;
-import java.util.HashSet;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import org.larkspur.algebra.catalog.Column;
+
 /** One format of file. It finds the fields, and leaves it to decoders to say what their text stands for. */
 abstract sealed class FormatReader permits CsvReader, ParquetReader {
     private static final int MAX_COLUMNS = 16_384;
@@ -62,8 +63,10 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader {
         try {
             return field.decoder.decode(text);
         } catch (ImportException e) {
-            String advice = field.kind == Column.Kind.NUMBER ? ". Text and dates need a schema: see 'larkspur schema'" : "";
-throw new ImportException("column '%s' is not %s in %s %d%s".formatted(field.name, e.getMessage(), unit, place, advice));
+            String advice =
+                    field.kind == Column.Kind.NUMBER ? ". Text and dates need a schema: see 'larkspur schema'" : "";
+            throw new ImportException(
+                    "column '%s' is not %s in %s %d%s".formatted(field.name, e.getMessage(), unit, place, advice));
         }
     }
 }

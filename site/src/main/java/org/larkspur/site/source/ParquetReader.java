@@ -1,6 +1,5 @@
 package org.larkspur.site.source;
 
-import org.larkspur.algebra.catalog.Column;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -18,13 +17,13 @@ import org.duckdb.DuckDBChunkedResult;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBPreparedStatement;
 import org.duckdb.DuckDBReadableVector;
+import org.larkspur.algebra.catalog.Column;
 
 /** A Parquet file, streamed through DuckDB, which knows every codec and encoding. */
 final class ParquetReader extends FormatReader {
     private static final Pattern INTEGER =
             Pattern.compile("U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|DECIMAL\\(\\d+,0\\)");
-    private static final Pattern OTHER_NUMBER =
-            Pattern.compile("DOUBLE|FLOAT|DECIMAL\\(\\d+,\\d+\\)|\"?NULL\"?");
+    private static final Pattern OTHER_NUMBER = Pattern.compile("DOUBLE|FLOAT|DECIMAL\\(\\d+,\\d+\\)|\"?NULL\"?");
     /** What pandas adds, unasked, to a frame that was shuffled or filtered. */
     private static final Pattern PANDAS_INDEX = Pattern.compile("__index_level_\\d+__");
     /** Rows are turned from columns in tiles that stay in the processor's cache. */
@@ -37,51 +36,55 @@ final class ParquetReader extends FormatReader {
         String literal =
                 file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]").replace("'", "''");
         this.table = "read_parquet('" + literal + "', hive_partitioning = false)";
-this.types = describe(table);
-if (!INTEGER.matcher(types.getOrDefault(RowSource.KEY, "BIGINT")).matches()) {
-    throw new ImportException("column 'key' is " + types.get(RowSource.KEY) + ", not an integer");
-}
-}
-
-@Override
-List<String> header() { return List.copyOf(types.keySet()); }
-
-@Override
-Column.Kind storedKind(String column) {
-    String type = types.get(column);
-    if (INTEGER.matcher(type).matches() || OTHER_NUMBER.matcher(type).matches()) {
-        return Column.Kind.NUMBER;
-    } else if (type.matches("DATE|TIMESTAMP[A-Z_ ]*")) {
-        return Column.Kind.DATE;
+        this.types = describe(table);
+        if (!INTEGER.matcher(types.getOrDefault(RowSource.KEY, "BIGINT")).matches()) {
+            throw new ImportException("column 'key' is " + types.get(RowSource.KEY) + ", not an integer");
+        }
     }
-    return type.equals("BOOLEAN") ? Column.Kind.BOOLEAN : Column.Kind.TEXT;
-}
 
-private boolean needsDecoding(Field field) {
-    return field.kind() == Column.Kind.TEXT || field.kind() != storedKind(field.name());
-}
-
-private String select(Field field) {
-    String column = '"' + field.name().replace("\"", "\"\"") + '"';
-    if (needsDecoding(field)) {
-        return "coalesce(" + column + "::VARCHAR, '')";
+    @Override
+    List<String> header() {
+        return List.copyOf(types.keySet());
     }
-    String number = field.kind() == Column.Kind.DATE ? "epoch_us(" + column + ")::DOUBLE / 86400e6" : column + "::DOUBLE";
-    return "coalesce(" + number + ", 'NaN'::DOUBLE)";
-}
 
-@Override
-void read(List<Field> fields, RowSource.Sink sink) throws IOException, ImportException {
-    String cells = fields.stream().map(this::select).collect(Collectors.joining(", "));
-    String query = "SELECT try_cast(" + (hasKeys() ? "\"key\"" : "0") + " AS BIGINT), " + cells + " FROM " + table;
-    List<Boolean> decoded = fields.stream().map(this::needsDecoding).toList();
-    long done = 0;
-        
+    @Override
+    Column.Kind storedKind(String column) {
+        String type = types.get(column);
+        if (INTEGER.matcher(type).matches() || OTHER_NUMBER.matcher(type).matches()) {
+            return Column.Kind.NUMBER;
+        } else if (type.matches("DATE|TIMESTAMP[A-Z_ ]*")) {
+            return Column.Kind.DATE;
+        }
+        return type.equals("BOOLEAN") ? Column.Kind.BOOLEAN : Column.Kind.TEXT;
+    }
+
+    private boolean needsDecoding(Field field) {
+        return field.kind() == Column.Kind.TEXT || field.kind() != storedKind(field.name());
+    }
+
+    private String select(Field field) {
+        String column = '"' + field.name().replace("\"", "\"\"") + '"';
+        if (needsDecoding(field)) {
+            return "coalesce(" + column + "::VARCHAR, '')";
+        }
+        String number =
+                field.kind() == Column.Kind.DATE ? "epoch_us(" + column + ")::DOUBLE / 86400e6" : column + "::DOUBLE";
+        return "coalesce(" + number + ", 'NaN'::DOUBLE)";
+    }
+
+    @Override
+    void read(List<Field> fields, RowSource.Sink sink) throws IOException, ImportException {
+        String cells = fields.stream().map(this::select).collect(Collectors.joining(", "));
+        String query = "SELECT try_cast(" + (hasKeys() ? "\"key\"" : "0") + " AS BIGINT), " + cells + " FROM " + table;
+        List<Boolean> decoded = fields.stream().map(this::needsDecoding).toList();
+        long done = 0;
+
         try (Connection connection = connect();
                 var statement = (DuckDBPreparedStatement) connection.prepareStatement(query);
                 DuckDBChunkedResult result = statement.query()) {
             while (result.nextChunk()) {
-                send(result.chunk(), done, fields, decoded, sink); done += result.chunk().rowCount();
+                send(result.chunk(), done, fields, decoded, sink);
+                done += result.chunk().rowCount();
             }
         } catch (SQLException | IllegalStateException e) {
             throw unreadable(e);
@@ -103,21 +106,30 @@ void read(List<Field> fields, RowSource.Sink sink) throws IOException, ImportExc
         }
     }
 
-    private void send(DuckDBDataChunkReader chunk, long done, List<Field> fields, List<Boolean> decoded, RowSource.Sink sink) throws IOException, ImportException { int width = fields.size(); boolean keyed = types.containsKey(RowSource.KEY); double[] tile = new double[TILE_ROWS * width];
+    private void send(
+            DuckDBDataChunkReader chunk, long done, List<Field> fields, List<Boolean> decoded, RowSource.Sink sink)
+            throws IOException, ImportException {
+        int width = fields.size();
+        boolean keyed = types.containsKey(RowSource.KEY);
+        double[] tile = new double[TILE_ROWS * width];
         DuckDBReadableVector keys = chunk.vector(0);
         for (long first = 0; first < chunk.rowCount(); first += TILE_ROWS) {
             int rows = (int) Math.min(TILE_ROWS, chunk.rowCount() - first);
             for (int column = 0; column < width; column++) {
-                DuckDBReadableVector values = chunk.vector(column + 1); boolean isText = decoded.get(column);
+                DuckDBReadableVector values = chunk.vector(column + 1);
+                boolean isText = decoded.get(column);
                 for (int row = 0; row < rows; row++) {
-                    tile[row * width + column] = isText ? decode(fields.get(column), values.getString(first + row), "row", done + first + row + 1) : values.getDouble(first + row);
+                    tile[row * width + column] = isText
+                            ? decode(fields.get(column), values.getString(first + row), "row", done + first + row + 1)
+                            : values.getDouble(first + row);
                 }
             }
             for (int row = 0; row < rows; row++) {
                 if (keys.isNull(first + row)) {
                     throw new ImportException("column 'key' has a value that is null, or not a 64-bit integer");
                 }
-                long key = keyed ? keys.getLong(first + row) : RowSource.FIRST_ROW_NUMBER + done + first + row; sink.accept(key, tile, row * width);
+                long key = keyed ? keys.getLong(first + row) : RowSource.FIRST_ROW_NUMBER + done + first + row;
+                sink.accept(key, tile, row * width);
             }
         }
     }

@@ -1,23 +1,27 @@
 package org.larkspur.site.source;
 
-import org.larkspur.algebra.catalog.Schema;
 import java.io.IOException;
 import java.util.List;
+import org.larkspur.algebra.catalog.Schema;
 
 /** A dataset's rows, in any order. They may be asked for more than once. */
 public interface RowSource {
     String KEY = "key";
 
-/** Far from any key that a lender would use. */
-long FIRST_ROW_NUMBER = Long.MIN_VALUE;
+    /** Far from any key that a lender would use. */
+    long FIRST_ROW_NUMBER = Long.MIN_VALUE;
 
     /** Without the key. */
     List<String> columns();
 
-default Schema schema() { return Schema.numeric(columns()); }
+    default Schema schema() {
+        return Schema.numeric(columns());
+    }
 
-/** If not, rows are numbered from {@link #FIRST_ROW_NUMBER} in place of keys. */
-default boolean hasKeys() { return true; }
+    /** If not, rows are numbered from {@link #FIRST_ROW_NUMBER} in place of keys. */
+    default boolean hasKeys() {
+        return true;
+    }
 
     void sendTo(Sink sink) throws IOException, ImportException;
 

@@ -1,22 +1,23 @@
 package org.larkspur.site.source;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import org.larkspur.algebra.catalog.Column;
 import java.util.Comparator;
-import java.util.function.Consumer;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
-import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.larkspur.algebra.catalog.Column;
+
 /**
  * Drafts a schema from files. It names a level only if enough rows of one file have it, so that the site could release
  * their count. Of all other values it tells only that there are some (journal/0250).
@@ -58,7 +59,9 @@ public final class SchemaDraft {
         Map<String, Set<String>> levels = new HashMap<>();
         Map<Path, Map<String, Set<String>>> rare = new HashMap<>();
         for (Path file : files) {
-            List<String> texts = readers.get(file).columns().stream().filter(name -> kindOf(kinds.get(name)) == Column.Kind.TEXT).toList();
+            List<String> texts = readers.get(file).columns().stream()
+                    .filter(name -> kindOf(kinds.get(name)) == Column.Kind.TEXT)
+                    .toList();
             rare.put(file, findLevels(readers.get(file), texts, levels));
         }
         for (Map<String, Set<String>> own : rare.values()) {
@@ -73,7 +76,9 @@ public final class SchemaDraft {
             }
             columns.add(new Column(name, kindOf(counts), List.copyOf(named)));
         });
-        return files.stream().collect(Collectors.toMap(file -> file, file -> new SchemaFile(columns, List.of(), rare.get(file), List.of())));
+        return files.stream()
+                .collect(Collectors.toMap(
+                        file -> file, file -> new SchemaFile(columns, List.of(), rare.get(file), List.of())));
     }
 
     private void countKinds(FormatReader reader, Map<String, long[]> kinds) throws IOException, ImportException {
@@ -93,25 +98,44 @@ public final class SchemaDraft {
     /** A few cells of another kind are mistakes, which the import will point out. Many make the column text. */
     private Column.Kind kindOf(long[] counts) {
         long all = LongStream.of(counts).sum();
-        Column.Kind usual = Collections.max(List.of(Column.Kind.values()), Comparator.comparingLong(kind -> counts[kind.ordinal()]));
+        Column.Kind usual = Collections.max(
+                List.of(Column.Kind.values()), Comparator.comparingLong(kind -> counts[kind.ordinal()]));
         long numeric = counts[Column.Kind.NUMBER.ordinal()] + counts[Column.Kind.BOOLEAN.ordinal()];
         long odd = all - counts[usual.ordinal()];
-        return numeric < all && (odd >= threshold || odd * 20 > all) && counts[Column.Kind.TEXT.ordinal()] > 0 ? Column.Kind.TEXT : usual;
+        return numeric < all && (odd >= threshold || odd * 20 > all) && counts[Column.Kind.TEXT.ordinal()] > 0
+                ? Column.Kind.TEXT
+                : usual;
     }
 
     /** Adds the file's common values to the levels, and returns its rare ones. */
-    private Map<String, Set<String>> findLevels(FormatReader reader, List<String> names, Map<String, Set<String>> levels)
+    private Map<String, Set<String>> findLevels(
+            FormatReader reader, List<String> names, Map<String, Set<String>> levels)
             throws IOException, ImportException {
         Map<String, Map<String, Long>> tallies = new HashMap<>();
-        scan(reader, names.stream().map(name -> {
-            Map<String, Long> tally = tallies.computeIfAbsent(name, _ -> new HashMap<>());
-            return observing(name, text -> tally.merge(tally.size() < MAX_VALUES_COUNTED || tally.containsKey(text) ? text : SchemaFile.OTHER, 1L, Long::sum));
-        }).toList());
+        scan(
+                reader,
+                names.stream()
+                        .map(name -> {
+                            Map<String, Long> tally = tallies.computeIfAbsent(name, _ -> new HashMap<>());
+                            return observing(
+                                    name,
+                                    text -> tally.merge(
+                                            tally.size() < MAX_VALUES_COUNTED || tally.containsKey(text)
+                                                    ? text
+                                                    : SchemaFile.OTHER,
+                                            1L,
+                                            Long::sum));
+                        })
+                        .toList());
         Map<String, Set<String>> rare = new TreeMap<>();
         tallies.forEach((name, tally) -> {
             Set<String> common = tally.keySet().stream()
-                    .filter(text -> tally.get(text) >= threshold && text.length() <= MAX_LEVEL_LENGTH && !text.equals(SchemaFile.OTHER))
-                    .sorted(Comparator.<String, Long>comparing(tally::get).reversed().thenComparing(Comparator.naturalOrder()))
+                    .filter(text -> tally.get(text) >= threshold
+                            && text.length() <= MAX_LEVEL_LENGTH
+                            && !text.equals(SchemaFile.OTHER))
+                    .sorted(Comparator.<String, Long>comparing(tally::get)
+                            .reversed()
+                            .thenComparing(Comparator.naturalOrder()))
                     .limit(MAX_LEVELS_OF_A_FILE)
                     .collect(Collectors.toSet());
             levels.computeIfAbsent(name, _ -> new TreeSet<>()).addAll(common);

@@ -1,24 +1,25 @@
 package org.larkspur.site.source;
 
-import org.larkspur.algebra.catalog.Schema;
-import java.util.ArrayList;
-import org.larkspur.algebra.catalog.Column;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import java.nio.file.Files;
-import java.io.IOException;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.Objects;
 import java.util.Optional;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import com.fasterxml.jackson.databind.SerializationFeature;
 import java.util.Set;
-import com.fasterxml.jackson.core.type.TypeReference;
+import java.util.function.Predicate;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Schema;
+
 /**
  * How a site reads its file of a dataset. {@code <dataset>.schema.json} is the same at every site, and {@code
  * <dataset>.rare.json} is the site's own.
@@ -28,7 +29,8 @@ import com.fasterxml.jackson.core.type.TypeReference;
  * @param rare for each text column, the values that this site counts as {@link #OTHER}; they never leave it
  * @param usualOrder where there is no schema, the order to keep if the file has just these columns
  */
-public record SchemaFile(List<Column> columns, List<String> skip, Map<String, Set<String>> rare, List<String> usualOrder) {
+public record SchemaFile(
+        List<Column> columns, List<String> skip, Map<String, Set<String>> rare, List<String> usualOrder) {
     public static final SchemaFile NONE = keepingOrder(List.of());
 
     /** The level that stands for all those too rare to be named. */
@@ -42,7 +44,8 @@ public record SchemaFile(List<Column> columns, List<String> skip, Map<String, Se
     private static final ObjectMapper JSON = JsonMapper.builder()
             .enable(SerializationFeature.INDENT_OUTPUT, SerializationFeature.WRITE_ENUMS_USING_TO_STRING)
             .enable(DeserializationFeature.READ_ENUMS_USING_TO_STRING)
-            .defaultPropertyInclusion(JsonInclude.Value.construct(JsonInclude.Include.NON_EMPTY, JsonInclude.Include.ALWAYS))
+            .defaultPropertyInclusion(
+                    JsonInclude.Value.construct(JsonInclude.Include.NON_EMPTY, JsonInclude.Include.ALWAYS))
             .build();
 
     public SchemaFile {
@@ -50,7 +53,12 @@ public record SchemaFile(List<Column> columns, List<String> skip, Map<String, Se
         skip = skip == null ? List.of() : List.copyOf(skip);
         rare = rare == null ? Map.of() : rare;
         usualOrder = usualOrder == null ? List.of() : usualOrder;
-        if (columns.stream().map(Column::name).filter(name -> !name.equals(RowSource.KEY)).distinct().count() < columns.size()) {
+        if (columns.stream()
+                        .map(Column::name)
+                        .filter(name -> !name.equals(RowSource.KEY))
+                        .distinct()
+                        .count()
+                < columns.size()) {
             throw new IllegalArgumentException("it lists a column twice, or lists 'key'");
         }
     }
@@ -62,14 +70,18 @@ public record SchemaFile(List<Column> columns, List<String> skip, Map<String, Se
     /** What a folder says of a dataset, with the fallback's in place of either file that it lacks. */
     public static SchemaFile in(Path folder, String dataset, SchemaFile fallback) throws IOException, ImportException {
         SchemaFile shared = read(folder.resolve(dataset + SHARED), fallback);
-        return shared.withRare(parse(folder.resolve(dataset + RARE), new TypeReference<>() {}, shared.rare.isEmpty() ? fallback.rare : shared.rare));
+        return shared.withRare(parse(
+                folder.resolve(dataset + RARE),
+                new TypeReference<>() {},
+                shared.rare.isEmpty() ? fallback.rare : shared.rare));
     }
 
     /** Writes the files that {@link #in} reads, and returns them. */
     public List<Path> saveIn(Path folder, String dataset) throws IOException {
         List<Path> written = new ArrayList<>();
         if (!columns.isEmpty()) {
-            written.add(Files.write(folder.resolve(dataset + SHARED), withRare(Map.of()).json()));
+            written.add(Files.write(
+                    folder.resolve(dataset + SHARED), withRare(Map.of()).json()));
         }
         if (!rare.isEmpty()) {
             written.add(Files.write(folder.resolve(dataset + RARE), JSON.writeValueAsBytes(rare)));
@@ -92,7 +104,8 @@ public record SchemaFile(List<Column> columns, List<String> skip, Map<String, Se
 
     /** @throws ImportException unless the file has the schema's columns, in any order */
     Schema fit(List<String> header) throws ImportException {
-        List<String> found = header.stream().filter(name -> !skip.contains(name)).toList();
+        List<String> found =
+                header.stream().filter(name -> !skip.contains(name)).toList();
         if (columns.isEmpty()) {
             return Schema.numeric(Set.copyOf(found).equals(Set.copyOf(usualOrder)) ? usualOrder : found);
         }
@@ -103,7 +116,9 @@ public record SchemaFile(List<Column> columns, List<String> skip, Map<String, Se
     }
 
     private static void requireAll(List<String> names, List<String> among, String problem) throws ImportException {
-        Optional<String> absent = names.stream().filter(Predicate.not(Set.copyOf(among)::contains)).findFirst();
+        Optional<String> absent = names.stream()
+                .filter(Predicate.not(Set.copyOf(among)::contains))
+                .findFirst();
         if (absent.isPresent()) {
             throw new ImportException(problem.formatted(absent.get()));
         }
@@ -111,9 +126,13 @@ public record SchemaFile(List<Column> columns, List<String> skip, Map<String, Se
 
     private static <T> T parse(Path file, TypeReference<T> type, T fallback) throws IOException, ImportException {
         try {
-            return Files.exists(file) ? Objects.requireNonNullElse(JSON.readValue(file.toFile(), type), fallback) : fallback;
+            return Files.exists(file)
+                    ? Objects.requireNonNullElse(JSON.readValue(file.toFile(), type), fallback)
+                    : fallback;
         } catch (JsonProcessingException e) {
-            String problem = e.getCause() instanceof IllegalArgumentException invalid ? invalid.getMessage() : e.getOriginalMessage();
+            String problem = e.getCause() instanceof IllegalArgumentException invalid
+                    ? invalid.getMessage()
+                    : e.getOriginalMessage();
             throw new ImportException(problem + " (line " + e.getLocation().getLineNr() + ")").in(file);
         }
     }

@@ -1,6 +1,5 @@
 package org.larkspur.site.source;
 
-import org.larkspur.algebra.catalog.Schema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.catalog.Schema;
 
 /** Another source's rows in ascending key order: sorted runs are written to a scratch file, and then merged. */
 public final class SortedRows implements RowSource {
@@ -31,10 +31,14 @@ public final class SortedRows implements RowSource {
     }
 
     @Override
-    public List<String> columns() { return source.columns(); }
+    public List<String> columns() {
+        return source.columns();
+    }
 
-@Override
-public Schema schema() { return source.schema(); }
+    @Override
+    public Schema schema() {
+        return source.schema();
+    }
 
     @Override
     public void sendTo(Sink sink) throws IOException, ImportException {

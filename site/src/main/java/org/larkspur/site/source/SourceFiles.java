@@ -1,15 +1,15 @@
 package org.larkspur.site.source;
 
-import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.algebra.catalog.Column;
-import java.util.List;
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 
 /** The {@code <dataset>.parquet} and {@code <dataset>.csv} files of a folder. */
@@ -39,28 +39,32 @@ public final class SourceFiles {
         return datasets;
     }
 
-public static RowSource open(Path file, SchemaFile agreed) throws IOException, ImportException {
-    FormatReader reader = FormatReader.open(file);
-    return new Decoded(reader, agreed, agreed.fit(reader.columns()));
-}
-
-private record Decoded(FormatReader reader, SchemaFile agreed, Schema schema) implements RowSource {
-    @Override
-    public List<String> columns() { return schema.names(); }
-
-    @Override
-    public boolean hasKeys() { return reader.hasKeys(); }
-
-    @Override
-    public void sendTo(Sink sink) throws IOException, ImportException {
-reader.read(schema.columns().stream().map(this::fieldOf).toList(), sink);
-}
-
-    private FormatReader.Field fieldOf(Column column) {
-        Set<String> rare = agreed.rare().getOrDefault(column.name(), Set.of());
-        return new FormatReader.Field(column.name(), column.kind(), Decoders.of(column, rare));
+    public static RowSource open(Path file, SchemaFile agreed) throws IOException, ImportException {
+        FormatReader reader = FormatReader.open(file);
+        return new Decoded(reader, agreed, agreed.fit(reader.columns()));
     }
-}
+
+    private record Decoded(FormatReader reader, SchemaFile agreed, Schema schema) implements RowSource {
+        @Override
+        public List<String> columns() {
+            return schema.names();
+        }
+
+        @Override
+        public boolean hasKeys() {
+            return reader.hasKeys();
+        }
+
+        @Override
+        public void sendTo(Sink sink) throws IOException, ImportException {
+            reader.read(schema.columns().stream().map(this::fieldOf).toList(), sink);
+        }
+
+        private FormatReader.Field fieldOf(Column column) {
+            Set<String> rare = agreed.rare().getOrDefault(column.name(), Set.of());
+            return new FormatReader.Field(column.name(), column.kind(), Decoders.of(column, rare));
+        }
+    }
 
     private static boolean holdsData(Path file) {
         String name = file.getFileName().toString();

@@ -1,6 +1,5 @@
 package org.larkspur.site.store;
 
-import org.larkspur.algebra.catalog.Column;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.KeyDigest;
 
 /**
@@ -83,7 +83,9 @@ final class Fingerprints implements AutoCloseable {
     static OptionalLong differingButForKeys(Path before, Path after, boolean keyed) throws IOException {
         int[] surplus = new int[BUCKETS];
         count(after, surplus, 1);
-        if (keyed && Arrays.stream(surplus).filter(rows -> rows > 0).count() < Math.min(SURELY_DISTINCTIVE, rowsOf(after) / 2)) {
+        if (keyed
+                && Arrays.stream(surplus).filter(rows -> rows > 0).count()
+                        < Math.min(SURELY_DISTINCTIVE, rowsOf(after) / 2)) {
             return OptionalLong.empty();
         }
         count(before, surplus, -1);
@@ -103,8 +105,9 @@ final class Fingerprints implements AutoCloseable {
     /** Writes the fingerprints that the table would have with only these columns. */
     static void writeFor(TableFile table, List<Column> columns, Path own, Path target) throws IOException {
         int width = table.footer().schema().size();
-        int[] positions =
-                columns.stream().mapToInt(table.footer().schema().columns()::indexOf).toArray();
+        int[] positions = columns.stream()
+                .mapToInt(table.footer().schema().columns()::indexOf)
+                .toArray();
         double[] row = new double[positions.length];
         try (Fingerprints rows = new Fingerprints(own);
                 BlockBuffer buffer = new BlockBuffer();

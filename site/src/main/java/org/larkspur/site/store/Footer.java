@@ -1,7 +1,5 @@
 package org.larkspur.site.store;
 
-import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.algebra.catalog.Column;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -14,7 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.larkspur.algebra.Checksum;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.Schema;
 
 /**
  * What follows the cells in a table's file. After it come its own length and checksum.
@@ -24,7 +24,8 @@ import org.larkspur.algebra.catalog.KeyDigest;
  */
 record Footer(
         TableId id,
-        Schema schema, long rows,
+        Schema schema,
+        long rows,
         double meanKey,
         KeyDigest keys,
         long secretMark,
@@ -43,7 +44,8 @@ record Footer(
         out.writeLong(keys.high());
         out.writeLong(keys.low());
         out.writeLong(secretMark);
-        out.writeInt(schema.size()); for (int i = 0; i < schema.size(); i++) {
+        out.writeInt(schema.size());
+        for (int i = 0; i < schema.size(); i++) {
             ColumnStatistics column = statistics.get(i);
             out.writeUTF(schema.columns().get(i).name());
             out.writeDouble(column.min());
@@ -57,11 +59,13 @@ record Footer(
             out.writeInt(checksum);
         }
         for (Column column : schema.columns()) {
- out.writeUTF(column.kind().name());
- out.writeInt(column.levels().size());
- for (String level : column.levels()) { out.writeUTF(level); }
-}
-byte[] body = bytes.toByteArray();
+            out.writeUTF(column.kind().name());
+            out.writeInt(column.levels().size());
+            for (String level : column.levels()) {
+                out.writeUTF(level);
+            }
+        }
+        byte[] body = bytes.toByteArray();
         out.writeInt(body.length);
         out.writeInt(Checksum.of(body));
         return ByteBuffer.wrap(bytes.toByteArray());
@@ -109,18 +113,28 @@ byte[] body = bytes.toByteArray();
         for (int block = 0; block < checksums.length; block++) {
             checksums[block] = in.readInt();
         }
-        return new Footer(id, in.available() == 0 ? Schema.numeric(columns) : typed(columns, in), rows, meanKey, keys, secretMark, statistics, checksums);
+        return new Footer(
+                id,
+                in.available() == 0 ? Schema.numeric(columns) : typed(columns, in),
+                rows,
+                meanKey,
+                keys,
+                secretMark,
+                statistics,
+                checksums);
     }
 
-/** A footer that was written before columns had kinds ends without them. */
-private static Schema typed(List<String> names, DataInputStream in) throws IOException {
-    List<Column> columns = new ArrayList<>();
-    for (String name : names) {
-        Column.Kind kind = Column.Kind.valueOf(in.readUTF());
-        List<String> levels = new ArrayList<>();
-        for (int left = in.readInt(); left > 0; left--) { levels.add(in.readUTF()); }
-        columns.add(new Column(name, kind, levels));
+    /** A footer that was written before columns had kinds ends without them. */
+    private static Schema typed(List<String> names, DataInputStream in) throws IOException {
+        List<Column> columns = new ArrayList<>();
+        for (String name : names) {
+            Column.Kind kind = Column.Kind.valueOf(in.readUTF());
+            List<String> levels = new ArrayList<>();
+            for (int left = in.readInt(); left > 0; left--) {
+                levels.add(in.readUTF());
+            }
+            columns.add(new Column(name, kind, levels));
+        }
+        return new Schema(columns);
     }
-    return new Schema(columns);
-}
 }

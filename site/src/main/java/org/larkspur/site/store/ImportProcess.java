@@ -1,6 +1,5 @@
 package org.larkspur.site.store;
 
-import org.larkspur.site.source.SchemaFile;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
+import org.larkspur.site.source.SchemaFile;
 import org.larkspur.site.source.SourceFiles;
 
 /**
@@ -47,7 +47,10 @@ public final class ImportProcess {
                 ImportProcess.class.getName(),
                 keySecret.file().toString()));
         for (Task task : tasks) {
-            command.addAll(List.of(task.source().toString(), task.schema().toString(), task.draft().stem().toString()));
+            command.addAll(List.of(
+                    task.source().toString(),
+                    task.schema().toString(),
+                    task.draft().stem().toString()));
         }
         Process child = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
@@ -83,7 +86,8 @@ public final class ImportProcess {
         Secret keySecret = new Secret(Path.of(arguments[0]));
         try {
             for (int i = 1; i < arguments.length; i += 3) {
-                RowSource source = SourceFiles.open(Path.of(arguments[i]), SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE));
+                RowSource source = SourceFiles.open(
+                        Path.of(arguments[i]), SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE));
                 TableId table = TableWriter.write(source, new Draft(Path.of(arguments[i + 2])), keySecret);
                 reports.println(WRITTEN + table.hex());
             }

@@ -1,19 +1,20 @@
 package org.larkspur.site.store;
 
-import java.nio.ByteBuffer;
-import org.larkspur.algebra.id.DatasetName;
-import java.nio.file.Files;
-import java.util.HexFormat;
 import java.io.IOException;
-import org.larkspur.site.source.ImportException;
 import java.io.InputStream;
-import org.larkspur.algebra.catalog.KeyDigest;
-import java.util.List;
-import java.nio.file.Path;
-import org.larkspur.site.source.RowSource;
-import org.larkspur.algebra.Sha256;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
 import javax.crypto.Cipher;
+import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.RowSource;
+
 /**
  * A table's keys, each with 53 bits of its hash under the secret that all sites share. They are stored as a table of
  * their own, so that they are checksummed, scanned and copied to workers like any other.
@@ -23,7 +24,9 @@ record KeyHashes(Path fingerprints, Secret secret) implements RowSource {
 
     /** The same for all the tables that have these keys. */
     static TableId idFor(KeyDigest keys) {
-        return new TableId(HexFormat.of().formatHex(Sha256.begin().digest(("key hashes " + keys.high() + " " + keys.low()).getBytes(StandardCharsets.US_ASCII))));
+        return new TableId(HexFormat.of()
+                .formatHex(Sha256.begin()
+                        .digest(("key hashes " + keys.high() + " " + keys.low()).getBytes(StandardCharsets.US_ASCII))));
     }
 
     @Override

@@ -3,9 +3,7 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import javax.crypto.Cipher;
-import javax.crypto.spec.SecretKeySpec;
 import org.larkspur.algebra.catalog.KeyDigest;
 
 /** The two things that a site says of its keys: their mean, and the sum of their encryptions under the shared secret. */
@@ -19,7 +17,7 @@ final class KeyTally {
     private long least = Long.MAX_VALUE;
 
     KeyTally(Secret secret) throws IOException {
-aes = secret.blockHash("key digest");
+        aes = secret.blockHash("key digest");
     }
 
     /** Tells one secret from another, so that digests made under an old one are not announced. */

@@ -1,11 +1,11 @@
 package org.larkspur.site.store;
 
-import javax.crypto.Cipher;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -28,12 +28,14 @@ public record Secret(Path file) {
         }
     }
 
-/** Each input is one block of 16 bytes, so this is AES as a keyed function, and not a mode of encryption. */
-Cipher blockHash(String purpose) throws IOException {
- try {
-  Cipher aes = Cipher.getInstance("AES/ECB/NoPadding");
-  aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(derive(purpose), "AES"));
-  return aes;
- } catch (GeneralSecurityException e) { throw new AssertionError(e); }
-}
+    /** Each input is one block of 16 bytes, so this is AES as a keyed function, and not a mode of encryption. */
+    Cipher blockHash(String purpose) throws IOException {
+        try {
+            Cipher aes = Cipher.getInstance("AES/ECB/NoPadding");
+            aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(derive(purpose), "AES"));
+            return aes;
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError(e);
+        }
+    }
 }

@@ -1,16 +1,16 @@
 package org.larkspur.site.store;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
@@ -252,12 +252,18 @@ public final class SiteStore implements AutoCloseable {
         LOG.info("Serving version {}", current.version());
     }
 
-    private Snapshot snapshotOf(Publication publication) throws IOException, ImportException { Map<KeyDigest, Table> keyHashes = new HashMap<>();
+    private Snapshot snapshotOf(Publication publication) throws IOException, ImportException {
+        Map<KeyDigest, Table> keyHashes = new HashMap<>();
         Map<DatasetName, Table> tables = new HashMap<>();
         for (Part part : publication.parts()) {
             TableFile file = shelf.find(part.table()).orElseThrow();
             tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file));
-if (!file.footer().keys().equals(KeyDigest.AMBIGUOUS)) { keyHashes.put(file.footer().keys(), new MappedTable(settings.site(), KeyHashes.NAME, intake.keyHashesOf(file))); } }
+            if (!file.footer().keys().equals(KeyDigest.AMBIGUOUS)) {
+                keyHashes.put(
+                        file.footer().keys(),
+                        new MappedTable(settings.site(), KeyHashes.NAME, intake.keyHashesOf(file)));
+            }
+        }
         return new Snapshot(publication.version(), tables, keyHashes);
     }
 
@@ -271,8 +277,9 @@ if (!file.footer().keys().equals(KeyDigest.AMBIGUOUS)) { keyHashes.put(file.foot
             List<Part> parts =
                     served.stream().flatMap(version -> version.parts().stream()).toList();
             Set<TableId> wanted = parts.stream().map(Part::table).collect(Collectors.toCollection(HashSet::new));
-parts.forEach(part -> shelf.find(part.table()).ifPresent(file -> wanted.add(KeyHashes.idFor(file.footer().keys()))));
-shelf.keepOnly(wanted);
+            parts.forEach(part -> shelf.find(part.table())
+                    .ifPresent(file -> wanted.add(KeyHashes.idFor(file.footer().keys()))));
+            shelf.keepOnly(wanted);
             if (!archive.publications().equals(served)) {
                 archive.record(served);
             }

@@ -1,9 +1,10 @@
 package org.larkspur.site.store;
 
+import java.util.Map;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.algebra.catalog.KeyDigest;
-import java.util.Map;
+
 /**
  * All of a site's datasets at one version.
  *

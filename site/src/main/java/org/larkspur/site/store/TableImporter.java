@@ -1,18 +1,18 @@
 package org.larkspur.site.store;
 
-import java.util.Optional;
-import org.larkspur.site.source.SchemaFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.disk.Durable;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
+import org.larkspur.site.source.SchemaFile;
 import org.larkspur.site.source.SourceFiles;
 import org.larkspur.site.store.Publication.Part;
 
@@ -32,19 +32,20 @@ final class TableImporter {
 
     /** For a folder that stays where it is. A dataset with a duplicate key is taken in, so that the site can start. */
     List<Part> inPlace(Path folder) throws IOException, ImportException {
-List<Origin> origins = new ArrayList<>();
-for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
-    origins.add(originOf(file.getKey(), file.getValue(), file.getValue().toString(), SchemaFile.NONE));
-}
-return read(origins);
-}
+        List<Origin> origins = new ArrayList<>();
+        for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
+            origins.add(originOf(file.getKey(), file.getValue(), file.getValue().toString(), SchemaFile.NONE));
+        }
+        return read(origins);
+    }
 
-/** Reads the archive's copies, so that what is retained is exactly what was imported. */
-List<Part> retaining(Path folder) throws IOException, ImportException {
-List<Origin> origins = new ArrayList<>();
-for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
-    origins.add(originOf(file.getKey(), file.getValue(), archive.retain(file.getValue()), servedSchema(file.getKey())));
-}
+    /** Reads the archive's copies, so that what is retained is exactly what was imported. */
+    List<Part> retaining(Path folder) throws IOException, ImportException {
+        List<Origin> origins = new ArrayList<>();
+        for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
+            origins.add(originOf(
+                    file.getKey(), file.getValue(), archive.retain(file.getValue()), servedSchema(file.getKey())));
+        }
         List<Part> parts = read(origins);
         for (int i = 0; i < parts.size(); i++) {
             if (hasDuplicateKey(parts.get(i))) {
@@ -89,25 +90,36 @@ for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
         return parts;
     }
 
-    private Origin originOf(DatasetName dataset, Path file, String source, SchemaFile fallback) throws IOException, ImportException {
- Durable.write(archive.schema(source), SchemaFile.in(file.getParent(), dataset.name(), fallback).json());
- return new Origin(dataset, source, file);
-}
+    private Origin originOf(DatasetName dataset, Path file, String source, SchemaFile fallback)
+            throws IOException, ImportException {
+        Durable.write(
+                archive.schema(source),
+                SchemaFile.in(file.getParent(), dataset.name(), fallback).json());
+        return new Origin(dataset, source, file);
+    }
 
-/** It holds for the next version too, unless that brings its own. */
-private SchemaFile servedSchema(DatasetName dataset) throws IOException, ImportException {
- Optional<Part> served = archive.publications().reversed().stream().flatMap(version -> version.part(dataset).stream()).findFirst();
- if (served.isEmpty()) { return SchemaFile.NONE; }
- SchemaFile schema = SchemaFile.read(archive.schema(served.get().source()), SchemaFile.NONE);
- List<String> names = shelf.find(served.get().table()).orElseThrow().footer().schema().names();
- return schema.columns().isEmpty() ? SchemaFile.keepingOrder(names) : schema;
-}
+    /** It holds for the next version too, unless that brings its own. */
+    private SchemaFile servedSchema(DatasetName dataset) throws IOException, ImportException {
+        Optional<Part> served = archive.publications().reversed().stream()
+                .flatMap(version -> version.part(dataset).stream())
+                .findFirst();
+        if (served.isEmpty()) {
+            return SchemaFile.NONE;
+        }
+        SchemaFile schema = SchemaFile.read(archive.schema(served.get().source()), SchemaFile.NONE);
+        List<String> names =
+                shelf.find(served.get().table()).orElseThrow().footer().schema().names();
+        return schema.columns().isEmpty() ? SchemaFile.keepingOrder(names) : schema;
+    }
 
-private List<Part> read(List<Origin> origins) throws IOException, ImportException {
+    private List<Part> read(List<Origin> origins) throws IOException, ImportException {
         List<ImportProcess.Task> tasks = new ArrayList<>();
         for (Origin origin : origins) {
             tasks.add(new ImportProcess.Task(
-                    archive.locate(origin.source()), archive.schema(origin.source()), origin.shownAs(), draftOf(origin.dataset())));
+                    archive.locate(origin.source()),
+                    archive.schema(origin.source()),
+                    origin.shownAs(),
+                    draftOf(origin.dataset())));
         }
         List<TableId> tables = tasks.isEmpty() ? List.of() : ImportProcess.run(tasks, shelf.draftFolder(), keySecret);
         List<Part> parts = new ArrayList<>();
@@ -129,24 +141,26 @@ private List<Part> read(List<Origin> origins) throws IOException, ImportExceptio
     }
 
     private static ImportException duplicateKey() {
-        return new ImportException("column 'key' has a duplicate: two rows have the same key (KEY_MISMATCH). A dataset that is never joined may leave the column out");
+        return new ImportException(
+                "column 'key' has a duplicate: two rows have the same key (KEY_MISMATCH). A dataset that is never joined may leave the column out");
     }
 
     private Draft draftOf(DatasetName dataset) throws IOException {
         return new Draft(shelf.draftFolder().resolve(dataset.name()));
     }
 
-/** Made from the archive's list of the table's keys, unless the state disk has it. That list is checked by its digest. */
-TableFile keyHashesOf(TableFile table) throws IOException, ImportException {
- TableId id = KeyHashes.idFor(table.footer().keys());
- if (shelf.find(id).isEmpty()) {
-  Draft draft = draftOf(KeyHashes.NAME);
-  Path keys = archive.fingerprints(table.footer().id());
-  if (!TableWriter.write(new KeyHashes(keys, keySecret), draft, keySecret).equals(id)) {
-   throw new IOException(keys + " is damaged: delete it, and the table will be imported again");
-  }
-  shelf.shelve(draft, id);
- }
- return shelf.find(id).orElseThrow();
-}
+    /** Made from the archive's list of the table's keys, unless the state disk has it. That list is checked by its digest. */
+    TableFile keyHashesOf(TableFile table) throws IOException, ImportException {
+        TableId id = KeyHashes.idFor(table.footer().keys());
+        if (shelf.find(id).isEmpty()) {
+            Draft draft = draftOf(KeyHashes.NAME);
+            Path keys = archive.fingerprints(table.footer().id());
+            if (!TableWriter.write(new KeyHashes(keys, keySecret), draft, keySecret)
+                    .equals(id)) {
+                throw new IOException(keys + " is damaged: delete it, and the table will be imported again");
+            }
+            shelf.shelve(draft, id);
+        }
+        return shelf.find(id).orElseThrow();
+    }
 }

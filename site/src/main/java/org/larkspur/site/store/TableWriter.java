@@ -1,7 +1,5 @@
 package org.larkspur.site.store;
 
-import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.algebra.catalog.Column;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -19,7 +17,9 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SortedRows;
@@ -30,7 +30,8 @@ final class TableWriter implements RowSource.Sink {
     /** Statistics are gathered down the columns of a tile of rows that fits the processor's cache. */
     private static final int TILE_ROWS = 64;
 
-    private final Schema schema; private final boolean hasKeys;
+    private final Schema schema;
+    private final boolean hasKeys;
     private final int width;
     private final FileChannel table;
     private final FileChannel fingerprints;
@@ -74,7 +75,9 @@ final class TableWriter implements RowSource.Sink {
 
     private TableWriter(RowSource source, FileChannel table, FileChannel fingerprints, Secret keySecret)
             throws IOException {
-        this.schema = source.schema(); this.hasKeys = source.hasKeys(); this.width = schema.size();
+        this.schema = source.schema();
+        this.hasKeys = source.hasKeys();
+        this.width = schema.size();
         this.table = table;
         this.fingerprints = fingerprints;
         this.secretMark = KeyTally.markOf(keySecret);
@@ -84,12 +87,12 @@ final class TableWriter implements RowSource.Sink {
         this.block = ByteBuffer.allocate(cells.length * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         Lineage.Builder names = Lineage.of("columns");
         for (Column column : schema.columns()) {
- names.add(column.name());
- if (column.kind() != Column.Kind.NUMBER) {
-  names.add(column.kind().name()).add(column.levels().size());
-  column.levels().forEach(names::add);
- }
-}
+            names.add(column.name());
+            if (column.kind() != Column.Kind.NUMBER) {
+                names.add(column.kind().name()).add(column.levels().size());
+                column.levels().forEach(names::add);
+            }
+        }
         content.update(names.build().toString().getBytes(StandardCharsets.US_ASCII));
     }
 
@@ -139,12 +142,17 @@ final class TableWriter implements RowSource.Sink {
         if (filled > 0) {
             flush();
         }
-        TableId id = namedByKeys ? KeyHashes.idFor(keyTally.digest()) : new TableId(HexFormat.of().formatHex(content.digest()));
+        TableId id = namedByKeys
+                ? KeyHashes.idFor(keyTally.digest())
+                : new TableId(HexFormat.of().formatHex(content.digest()));
         List<ColumnStatistics> statistics =
                 tallies.stream().map(ColumnTally::statistics).toList();
         int[] blocks = checksums.build().toArray();
         Footer footer = new Footer(
-                id, schema, rows, hasKeys ? keyTally.mean() : Double.NaN,
+                id,
+                schema,
+                rows,
+                hasKeys ? keyTally.mean() : Double.NaN,
                 duplicate ? KeyDigest.AMBIGUOUS : keyTally.digest(),
                 secretMark,
                 statistics,

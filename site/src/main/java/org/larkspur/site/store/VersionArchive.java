@@ -1,7 +1,7 @@
 package org.larkspur.site.store;
 
-import java.nio.charset.StandardCharsets;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -78,18 +78,19 @@ final class VersionArchive {
     }
 
     /** The schema by which a source was read. A source that was imported before there were schemas has none. */
-Path schema(String source) {
- return files.resolve(UUID.nameUUIDFromBytes(source.getBytes(StandardCharsets.UTF_8)) + ".schema");
-}
+    Path schema(String source) {
+        return files.resolve(UUID.nameUUIDFromBytes(source.getBytes(StandardCharsets.UTF_8)) + ".schema");
+    }
 
-Path fingerprints(TableId table) {
+    Path fingerprints(TableId table) {
         return files.resolve(table.hex() + ".rows");
     }
 
     void keepOnly(List<Publication.Part> parts) throws IOException {
         Set<Path> wanted = new HashSet<>();
         for (Publication.Part part : parts) {
-            wanted.add(locate(part.source())); wanted.add(schema(part.source()));
+            wanted.add(locate(part.source()));
+            wanted.add(schema(part.source()));
             wanted.add(fingerprints(part.table()));
         }
         history().forEach(part -> wanted.add(fingerprints(part.table())));

@@ -1,6 +1,5 @@
 package org.larkspur.site.store;
 
-import org.larkspur.algebra.catalog.Column;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.site.source.ImportException;
 
 /**
@@ -36,8 +36,9 @@ final class VersionRule {
                     next.part(before.dataset()).map(Publication.Part::table).orElse(before.table());
             if (!served.equals(Optional.of(after)) && !after.equals(before.table())) {
                 try {
-                    boolean keyed = !Double.isNaN(shelf.find(after).orElseThrow().footer().meanKey());
-compare(archive.fingerprints(before.table()), archive.fingerprints(after), keyed, "");
+                    boolean keyed = !Double.isNaN(
+                            shelf.find(after).orElseThrow().footer().meanKey());
+                    compare(archive.fingerprints(before.table()), archive.fingerprints(after), keyed, "");
                     compareCommonColumns(before.table(), after, keyed);
                 } catch (FewChanges few) {
                     throw new ImportException(
@@ -62,7 +63,8 @@ compare(archive.fingerprints(before.table()), archive.fingerprints(after), keyed
         TableFile fresh = shelf.find(after).orElseThrow();
         if (old.isPresent()
                 && !old.get().footer().schema().equals(fresh.footer().schema())) {
-            List<Column> common = new ArrayList<>(fresh.footer().schema().columns()); common.retainAll(old.get().footer().schema().columns());
+            List<Column> common = new ArrayList<>(fresh.footer().schema().columns());
+            common.retainAll(old.get().footer().schema().columns());
             if (!common.isEmpty()) {
                 compare(narrowed(old.get(), common), narrowed(fresh, common), keyed, " of the columns that both have");
             }

@@ -1,23 +1,25 @@
 package org.larkspur.site.source;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.Collectors;
-import org.larkspur.algebra.catalog.Column;
-import java.sql.Connection;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.sql.Statement;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.larkspur.algebra.catalog.Column;
+
 class SchemaTest {
     private static final double NAN = Double.NaN;
     private static final String SCHEMA = """
@@ -46,7 +48,8 @@ class SchemaTest {
                                        (TIMESTAMP '1969-12-31 12:00:00', false, 'own', NULL), (NULL, NULL, NULL, NULL))
                           t(opened, paid, home, income)) TO '%s'""".formatted(parquet));
         }
-        List<List<Double>> expected = List.of(List.of(2.0, 2.0, 1.0, 1.5), List.of(1.0, -0.5, 0.0, NAN), List.of(NAN, NAN, NAN, NAN));
+        List<List<Double>> expected =
+                List.of(List.of(2.0, 2.0, 1.0, 1.5), List.of(1.0, -0.5, 0.0, NAN), List.of(NAN, NAN, NAN, NAN));
         assertThat(read(csv, schema(SCHEMA))).isEqualTo(expected);
         assertThat(read(parquet, schema(SCHEMA))).isEqualTo(expected);
         assertThat(SourceFiles.open(csv, schema(SCHEMA)).hasKeys()).isFalse();
@@ -62,12 +65,15 @@ class SchemaTest {
             """)
     void aFileThatDoesNotFitIsRefusedByColumnAndLine(String lines, String problem) throws Exception {
         Path file = write("loans.csv", lines.replace(';', '\n'));
-        assertThatThrownBy(() -> read(file, schema(SCHEMA))).hasMessageContaining(problem).hasMessageNotContaining("secret7");
+        assertThatThrownBy(() -> read(file, schema(SCHEMA)))
+                .hasMessageContaining(problem)
+                .hasMessageNotContaining("secret7");
     }
 
     @Test
     void aBadSchemaIsRefusedByFile() {
-        assertThatThrownBy(() -> schema(SCHEMA.replace("own", "rent, shared"))).hasMessageContaining("loans.schema.json: column 'home' has a level twice");
+        assertThatThrownBy(() -> schema(SCHEMA.replace("own", "rent, shared")))
+                .hasMessageContaining("loans.schema.json: column 'home' has a level twice");
         assertThatThrownBy(() -> schema(SCHEMA.replace("boolean", "flag"))).isInstanceOf(ImportException.class);
     }
 
@@ -76,22 +82,33 @@ class SchemaTest {
         Path first = write("a.csv", "home,age\n" + "own,1\n".repeat(50) + "palace,2\n".repeat(49) + "rent,NA\n");
         Path second = write("b.csv", "age,home\n" + "1,rent\n".repeat(50) + "2,palace\n".repeat(49));
         Map<Path, SchemaFile> drafts = SchemaDraft.of(List.of(first, second), 50);
-        assertThat(drafts.get(second).columns()).containsExactly(new Column("home", Column.Kind.TEXT, List.of("own", "rent", "(other)")), Column.number("age"));
+        assertThat(drafts.get(second).columns())
+                .containsExactly(
+                        new Column("home", Column.Kind.TEXT, List.of("own", "rent", "(other)")), Column.number("age"));
         List<Path> saved = drafts.get(first).saveIn(folder, "loans");
         assertThat(saved.getFirst()).content().doesNotContain("palace");
         SchemaFile agreed = SchemaFile.in(folder, "loans", SchemaFile.NONE);
         assertThat(read(first, agreed).subList(98, 100)).containsExactly(List.of(3.0, 2.0), List.of(2.0, NAN));
-        assertThatThrownBy(() -> read(write("c.csv", "home,age\ntent,1\n"), agreed)).hasMessageContaining("line 2");
+        assertThatThrownBy(() -> read(write("c.csv", "home,age\ntent,1\n"), agreed))
+                .hasMessageContaining("line 2");
     }
 
     @Test
     void aDraftTellsMistakesFromTextAndNamesNoIdentifier() throws Exception {
-        Path file = write("a.csv", IntStream.range(0, 200)
-                .mapToObj(i -> "%s,%s,id%d,2020-01-31,%b\n".formatted(i == 7 ? "x" : i, i < 60 ? "4+" : "1", i, i < 9))
-                .collect(Collectors.joining("", "typo,children,name,day,flag\n", "")));
+        Path file = write(
+                "a.csv",
+                IntStream.range(0, 200)
+                        .mapToObj(i ->
+                                "%s,%s,id%d,2020-01-31,%b\n".formatted(i == 7 ? "x" : i, i < 60 ? "4+" : "1", i, i < 9))
+                        .collect(Collectors.joining("", "typo,children,name,day,flag\n", "")));
         SchemaFile draft = SchemaDraft.of(List.of(file), 50).get(file);
-        assertThat(draft.columns()).containsExactly(Column.number("typo"), new Column("children", Column.Kind.TEXT, List.of("1", "4+")),
-                new Column("name", Column.Kind.TEXT, List.of("(other)")), new Column("day", Column.Kind.DATE, List.of()), new Column("flag", Column.Kind.BOOLEAN, List.of()));
+        assertThat(draft.columns())
+                .containsExactly(
+                        Column.number("typo"),
+                        new Column("children", Column.Kind.TEXT, List.of("1", "4+")),
+                        new Column("name", Column.Kind.TEXT, List.of("(other)")),
+                        new Column("day", Column.Kind.DATE, List.of()),
+                        new Column("flag", Column.Kind.BOOLEAN, List.of()));
         assertThatThrownBy(() -> read(file, draft)).hasMessageContaining("'typo' is not a number in line 9");
     }
 
@@ -107,7 +124,10 @@ class SchemaTest {
     private static List<List<Double>> read(Path file, SchemaFile schema) throws Exception {
         RowSource source = SourceFiles.open(file, schema);
         List<List<Double>> rows = new ArrayList<>();
-        source.sendTo((_, cells, from) -> rows.add(Arrays.stream(cells, from, from + source.columns().size()).boxed().toList()));
+        source.sendTo((_, cells, from) ->
+                rows.add(Arrays.stream(cells, from, from + source.columns().size())
+                        .boxed()
+                        .toList()));
         return rows;
     }
 }

@@ -83,7 +83,8 @@ class SourceFilesTest {
         Path file = parquet("""
                 SELECT 3::TINYINT a, i::INTEGER AS key, 0.25::FLOAT "b ""x"" c", 1.5::DECIMAL(9, 2) d, i % 2 = 0 e,
                        nullif(i, 4000)::UBIGINT f, i / 7 g, i __index_level_0__ FROM range(5000) t(i)""", codec);
-        assertThat(SourceFiles.open(file, SchemaFile.NONE).columns()).containsExactly("a", "b \"x\" c", "d", "e", "f", "g");
+        assertThat(SourceFiles.open(file, SchemaFile.NONE).columns())
+                .containsExactly("a", "b \"x\" c", "d", "e", "f", "g");
         Map<Long, List<Double>> rows = read(file);
         assertThat(rows).hasSize(5000);
         assertThat(rows.get(4000L)).containsExactly(3.0, 0.25, 1.5, 1.0, Double.NaN, 4000 / 7.0);
@@ -143,10 +144,11 @@ class SourceFilesTest {
                 .map(key -> key + "," + key % 1000 + ",1\n")
                 .collect(Collectors.joining("", "key,a,b\n", "")));
         List<Long> seen = new ArrayList<>();
-        new SortedRows(SourceFiles.open(file, SchemaFile.NONE), folder.resolve("runs"), 5000).sendTo((key, cells, from) -> {
-            assertThat(cells[from]).isEqualTo((double) (key % 1000));
-            seen.add(key);
-        });
+        new SortedRows(SourceFiles.open(file, SchemaFile.NONE), folder.resolve("runs"), 5000)
+                .sendTo((key, cells, from) -> {
+                    assertThat(cells[from]).isEqualTo((double) (key % 1000));
+                    seen.add(key);
+                });
         Collections.sort(keys);
         assertThat(seen).isEqualTo(keys);
         assertThat(folder.resolve("runs")).doesNotExist();

@@ -1,6 +1,5 @@
 package org.larkspur.site.store;
 
-import org.larkspur.algebra.catalog.Schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
@@ -105,8 +105,8 @@ class TableTest {
                 ByteBuffer.allocate((int) (rows % Table.BLOCK_ROWS) * 8).order(ByteOrder.LITTLE_ENDIAN);
         checksums[checksums.length - 1] = Checksum.of(lastBlock.putDouble(lastBlock.capacity() - 8, 42));
         var statistics = List.of(new ColumnStatistics(0, 0, 0, 0, 0, 0));
-        Footer footer =
-                new Footer(new TableId("large"), Schema.numeric(List.of("a")), rows, 0, KeyDigest.EMPTY, 0, statistics, checksums);
+        Footer footer = new Footer(
+                new TableId("large"), Schema.numeric(List.of("a")), rows, 0, KeyDigest.EMPTY, 0, statistics, checksums);
         Path path = root.resolve("large");
         try (FileChannel file = FileChannel.open(
                 path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, StandardOpenOption.SPARSE)) {
