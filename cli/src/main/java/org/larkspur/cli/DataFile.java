@@ -1,19 +1,19 @@
 package org.larkspur.cli;
 
-import org.larkspur.algebra.catalog.Column;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import org.larkspur.site.source.SchemaDraft;
-import org.larkspur.site.source.SchemaFile;
-import java.util.Set;
-import org.larkspur.site.policy.SitePolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.SchemaDraft;
+import org.larkspur.site.source.SchemaFile;
 import org.larkspur.site.source.SourceFiles;
 
 /** One site's part of one dataset: {@code DATA/<site>/<dataset>.parquet} or {@code .csv}. */
@@ -49,36 +49,40 @@ public record DataFile(String site, String dataset, Path path) {
         return files;
     }
 
-/**
- * How each of these files of one dataset is to be read: by the schema beside it, or in DATA itself, or else by a draft.
- * Numbers that every site has in one order need none, which leaves owners free to publish other columns later.
- */
-public static Map<DataFile, SchemaFile> schemas(List<DataFile> files) throws IOException {
-    try {
-        Map<DataFile, SchemaFile> schemas = new HashMap<>();
-        for (DataFile file : files) {
-            Path folder = file.path.getParent();
-            SchemaFile shared = SchemaFile.in(folder.getParent(), file.dataset, SchemaFile.NONE);
-            schemas.put(file, SchemaFile.in(folder, file.dataset, shared));
-        }
-        if (schemas.values().stream().allMatch(schema -> schema.columns().isEmpty())) {
-            Map<Path, SchemaFile> drafts = SchemaDraft.of(files.stream().map(DataFile::path).toList(), SitePolicy.LEAST_THRESHOLD);
-            if (isNeeded(drafts.get(files.getFirst().path), files)) {
-                schemas.replaceAll((file, _) -> drafts.get(file.path));
+    /**
+     * How each of these files of one dataset is to be read: by the schema beside it, or in DATA itself, or else by a draft.
+     * Numbers that every site has in one order need none, which leaves owners free to publish other columns later.
+     */
+    public static Map<DataFile, SchemaFile> schemas(List<DataFile> files) throws IOException {
+        try {
+            Map<DataFile, SchemaFile> schemas = new HashMap<>();
+            for (DataFile file : files) {
+                Path folder = file.path.getParent();
+                SchemaFile shared = SchemaFile.in(folder.getParent(), file.dataset, SchemaFile.NONE);
+                schemas.put(file, SchemaFile.in(folder, file.dataset, shared));
             }
+            if (schemas.values().stream().allMatch(schema -> schema.columns().isEmpty())) {
+                Map<Path, SchemaFile> drafts =
+                        SchemaDraft.of(files.stream().map(DataFile::path).toList(), SitePolicy.LEAST_THRESHOLD);
+                if (isNeeded(drafts.get(files.getFirst().path), files)) {
+                    schemas.replaceAll((file, _) -> drafts.get(file.path));
+                }
+            }
+            return schemas;
+        } catch (ImportException refused) {
+            throw new CommandFailure(refused.getMessage());
         }
-        return schemas;
-    } catch (ImportException refused) {
-        throw new CommandFailure(refused.getMessage());
     }
-}
 
-private static boolean isNeeded(SchemaFile draft, List<DataFile> files) throws IOException, ImportException {
-    Set<List<String>> orders = new HashSet<>();
-    for (DataFile file : files) {
-        orders.add(SourceFiles.open(file.path, SchemaFile.NONE).columns());
+    private static boolean isNeeded(SchemaFile draft, List<DataFile> files) throws IOException, ImportException {
+        Set<List<String>> orders = new HashSet<>();
+        for (DataFile file : files) {
+            orders.add(SourceFiles.open(file.path, SchemaFile.NONE).columns());
+        }
+        return draft.columns().stream().anyMatch(column -> column.kind() != Column.Kind.NUMBER)
+                || (orders.size() > 1
+                        && orders.stream()
+                                .allMatch(
+                                        order -> order.size() == draft.columns().size()));
     }
-    return draft.columns().stream().anyMatch(column -> column.kind() != Column.Kind.NUMBER)
-            || (orders.size() > 1 && orders.stream().allMatch(order -> order.size() == draft.columns().size()));
-}
 }

@@ -237,7 +237,8 @@ final class OperatorListing {
             case RowOp.Product _ -> "%*%";
             case RowOp.Fold(RowFold function) ->
                 "row " + function.name().toLowerCase(Locale.ROOT).replace('_', ' ');
-            case RowOp.RandomFold _ -> "random fold"; case RowOp.HeldBy _ -> "sites' rows";
+            case RowOp.RandomFold _ -> "random fold";
+            case RowOp.HeldBy _ -> "sites' rows";
             case RowOp.Keep _, RowOp.Recall _ -> "kept value";
         };
     }

@@ -1,7 +1,5 @@
 package org.larkspur.spark;
 
-import java.util.List;
-import org.larkspur.algebra.rows.RowOp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.larkspur.spark.Loans.ALL;
 import static org.larkspur.spark.Loans.column;
@@ -17,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +31,7 @@ import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.site.scan.WorkerGauges;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Pin;
@@ -290,14 +290,14 @@ class LostWorkersTest {
         return yard.divided.workforce();
     }
 
-@Test
-void randomFoldsAreTheSameAtWorkersAsInTheGatewayAfterALoss() throws IOException {
- RowExpr fold = RowExpr.of(new RowOp.RandomFold(5, 7), List.of());
- Fragment sums = new Fragment.Cross(ALL, fold, Loans.ordinary());
- assertThat(yard.agreed(sums)).isInstanceOf(Cells.class);
- yard.kill(1);
- yard.pass(Duration.ofSeconds(5));
- yard.agreed(sums);
- assertThat(workforce().passesInGateway()).isZero();
-}
+    @Test
+    void randomFoldsAreTheSameAtWorkersAsInTheGatewayAfterALoss() throws IOException {
+        RowExpr fold = RowExpr.of(new RowOp.RandomFold(5, 7), List.of());
+        Fragment sums = new Fragment.Cross(ALL, fold, Loans.ordinary());
+        assertThat(yard.agreed(sums)).isInstanceOf(Cells.class);
+        yard.kill(1);
+        yard.pass(Duration.ofSeconds(5));
+        yard.agreed(sums);
+        assertThat(workforce().passesInGateway()).isZero();
+    }
 }

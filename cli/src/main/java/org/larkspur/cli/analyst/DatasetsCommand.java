@@ -1,9 +1,9 @@
 package org.larkspur.cli.analyst;
 
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Printing;
@@ -59,12 +59,17 @@ public final class DatasetsCommand implements Callable<Integer> {
     }
 
     private static TextTable columns(JsonNode dataset) {
-TextTable table = new TextTable("COLUMN", "NAME", "KIND", "LEVELS");
-int position = 0;
-for (JsonNode column : dataset.path("schema")) {
- String levels = column.path("levels").valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
- table.add(++position, column.path("name").asText(), column.path("kind").asText(), levels);
-}
+        TextTable table = new TextTable("COLUMN", "NAME", "KIND", "LEVELS");
+        int position = 0;
+        for (JsonNode column : dataset.path("schema")) {
+            String levels =
+                    column.path("levels").valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
+            table.add(
+                    ++position,
+                    column.path("name").asText(),
+                    column.path("kind").asText(),
+                    levels);
+        }
         return table;
     }
 

@@ -1,21 +1,20 @@
 package org.larkspur.cli.analyst;
 
-import java.util.ArrayList;
-import org.larkspur.algebra.AxisNames;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.Locale;
-import org.larkspur.cli.TextTable;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.cli.Json;
+import org.larkspur.cli.TextTable;
 import org.larkspur.cli.client.ApiClient;
 import org.larkspur.cli.client.RemoteJob;
 import org.larkspur.language.Progress;
@@ -26,7 +25,8 @@ import picocli.CommandLine.Spec;
 
 /** Tells how a run ended, and saves what it made. Only the script's own text, or the JSON, goes to standard output. */
 final class JobSummary {
-private static final int PREVIEW_ROWS = 20; private static final int PREVIEW_COLUMNS = 6;
+    private static final int PREVIEW_ROWS = 20;
+    private static final int PREVIEW_COLUMNS = 6;
 
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;
@@ -43,7 +43,10 @@ private static final int PREVIEW_ROWS = 20; private static final int PREVIEW_COL
 
     void follow(ApiClient api, String id) throws IOException, InterruptedException {
         RemoteJob job = new ProgressLine(spec.commandLine().getErr()).awaitEnd(api, id);
-        List<Progress.Output> outputs = new ArrayList<>(); for (String name : job.outputs()) { outputs.add(api.output(id, name)); }
+        List<Progress.Output> outputs = new ArrayList<>();
+        for (String name : job.outputs()) {
+            outputs.add(api.output(id, name));
+        }
         show(job.json().deepCopy(), job.printed(), outputs);
         if (job.failure().isPresent()) {
             throw job.failure().get();
@@ -51,9 +54,12 @@ private static final int PREVIEW_ROWS = 20; private static final int PREVIEW_COL
     }
 
     void finished(Progress.Finished result) throws IOException {
-        
+
         ObjectNode job = Json.MAPPER.createObjectNode().put("state", "COMPLETED");
-        job.putPOJO("outputs", result.outputs().stream().map(Progress.Output::name).toList()).putPOJO("printed", result.printed());
+        job.putPOJO(
+                        "outputs",
+                        result.outputs().stream().map(Progress.Output::name).toList())
+                .putPOJO("printed", result.printed());
         show(job, result.printed(), result.outputs());
     }
 
@@ -75,16 +81,16 @@ private static final int PREVIEW_ROWS = 20; private static final int PREVIEW_COL
             printed.forEach(out()::println);
         }
         ObjectNode saved = job.putObject("files");
-ObjectNode names = job.putObject("names");
-for (Progress.Output output : outputs) {
- Path file = files.save(output.name(), output.value());
- saved.put(output.name(), file.toAbsolutePath().toString());
- spec.commandLine().getErr().println("Saved " + output.name() + " " + output.value() + " to " + file);
- if (!output.names().equals(AxisNames.NONE)) {
-  names.putPOJO(output.name(), output.names());
-  spec.commandLine().getErr().println(preview(output.value(), output.names()));
- }
-}
+        ObjectNode names = job.putObject("names");
+        for (Progress.Output output : outputs) {
+            Path file = files.save(output.name(), output.value());
+            saved.put(output.name(), file.toAbsolutePath().toString());
+            spec.commandLine().getErr().println("Saved " + output.name() + " " + output.value() + " to " + file);
+            if (!output.names().equals(AxisNames.NONE)) {
+                names.putPOJO(output.name(), output.names());
+                spec.commandLine().getErr().println(preview(output.value(), output.names()));
+            }
+        }
         if (json) {
             out().println(Json.pretty(job));
         }
@@ -94,20 +100,23 @@ for (Progress.Output output : outputs) {
         return spec.commandLine().getOut();
     }
 
-/** A corner of an output under its names, which the saved file lacks so that any tool can read it as a matrix. */
-private static TextTable preview(Matrix value, AxisNames names) {
- if (value.rows() == 1 && value.cols() > PREVIEW_COLUMNS) {
-  return preview(value.transpose(), new AxisNames(names.cols(), names.rows()));
- }
- TextTable table = new TextTable(line("", value, col -> names.cols().isEmpty() ? "" : names.cols().get(col)));
- for (int row : IntStream.range(0, Math.min(value.rows(), PREVIEW_ROWS)).toArray()) {
-  String name = names.rows().isEmpty() ? "" : names.rows().get(row);
-  table.add((Object[]) line(name, value, col -> String.format(Locale.ROOT, "%.6g", value.get(row, col))));
- }
- return table;
-}
+    /** A corner of an output under its names, which the saved file lacks so that any tool can read it as a matrix. */
+    private static TextTable preview(Matrix value, AxisNames names) {
+        if (value.rows() == 1 && value.cols() > PREVIEW_COLUMNS) {
+            return preview(value.transpose(), new AxisNames(names.cols(), names.rows()));
+        }
+        TextTable table = new TextTable(line(
+                "", value, col -> names.cols().isEmpty() ? "" : names.cols().get(col)));
+        for (int row : IntStream.range(0, Math.min(value.rows(), PREVIEW_ROWS)).toArray()) {
+            String name = names.rows().isEmpty() ? "" : names.rows().get(row);
+            table.add((Object[]) line(name, value, col -> String.format(Locale.ROOT, "%.6g", value.get(row, col))));
+        }
+        return table;
+    }
 
-private static String[] line(String first, Matrix value, IntFunction<String> cell) {
- return IntStream.rangeClosed(0, Math.min(value.cols(), PREVIEW_COLUMNS)).mapToObj(at -> at == 0 ? first : cell.apply(at - 1)).toArray(String[]::new);
-}
+    private static String[] line(String first, Matrix value, IntFunction<String> cell) {
+        return IntStream.rangeClosed(0, Math.min(value.cols(), PREVIEW_COLUMNS))
+                .mapToObj(at -> at == 0 ? first : cell.apply(at - 1))
+                .toArray(String[]::new);
+    }
 }

@@ -1,6 +1,5 @@
 package org.larkspur.cli.analyst;
 
-import org.larkspur.language.value.Datasets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -9,6 +8,7 @@ import org.larkspur.cli.Exit;
 import org.larkspur.cli.client.ApiClient;
 import org.larkspur.cli.client.SubmitRequest;
 import org.larkspur.language.machine.Script;
+import org.larkspur.language.value.Datasets;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -77,7 +77,8 @@ public final class RunCommand implements Callable<Integer> {
 
     private void runPooled(SubmitRequest request) throws IOException {
         try {
-            report.finished(Script.compile(request.script()).runOn(request.args(), new Datasets.Pooled(new PooledData(pooled)::read)));
+            report.finished(Script.compile(request.script())
+                    .runOn(request.args(), new Datasets.Pooled(new PooledData(pooled)::read)));
         } catch (LarkspurException failure) {
             report.refused(failure);
             throw failure;

@@ -1,9 +1,5 @@
 package org.larkspur.cli.client;
 
-import org.larkspur.algebra.AxisNames;
-import java.util.function.Function;
-import org.larkspur.algebra.LarkspurException;
-import org.larkspur.language.Progress;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -20,12 +16,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import javax.net.ssl.SSLHandshakeException;
+import org.larkspur.algebra.AxisNames;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Json;
+import org.larkspur.language.Progress;
 
 /**
  * One analyst's calls to the coordinators. It follows redirects and tries each coordinator in turn, so a failover shows
@@ -69,8 +69,13 @@ public final class ApiClient {
         JsonNode cells = output.path("values");
         double[] values = new double[cells.size()];
         Arrays.setAll(values, cell -> cells.get(cell).asDouble());
-        Function<String, List<String>> names = axis -> output.path(axis).valueStream().map(JsonNode::asText).toList();
-return new Progress.Output(name, new Matrix(output.path("rows").asInt(), output.path("cols").asInt(), values), new AxisNames(names.apply("row_names"), names.apply("col_names")), LarkspurException.NO_LINE);
+        Function<String, List<String>> names =
+                axis -> output.path(axis).valueStream().map(JsonNode::asText).toList();
+        return new Progress.Output(
+                name,
+                new Matrix(output.path("rows").asInt(), output.path("cols").asInt(), values),
+                new AxisNames(names.apply("row_names"), names.apply("col_names")),
+                LarkspurException.NO_LINE);
     }
 
     public void cancel(String id) throws IOException, InterruptedException {

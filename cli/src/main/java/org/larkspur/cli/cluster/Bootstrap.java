@@ -1,14 +1,13 @@
 package org.larkspur.cli.cluster;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import org.larkspur.site.source.SchemaFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.SiteId;
@@ -21,6 +20,7 @@ import org.larkspur.cli.node.TokenFile;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.source.SchemaFile;
 
 /** What happens once in a cluster's life: its sites get their data, and everyone gets keys. */
 public record Bootstrap(Origin origin, int coordinators, int analysts) {
@@ -74,12 +74,17 @@ public record Bootstrap(Origin origin, int coordinators, int analysts) {
             checkName(file, coordinatorNames);
             RetainedSources.keep(file, folder.node(file.site()).source());
         }
-        for (List<DataFile> dataset : files.stream().collect(Collectors.groupingBy(DataFile::dataset)).values()) {
- for (Map.Entry<DataFile, SchemaFile> part : DataFile.schemas(dataset).entrySet()) {
-  part.getValue().saveIn(folder.node(part.getKey().site()).source(), part.getKey().dataset());
- }
-}
-SortedMap<String, Double> shares = RetainedSources.shares(files);
+        for (List<DataFile> dataset :
+                files.stream().collect(Collectors.groupingBy(DataFile::dataset)).values()) {
+            for (Map.Entry<DataFile, SchemaFile> part :
+                    DataFile.schemas(dataset).entrySet()) {
+                part.getValue()
+                        .saveIn(
+                                folder.node(part.getKey().site()).source(),
+                                part.getKey().dataset());
+            }
+        }
+        SortedMap<String, Double> shares = RetainedSources.shares(files);
         Folders.delete(folder.generated());
         return shares;
     }

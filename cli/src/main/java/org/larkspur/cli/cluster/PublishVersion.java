@@ -1,6 +1,5 @@
 package org.larkspur.cli.cluster;
 
-import org.larkspur.site.source.SchemaFile;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import org.larkspur.cli.client.ApiClient;
 import org.larkspur.site.SiteAdmin;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.SchemaFile;
 
 /** {@code cluster publish}: a new data version at one site. */
 record PublishVersion(RunFolder folder, Layout layout, String site) {
@@ -33,8 +33,10 @@ record PublishVersion(RunFolder folder, Layout layout, String site) {
         List<DataFile> files = DataFile.inSiteFolder(source.toAbsolutePath().normalize());
         Path kept = Files.createTempDirectory(Files.createDirectories(node.published()), "version-");
         try {
-for (DataFile file : files) { Files.copy(file.path(), kept.resolve(file.path().getFileName()));
-SchemaFile.in(source, file.dataset(), SchemaFile.NONE).saveIn(kept, file.dataset()); }
+            for (DataFile file : files) {
+                Files.copy(file.path(), kept.resolve(file.path().getFileName()));
+                SchemaFile.in(source, file.dataset(), SchemaFile.NONE).saveIn(kept, file.dataset());
+            }
             DataVersion version = SiteAdmin.publish(SiteConfig.read(node.config()), kept);
             awaitAnnouncement(version);
             return version;

@@ -1,6 +1,5 @@
 package org.larkspur.cli.main;
 
-import org.larkspur.cli.node.SchemaCommand;
 import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.algebra.ByteSize;
@@ -23,6 +22,7 @@ import org.larkspur.cli.node.AuthorityCommand;
 import org.larkspur.cli.node.CoordinatorCommand;
 import org.larkspur.cli.node.EnrolCommand;
 import org.larkspur.cli.node.PublishCommand;
+import org.larkspur.cli.node.SchemaCommand;
 import org.larkspur.cli.node.SiteCommand;
 import org.larkspur.cli.node.SparkCommand;
 import org.larkspur.cli.node.TokenCommand;
@@ -54,7 +54,8 @@ import picocli.CommandLine.ScopeType;
             SiteCommand.class,
             CoordinatorCommand.class,
             SparkCommand.class,
-            SchemaCommand.class, PublishCommand.class,
+            SchemaCommand.class,
+            PublishCommand.class,
             ApproveCommand.class,
             AuthorityCommand.class,
             EnrolCommand.class,

@@ -1,6 +1,5 @@
 package org.larkspur.coordinator.api;
 
-import org.larkspur.algebra.catalog.Column;
 import io.javalin.http.Context;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.id.DataVersion;
@@ -20,7 +20,12 @@ import org.larkspur.coordinator.ledger.ReplicaStatus;
 /** The catalog, the sites, and whether jobs can run. */
 final class ConsortiumRoutes {
     private record Dataset(
-            String name, long rows, List<String> columns, List<Column> schema, List<Range> federationMap, List<String> sameKeysAs) {}
+            String name,
+            long rows,
+            List<String> columns,
+            List<Column> schema,
+            List<Range> federationMap,
+            List<String> sameKeysAs) {}
 
     /** Positions count from 0. Mean keys and key digests stay with the coordinator. */
     private record Range(String site, String version, long firstRow, long rows) {}
@@ -128,6 +133,12 @@ final class ConsortiumRoutes {
                 .filter(other -> !other.dataset().equals(map.dataset()) && other.hasKeysOf(map))
                 .map(other -> other.dataset().name())
                 .toList();
-        return new Dataset(map.dataset().name(), map.rows(), map.schema().names(), map.schema().columns(), ranges, sameKeys);
+        return new Dataset(
+                map.dataset().name(),
+                map.rows(),
+                map.schema().names(),
+                map.schema().columns(),
+                ranges,
+                sameKeys);
     }
 }

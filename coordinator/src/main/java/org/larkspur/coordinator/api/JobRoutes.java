@@ -88,9 +88,13 @@ final class JobRoutes {
             json.writeStartObject();
             json.writeNumberField("rows", output.rows());
             json.writeNumberField("cols", output.cols());
-            if (!output.names().rows().isEmpty()) { json.writePOJOField("row_names", output.names().rows()); }
-if (!output.names().cols().isEmpty()) { json.writePOJOField("col_names", output.names().cols()); }
-json.writeArrayFieldStart("values");
+            if (!output.names().rows().isEmpty()) {
+                json.writePOJOField("row_names", output.names().rows());
+            }
+            if (!output.names().cols().isEmpty()) {
+                json.writePOJOField("col_names", output.names().cols());
+            }
+            json.writeArrayFieldStart("values");
             int written = 0;
             while (cells.length > 0) {
                 for (double cell : cells) {

@@ -96,7 +96,8 @@ public final class Driver implements Engine {
                 IntStream.range(0, outputs.size())
                         .mapToObj(i -> new JobResult.Output(
                                 outputs.get(i).name(),
-                                outputs.get(i).value(), outputs.get(i).names(),
+                                outputs.get(i).value(),
+                                outputs.get(i).names(),
                                 vouched.estimatedErrors().get(i)))
                         .toList(),
                 vouched.result().printed());

@@ -1,7 +1,7 @@
 package org.larkspur.coordinator.driver;
 
-import org.larkspur.algebra.AxisNames;
 import java.util.List;
+import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.Matrix;
 
 /** What a completed job returns. */

@@ -1,11 +1,11 @@
 package org.larkspur.coordinator.jobs;
 
-import org.larkspur.algebra.AxisNames;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.federation.Federation;
@@ -30,8 +30,10 @@ public record AttemptReport(
 
     /** @param firstCell its place among the cells of all the job's outputs */
     public record Output(String name, int rows, int cols, AxisNames names, double estimatedError, long firstCell) {
- public Output { // Reports that were stored before results had names lack them.
- names = Objects.requireNonNullElse(names, AxisNames.NONE); } }
+        public Output { // Reports that were stored before results had names lack them.
+            names = Objects.requireNonNullElse(names, AxisNames.NONE);
+        }
+    }
 
     static AttemptReport of(RecoveryLog log) {
         return new AttemptReport(log.versions(), log.traffic(), List.of(), List.of(), null);
@@ -42,7 +44,8 @@ public record AttemptReport(
         long cells = 0;
         for (JobResult.Output output : result.outputs()) {
             Matrix value = output.value();
-            described.add(new Output(output.name(), value.rows(), value.cols(), output.names(), output.estimatedError(), cells));
+            described.add(new Output(
+                    output.name(), value.rows(), value.cols(), output.names(), output.estimatedError(), cells));
             cells += value.values().length;
         }
         return new AttemptReport(versions, stats, described, abridge(result.printed()), null);

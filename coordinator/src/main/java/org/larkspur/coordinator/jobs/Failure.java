@@ -1,8 +1,8 @@
 package org.larkspur.coordinator.jobs;
 
-import org.larkspur.algebra.RefusalDetail;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.RefusalDetail;
 
 /** The {@code error} object of the API. */
 public record Failure(String code, String message, Integer line, String hint, RefusalDetail refusal) {
@@ -18,7 +18,12 @@ public record Failure(String code, String message, Integer line, String hint, Re
 
     public static Failure of(LarkspurException e) {
         Integer line = e.line() == LarkspurException.NO_LINE ? null : e.line();
-        return new Failure(e.code().name(), shorten(e.getMessage()), line, shorten(e.hint()), e.refusal().orElse(null));
+        return new Failure(
+                e.code().name(),
+                shorten(e.getMessage()),
+                line,
+                shorten(e.hint()),
+                e.refusal().orElse(null));
     }
 
     /** A script's own {@code stop} can say anything, at any length. */

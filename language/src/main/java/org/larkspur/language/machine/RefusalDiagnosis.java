@@ -2,25 +2,25 @@ package org.larkspur.language.machine;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.larkspur.algebra.catalog.Catalog;
-import org.larkspur.algebra.rows.Cohort;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import org.larkspur.language.Demand;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.RefusalDetail;
+import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.fragment.Fragment;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.larkspur.algebra.LarkspurException;
-import java.util.List;
-import org.larkspur.algebra.Matrix;
-import org.larkspur.language.Progress;
 import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.algebra.RefusalDetail;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import java.util.stream.Stream;
+import org.larkspur.language.Demand;
+import org.larkspur.language.Progress;
+
 /**
  * Finds the columns behind a refusal that is about to fail the job. It asks for them one by one, as the analyst could, so
  * the sites tell nothing new and log every question. The answers are thrown away (journal/0251).
@@ -30,7 +30,8 @@ final class RefusalDiagnosis {
     private static final int MAX_NAMED = 8;
 
     private final LarkspurException failure;
-    private final Catalog catalog; private final Fragment asked;
+    private final Catalog catalog;
+    private final Fragment asked;
 
     /** A round trip each, from the plainest cause to the most involved. The first in which something is refused decides. */
     private final Deque<List<Probe>> rounds = new ArrayDeque<>();
@@ -39,35 +40,53 @@ final class RefusalDiagnosis {
 
     RefusalDiagnosis(LarkspurException failure, Fragment fragment, Catalog catalog) {
         this.failure = failure;
-        this.catalog = catalog; this.asked = fragment;
+        this.catalog = catalog;
+        this.asked = fragment;
         FederationMap base = catalog.map(fragment.cohort().base());
         // Across sites, each question would be a masked product.
-        boolean local = RowExpr.datasetsOf(fragment.roots()).stream().map(catalog::map).allMatch(base::liesWith);
+        boolean local =
+                RowExpr.datasetsOf(fragment.roots()).stream().map(catalog::map).allMatch(base::liesWith);
         Cohort cohort = local ? fragment.cohort() : Cohort.allOf(base.dataset());
         rounds.add(cohort.filters().stream()
-                .map(filter -> new Probe(new Fragment.Sums(new Cohort(cohort.base(), List.of(filter)), RowExpr.ONE), filter, Cause.FILTER))
+                .map(filter -> new Probe(
+                        new Fragment.Sums(new Cohort(cohort.base(), List.of(filter)), RowExpr.ONE),
+                        filter,
+                        Cause.FILTER))
                 .toList());
-        rounds.add(fragment.operands().stream().distinct()
-                .flatMap(operand -> eachColumn(operand, Cause.COLUMN, column -> fragment instanceof Fragment.Cross ? new Fragment.Sums(cohort, column) : fragment.with(cohort, List.of(column))))
+        rounds.add(fragment.operands().stream()
+                .distinct()
+                .flatMap(operand -> eachColumn(
+                        operand,
+                        Cause.COLUMN,
+                        column -> fragment instanceof Fragment.Cross
+                                ? new Fragment.Sums(cohort, column)
+                                : fragment.with(cohort, List.of(column))))
                 .toList());
-        if (local && fragment instanceof Fragment.Cross(_, RowExpr left, RowExpr right)) {
-            rounds.add(left.equals(right) ? eachColumn(left, Cause.COLUMN, column -> new Fragment.Cross(cohort, column, column)).toList() : List.of());
+        if (local && fragment instanceof Fragment.Cross(Cohort _, RowExpr left, RowExpr right)) {
+            rounds.add(
+                    left.equals(right)
+                            ? eachColumn(left, Cause.COLUMN, column -> new Fragment.Cross(cohort, column, column))
+                                    .toList()
+                            : List.of());
             RowExpr wide = left.cols() >= right.cols() ? left : right;
             RowExpr narrow = left.cols() >= right.cols() ? right : left;
-            rounds.add(eachColumn(wide, Cause.PAIR, column -> new Fragment.Cross(cohort, column, narrow)).toList());
+            rounds.add(eachColumn(wide, Cause.PAIR, column -> new Fragment.Cross(cohort, column, narrow))
+                    .toList());
         }
-        rounds.removeIf(round -> round.isEmpty() || failure.refusal().orElseThrow().rule().equals(Refusal.FINE_FOLDS.name()));
+        rounds.removeIf(round ->
+                round.isEmpty() || failure.refusal().orElseThrow().rule().equals(Refusal.FINE_FOLDS.name()));
     }
 
     /** @throws LarkspurException the refusal, once there is no more to ask */
     Progress advance() {
-if (refused.isEmpty() && !rounds.isEmpty()) {
- List<Probe> round = rounds.remove();
- if (!round.getFirst().fragment.equals(asked)) { return new Progress.Waiting(List.copyOf(round)); }
- refused.add(round.getFirst());
-}
+        if (refused.isEmpty() && !rounds.isEmpty()) {
+            List<Probe> round = rounds.remove();
+            if (!round.getFirst().fragment.equals(asked)) {
+                return new Progress.Waiting(List.copyOf(round));
+            }
+            refused.add(round.getFirst());
+        }
         List<RefusalDetail.Culprit> columns = refused.stream()
-                
                 .flatMap(probe -> Provenance.of(probe.column, catalog).stream())
                 .distinct()
                 .toList();
@@ -93,7 +112,8 @@ if (refused.isEmpty() && !rounds.isEmpty()) {
 
     private Stream<Probe> eachColumn(RowExpr operand, Cause cause, Function<RowExpr, Fragment> question) {
         return IntStream.range(0, Math.min(operand.cols(), MAX_PROBES / 2))
-                .mapToObj(operand::column).map(column -> new Probe(question.apply(column), column, cause));
+                .mapToObj(operand::column)
+                .map(column -> new Probe(question.apply(column), column, cause));
     }
 
     private enum Cause {
@@ -120,13 +140,19 @@ if (refused.isEmpty() && !rounds.isEmpty()) {
         }
 
         @Override
-        public Fragment fragment() { return fragment; }
+        public Fragment fragment() {
+            return fragment;
+        }
 
         @Override
-        public int line() { return failure.line(); }
+        public int line() {
+            return failure.line();
+        }
 
         @Override
-        public boolean speculative() { return true; }
+        public boolean speculative() {
+            return true;
+        }
 
         @Override
         public void supply(Matrix value) {}

@@ -62,7 +62,8 @@ final class LinearForms {
             case RowOp.Source _,
                     RowOp.Unary _,
                     RowOp.Fold _,
-                    RowOp.HeldBy _, RowOp.RandomFold _,
+                    RowOp.HeldBy _,
+                    RowOp.RandomFold _,
                     RowOp.Choose _,
                     RowOp.Keep _,
                     RowOp.Recall _ -> Optional.empty();

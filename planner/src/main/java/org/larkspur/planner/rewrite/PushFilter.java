@@ -89,10 +89,7 @@ public final class PushFilter {
     /** The filters outside which the node is zero or NaN. They do not pass through a test, which tells the two apart. */
     private Set<RowExpr> filtersOf(RowExpr node, List<Set<RowExpr>> inputs) {
         RowTraits own = traits.of(node);
-        if (node.cols() == 1
-                && own.logical()
-                && !own.fitted()
-                && node.variesByRow()) {
+        if (node.cols() == 1 && own.logical() && !own.fitted() && node.variesByRow()) {
             return Set.of(node);
         }
         return switch (node.op()) {
@@ -112,7 +109,8 @@ public final class PushFilter {
                     case DIVIDE, POWER -> leavesZeroAlone(function, node.input(1)) ? inputs.getFirst() : Set.of();
                     default -> Set.of();
                 };
-            case RowOp.Source _, RowOp.Constant _, RowOp.HeldBy _, RowOp.RandomFold _, RowOp.Keep _, RowOp.Recall _ -> Set.of();
+            case RowOp.Source _, RowOp.Constant _, RowOp.HeldBy _, RowOp.RandomFold _, RowOp.Keep _, RowOp.Recall _ ->
+                Set.of();
         };
     }
 

@@ -103,7 +103,8 @@ public record RowTraits(RowExpr product, boolean logical, int products, double f
 
     private static double ownFlops(RowExpr node) {
         return switch (node.op()) {
-            case RowOp.Source _, RowOp.Constant _, RowOp.Select _, RowOp.Concat _, RowOp.Keep _, RowOp.Recall _ -> 0; case RowOp.RandomFold _ -> 1;
+            case RowOp.Source _, RowOp.Constant _, RowOp.Select _, RowOp.Concat _, RowOp.Keep _, RowOp.Recall _ -> 0;
+            case RowOp.RandomFold _ -> 1;
             case RowOp.Product(Matrix factor) ->
                 flopsOfProduct(factor.rows(), factor.cols())
                         + (factor.cols() > 1 ? FLOPS_TO_LAY_OUT_A_CELL * factor.cols() : 0);

@@ -1,6 +1,5 @@
 package org.larkspur.spark.gateway;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.ValueLayout;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.SiteStore;
@@ -72,7 +72,10 @@ final class BlockServer implements GatewayEndpoint {
 
     private TableMetadata[] describe(DataVersion version) throws IOException {
         try (Pin pin = store.pin(version).orElseThrow(() -> new IOException("version " + version + " is gone"))) {
-            return remember(pin.snapshot()).stream().map(table -> TableMetadata.of(table, pin.snapshot().keyHashes().containsValue(table))).toArray(TableMetadata[]::new);
+            return remember(pin.snapshot()).stream()
+                    .map(table ->
+                            TableMetadata.of(table, pin.snapshot().keyHashes().containsValue(table)))
+                    .toArray(TableMetadata[]::new);
         }
     }
 
@@ -100,8 +103,10 @@ final class BlockServer implements GatewayEndpoint {
     }
 
     private List<StoredTable> remember(Snapshot snapshot) {
-        List<StoredTable> tables =
-                Stream.concat(snapshot.tables().values().stream(), snapshot.keyHashes().values().stream()).map(StoredTable.class::cast).toList();
+        List<StoredTable> tables = Stream.concat(
+                        snapshot.tables().values().stream(), snapshot.keyHashes().values().stream())
+                .map(StoredTable.class::cast)
+                .toList();
         versions.put(snapshot.version(), tables);
         return tables;
     }

@@ -7,10 +7,12 @@ import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.StoredTable;
 
 /** All of a table but its cells. The statistics are the whole site's, so every shard is scanned by the same plan. */
-public record TableMetadata(String digest, boolean holdsKeyHashes, Holding holding, List<ColumnStatistics> statistics, int[] checksums) {
+public record TableMetadata(
+        String digest, boolean holdsKeyHashes, Holding holding, List<ColumnStatistics> statistics, int[] checksums) {
     public static TableMetadata of(StoredTable table, boolean holdsKeyHashes) {
         return new TableMetadata(
-                table.digest(), holdsKeyHashes,
+                table.digest(),
+                holdsKeyHashes,
                 table.holding(),
                 IntStream.range(0, table.cols()).mapToObj(table::statistics).toList(),
                 IntStream.range(0, table.blocks()).map(table::checksum).toArray());

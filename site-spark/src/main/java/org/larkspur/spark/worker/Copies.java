@@ -1,8 +1,5 @@
 package org.larkspur.spark.worker;
 
-import java.util.stream.Collectors;
-import org.larkspur.algebra.catalog.KeyDigest;
-import org.larkspur.site.store.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,9 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.site.memory.Shard;
+import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.GatewayCall;
 import org.larkspur.spark.wire.GatewayEndpoint;
 import org.larkspur.spark.wire.ObjectCodec;
@@ -31,7 +31,7 @@ final class Copies implements AutoCloseable {
 
     private final Map<DataVersion, List<TableMetadata>> keyHashes = new HashMap<>();
 
-Copies(Path folder, GatewayEndpoint gateway) {
+    Copies(Path folder, GatewayEndpoint gateway) {
         this.folder = folder;
         this.gateway = gateway;
     }
@@ -46,11 +46,12 @@ Copies(Path folder, GatewayEndpoint gateway) {
     }
 
     /** For a version that has been stocked. */
-synchronized Map<KeyDigest, Table> keyHashes(DataVersion version, Shard shard) {
- return keyHashes.getOrDefault(version, List.of()).stream().collect(Collectors.toMap(card -> card.holding().keys(), card -> new KeyHashCopy(card, this, shard)));
-}
+    synchronized Map<KeyDigest, Table> keyHashes(DataVersion version, Shard shard) {
+        return keyHashes.getOrDefault(version, List.of()).stream()
+                .collect(Collectors.toMap(card -> card.holding().keys(), card -> new KeyHashCopy(card, this, shard)));
+    }
 
-/** A pass that still reads a deleted table keeps its mapping. */
+    /** A pass that still reads a deleted table keeps its mapping. */
     synchronized void keepOnly(Set<String> digests) throws IOException {
         for (String digest : List.copyOf(files.keySet())) {
             if (!digests.contains(digest)) {
@@ -60,7 +61,7 @@ synchronized Map<KeyDigest, Table> keyHashes(DataVersion version, Shard shard) {
         versions.values()
                 .removeIf(tables -> !tables.stream().map(TableCopy::file).allMatch(files::containsValue));
         keyHashes.keySet().retainAll(versions.keySet());
-try (Stream<Path> listed = Files.list(Files.createDirectories(folder))) {
+        try (Stream<Path> listed = Files.list(Files.createDirectories(folder))) {
             for (Path file : listed.toList()) {
                 String name = file.getFileName().toString();
                 if (name.endsWith(SUFFIX) && !digests.contains(name.substring(0, name.length() - SUFFIX.length()))) {
@@ -75,10 +76,17 @@ try (Stream<Path> listed = Files.list(Files.createDirectories(folder))) {
         if (known != null && known.stream().allMatch(this::isCurrent)) {
             return known;
         }
-        List<TableCopy> copies = new ArrayList<>(); List<TableMetadata> hashes = new ArrayList<>();
+        List<TableCopy> copies = new ArrayList<>();
+        List<TableMetadata> hashes = new ArrayList<>();
         for (TableMetadata card : ObjectCodec.unpack(
                 gateway.answer(ObjectCodec.pack(new GatewayCall.Describe(version))), TableMetadata[].class)) {
-            if (card.holdsKeyHashes()) { hashes.add(card); } else { copies.add(new TableCopy(card, fileFor(card))); } } keyHashes.put(version, hashes);
+            if (card.holdsKeyHashes()) {
+                hashes.add(card);
+            } else {
+                copies.add(new TableCopy(card, fileFor(card)));
+            }
+        }
+        keyHashes.put(version, hashes);
         versions.put(version, copies);
         return copies;
     }

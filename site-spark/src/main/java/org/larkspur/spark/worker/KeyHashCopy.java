@@ -1,21 +1,26 @@
 package org.larkspur.spark.worker;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.ColumnStatistics;
-import org.larkspur.algebra.catalog.Holding;
-import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.TableMetadata;
-import java.io.UncheckedIOException;
+
 /** A shard's key hashes, which the worker fetches only when some job first asks for a random fold. */
 record KeyHashCopy(TableMetadata card, Copies copies, Shard shard) implements Table {
     @Override
-    public Holding holding() { return card.holding(); }
+    public Holding holding() {
+        return card.holding();
+    }
 
     @Override
-    public ColumnStatistics statistics(int column) { return card.statistics().get(column); }
+    public ColumnStatistics statistics(int column) {
+        return card.statistics().get(column);
+    }
 
     @Override
     public MemorySegment read(int index, BlockBuffer buffer) {

@@ -1,15 +1,13 @@
 package org.larkspur.spark.worker;
 
-import org.larkspur.algebra.catalog.KeyDigest;
-import java.util.Map;
-import org.larkspur.site.store.Table;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.KeptValues;
@@ -19,6 +17,7 @@ import org.larkspur.site.scan.Divisible;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.ObjectCodec;
 import org.larkspur.spark.wire.Outcome;
 import org.larkspur.spark.wire.PassRequest;
@@ -33,8 +32,13 @@ final class ShardConsumer {
     private final Cohort cohort;
     private final CompletableFuture<Divisible<?>> consumer = new CompletableFuture<>();
 
-    ShardConsumer(PassRequest ticket, Shard shard, List<TableCopy> tables, Map<KeyDigest, Table> keyHashes, KeptValues kept) {
-Snapshot snapshot = new Snapshot(ticket.version(), tables.stream().collect(Collectors.toMap(table -> table.holding().dataset(), table -> table)), keyHashes);
+    ShardConsumer(
+            PassRequest ticket, Shard shard, List<TableCopy> tables, Map<KeyDigest, Table> keyHashes, KeptValues kept) {
+        Snapshot snapshot = new Snapshot(
+                ticket.version(),
+                tables.stream()
+                        .collect(Collectors.toMap(table -> table.holding().dataset(), table -> table)),
+                keyHashes);
         kept.follow(ticket.kept());
         request = new Request(
                 ticket.attempt(),

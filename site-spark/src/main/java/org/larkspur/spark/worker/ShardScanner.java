@@ -160,7 +160,8 @@ public final class ShardScanner implements AutoCloseable {
                 .map(ticket -> new ShardConsumer(
                         ticket,
                         ticket.cut().shard(shard),
-                        tables.get(ticket.version()), copies.keyHashes(ticket.version(), ticket.cut().shard(shard)),
+                        tables.get(ticket.version()),
+                        copies.keyHashes(ticket.version(), ticket.cut().shard(shard)),
                         guests.computeIfAbsent(ticket.guest(), _ -> new KeptValues(memory))))
                 .toList();
         if (abandoned.getAsBoolean()) {

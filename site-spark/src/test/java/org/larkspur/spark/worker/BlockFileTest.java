@@ -41,7 +41,9 @@ class BlockFileTest {
                 new Holding(new SiteId("bank"), new DatasetName("loans"), List.of("x"), ROWS, 0, KeyDigest.EMPTY);
         path = folder.resolve("loans.blocks");
         file = new BlockFile(
-                new TableMetadata("loans", false, holding, List.of(), new int[] {(int) crc.getValue()}), path, _ -> cells);
+                new TableMetadata("loans", false, holding, List.of(), new int[] {(int) crc.getValue()}),
+                path,
+                _ -> cells);
         file.stock(Shard.WHOLE, () -> false);
     }
 
