@@ -2,12 +2,14 @@ package org.larkspur.accuracy;
 
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
+import org.larkspur.planner.Reply;
 
 /** Runs one plan of a script against a source of replies. */
 public final class AccuracyCheck {
@@ -41,8 +43,8 @@ public final class AccuracyCheck {
         }
     }
 
-    /** Runs the script alone. Nothing vouches for the result. */
-    public Progress.Finished runUnchecked() throws InterruptedException {
+    /** Runs the script alone. Nothing vouches for the result, and there is none if a premise of the plan fails. */
+    public Optional<Progress.Finished> runUnchecked() throws InterruptedException {
         PlannedRun run = start.apply(Rounding.NONE);
         int rounds = 0;
         for (List<Question> questions = run.questions(); !questions.isEmpty(); questions = run.questions()) {
@@ -50,10 +52,13 @@ public final class AccuracyCheck {
             List<Round.Request> requests = questions.stream()
                     .map(question -> new Round.Request(question, Asker.OWN))
                     .toList();
-            run.answer(source.answer(new Round(requests, run.residence(), run::liveRows)).stream()
+            List<Reply> replies = source.answer(new Round(requests, run::liveRows)).stream()
                     .map(Combined::reply)
-                    .toList());
+                    .toList();
+            if (run.answer(replies).isPresent()) {
+                return Optional.empty();
+            }
         }
-        return run.result();
+        return Optional.of(run.result());
     }
 }

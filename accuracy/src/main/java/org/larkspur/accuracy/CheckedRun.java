@@ -11,10 +11,11 @@ import java.util.Set;
 import java.util.function.Function;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Rounding;
+import org.larkspur.planner.Forcing;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
+import org.larkspur.planner.kept.LiveValue;
 
 /**
  * A script run side by side with its perturbed runs. They share round trips, but each takes its own branches. How far
@@ -120,7 +121,11 @@ final class CheckedRun {
             if (needed.isPresent()) {
                 return new Undecided(needed.get());
             }
-            own.answer(questions.stream().map(replies::get).map(Combined::reply).toList());
+            Optional<Forcing> restart = own.answer(
+                    questions.stream().map(replies::get).map(Combined::reply).toList());
+            if (restart.isPresent()) {
+                return new Decided(new Verdict.Replan(restart.get()));
+            }
             perturbed.forEach(run -> run.answer(replies::get));
         }
     }
@@ -140,7 +145,7 @@ final class CheckedRun {
     }
 
     private Map<Question, Combined> ask(List<Round.Request> requests) throws InterruptedException {
-        List<Combined> answers = source.answer(new Round(requests, own.residence(), this::liveRows));
+        List<Combined> answers = source.answer(new Round(requests, this::liveRows));
         Map<Question, Combined> replies = new IdentityHashMap<>();
         for (int i = 0; i < requests.size(); i++) {
             replies.put(requests.get(i).question(), answers.get(i));
@@ -165,8 +170,8 @@ final class CheckedRun {
         return doubts.stream().anyMatch(CancellationProbe::raised);
     }
 
-    private Collection<RowExpr> liveRows() {
-        List<RowExpr> live = new ArrayList<>(own.liveRows());
+    private Collection<LiveValue> liveRows() {
+        List<LiveValue> live = new ArrayList<>(own.liveRows());
         perturbed.forEach(run -> live.addAll(run.liveRows()));
         return live;
     }

@@ -18,7 +18,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
-import org.larkspur.planner.cost.CallSite;
+import org.larkspur.planner.physical.CallSite;
 import org.larkspur.planner.rewrite.BiasRowSums;
 import org.larkspur.planner.rewrite.Ties;
 

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.larkspur.algebra.LarkspurException;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
+import org.larkspur.planner.kept.LiveValue;
 
 /** A run of the script in which every reply, and the arithmetic at the centre, is disturbed in its last bits. */
 final class PerturbedRun {
@@ -69,7 +69,7 @@ final class PerturbedRun {
         return new Drift.PerturbedResult(run.result(), amplification);
     }
 
-    Collection<RowExpr> liveRows() {
+    Collection<LiveValue> liveRows() {
         return failure == null ? run.liveRows() : List.of();
     }
 }

@@ -5,27 +5,21 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.Question;
-import org.larkspur.planner.rewrite.MaterializationPolicy;
+import org.larkspur.planner.kept.LiveValue;
 
 /**
  * The questions that the runs of one script have at one time. They can share a round trip.
  *
  * @param requests the script's own first. Several runs may ask the same question.
  * @param answered those that a source in front has answered. They still tell which values a loop carries.
- * @param residence which row-length values the sites are to keep
- * @param liveRows the row-length values that some run can still name
+ * @param liveRows the row-length values that some run can still name, and what the plan does with each
  */
-public record Round(
-        List<Request> requests,
-        List<Request> answered,
-        MaterializationPolicy residence,
-        Supplier<Collection<RowExpr>> liveRows) {
+public record Round(List<Request> requests, List<Request> answered, Supplier<Collection<LiveValue>> liveRows) {
     public record Request(Question question, Asker asker) {}
 
-    public Round(List<Request> requests, MaterializationPolicy residence, Supplier<Collection<RowExpr>> liveRows) {
-        this(requests, List.of(), residence, liveRows);
+    public Round(List<Request> requests, Supplier<Collection<LiveValue>> liveRows) {
+        this(requests, List.of(), liveRows);
     }
 
     /** The round that a source passes on to the next, if it answers some requests itself. It may have none left. */
@@ -33,6 +27,6 @@ public record Round(
         List<Request> open = new ArrayList<>();
         List<Request> closed = new ArrayList<>(answered);
         requests.forEach(request -> (isAnswered.test(request) ? closed : open).add(request));
-        return new Round(open, closed, residence, liveRows);
+        return new Round(open, closed, liveRows);
     }
 }

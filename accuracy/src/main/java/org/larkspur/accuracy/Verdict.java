@@ -3,6 +3,7 @@ package org.larkspur.accuracy;
 import java.util.List;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Progress;
+import org.larkspur.planner.Forcing;
 
 /** Whether a script's result may be returned. */
 public sealed interface Verdict {
@@ -11,4 +12,7 @@ public sealed interface Verdict {
 
     /** @param reordered whether the plan changed the order of operations, so that the script as written may do better */
     record Unstable(LarkspurException reason, boolean reordered) implements Verdict {}
+
+    /** The data broke a premise of the plan's rewrites, so the script must be planned under this forcing and run again. */
+    record Replan(Forcing forcing) implements Verdict {}
 }

@@ -16,8 +16,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
-import org.larkspur.planner.cost.CallSite;
-import org.larkspur.planner.rewrite.MaterializationPolicy;
+import org.larkspur.planner.physical.CallSite;
 
 class ReplyLogTest {
     private final List<Question> reachedTheSource = new ArrayList<>();
@@ -72,7 +71,7 @@ class ReplyLogTest {
         List<Round.Request> requests = Arrays.stream(questions)
                 .map(question -> new Round.Request(question, Asker.OWN))
                 .toList();
-        return source.answer(new Round(requests, MaterializationPolicy.RECOMPUTE, List::of)).stream()
+        return source.answer(new Round(requests, List::of)).stream()
                 .map(combined -> ((Reply.Value) combined.reply()).cells().get(0, 0))
                 .toList();
     }

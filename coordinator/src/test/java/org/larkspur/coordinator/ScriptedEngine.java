@@ -65,7 +65,8 @@ public final class ScriptedEngine implements Engine {
         }
         return new Explanation(
                 ESTIMATE,
-                List.of(new Explanation.Operator(1, 1, "sum", "1 x 1", "combine", List.of(0), List.of("lender-01"), 1)),
+                List.of(new Explanation.Operator(
+                        1, 1, "sum", "1 x 1", "combine", List.of(0), List.of("lender-01"), 1, ESTIMATE)),
                 List.of(new Explanation.Choice(
                         "gram", 1, "X", List.of(new Explanation.Alternative("keep", true, ESTIMATE)))),
                 List.of(),

@@ -1,7 +1,7 @@
 package org.larkspur.language;
 
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.larkspur.algebra.rows.RowExpr;
 
 /**
@@ -16,8 +16,8 @@ public interface Execution {
      */
     Progress advance();
 
-    /** The row-length values that the script may use again, as far as their broadcast values are known yet. */
-    Collection<RowExpr> liveRows();
+    /** The row-length values that the script may use again, as far as their broadcast values are known yet, each with the line that made it. */
+    Map<RowExpr, Integer> liveRows();
 
     /** The lines so far that took a size, an index or a loop's count from the data, each once and in the order met. */
     List<Integer> linesSizedByData();

@@ -2,6 +2,7 @@ package org.larkspur.language;
 
 import java.util.List;
 import java.util.Optional;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.rows.RowExpr;
 
 /**
@@ -21,6 +22,9 @@ public interface Rehearsal extends Execution {
     /** The line that first made this row-length value, or {@link LarkspurException#NO_LINE}. */
     int lineOf(RowExpr expr);
 
+    /** The outermost loop in which the script first asked for this aggregate. */
+    Optional<Loop> loopAround(Origin aggregate);
+
     /** Whether it stopped short of the script's end, because what follows depends on the data. */
     boolean endedEarly();
 
@@ -30,6 +34,8 @@ public interface Rehearsal extends Execution {
             return new Origin(line, "aggregate", rows, cols);
         }
     }
+
+    record Loop(int line, long iterations) {}
 
     record CentralOperator(Origin origin, long count, List<Origin> inputs) {}
 }

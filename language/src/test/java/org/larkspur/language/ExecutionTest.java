@@ -126,7 +126,7 @@ class ExecutionTest {
                 if (sum(spent) > 0) write(colSums(kept), $B)
                 """);
         execution.advance();
-        assertThat(execution.liveRows()).containsExactly(X.map(UnaryOp.ABS));
+        assertThat(execution.liveRows().keySet()).containsExactly(X.map(UnaryOp.ABS));
     }
 
     @Test

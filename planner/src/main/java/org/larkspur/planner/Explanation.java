@@ -13,7 +13,9 @@ public record Explanation(
     /**
      * @param place central, push-down, keep-remote or combine
      * @param inputs the ids of other operators
+     * @param sites those that hold its output, or that send it
      * @param times how often it is expected to run
+     * @param estimate its share of the plan's. A scan's row operators are counted with its aggregate
      */
     public record Operator(
             int id,
@@ -23,8 +25,10 @@ public record Explanation(
             String place,
             List<Integer> inputs,
             List<String> sites,
-            long times) {}
+            long times,
+            Estimate estimate) {}
 
+    /** The placements that were priced for the operators of a line. Each estimate is that of the whole plan with it. */
     public record Choice(String name, int line, String subject, List<Alternative> alternatives) {}
 
     public record Alternative(String name, boolean chosen, Estimate estimate) {}

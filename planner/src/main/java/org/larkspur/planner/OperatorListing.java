@@ -1,6 +1,5 @@
 package org.larkspur.planner;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,218 +9,275 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.language.Rehearsal;
-import org.larkspur.planner.cost.CallSite;
-import org.larkspur.planner.cost.GramDecision;
-import org.larkspur.planner.cost.GramPlace;
-import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.cost.Estimate;
+import org.larkspur.planner.physical.Aggregate;
+import org.larkspur.planner.physical.CallSite;
+import org.larkspur.planner.physical.Placement;
+import org.larkspur.planner.physical.PlanNode;
 import org.larkspur.planner.rewrite.SiteGroups;
 
-/** Lists a plan's operators with their places, once each however often a loop runs them. */
+/**
+ * Lists a plan's nodes for the analyst, once each however often a loop runs them. A scan is opened up into its row
+ * operators, and the script's central operators are added, both as the script wrote them.
+ */
 final class OperatorListing {
-    private static final String CENTRAL = "central";
-    private static final String PUSH_DOWN = "push-down";
-    private static final String KEEP_REMOTE = "keep-remote";
-    private static final String COMBINE = "combine";
     private static final int MOST_OPERATORS = 500;
 
-    private record Key(int line, String name, String shape, String place) {}
+    private record Key(int line, String name, String shape, Placement place) {}
 
-    private final DryRun dryRun;
+    private static final class Row {
+        final int id;
+        final Set<Integer> inputs = new LinkedHashSet<>();
+        final Set<SiteId> sites = new TreeSet<>();
+
+        /** In a loop an operator may read one that is listed later, so central inputs are linked up last. */
+        final Set<Rehearsal.Origin> reads = new LinkedHashSet<>();
+
+        long times;
+        Estimate estimate = Estimate.ZERO;
+
+        Row(int id) {
+            this.id = id;
+        }
+    }
+
     private final Plan plan;
+    private final Rehearsal rehearsal;
     private final SiteGroups groups;
-    private final Map<Key, Explanation.Operator> listed = new LinkedHashMap<>();
-
-    /** In a loop an operator may read one that is listed later, so central inputs are linked up last. */
-    private final Map<Integer, Set<Rehearsal.Origin>> reads = new HashMap<>();
-
+    private final Map<Key, Row> rows = new LinkedHashMap<>();
+    private final Map<RowExpr, Row> values = new HashMap<>();
+    private final Map<Integer, PlanNode.Materialize> kept = new HashMap<>();
     private final Map<Rehearsal.Origin, Set<Integer>> makers = new HashMap<>();
 
-    OperatorListing(DryRun dryRun, Plan plan, SiteGroups groups) {
-        this.dryRun = dryRun;
+    OperatorListing(Plan plan, Rehearsal rehearsal, SiteGroups groups) {
         this.plan = plan;
+        this.rehearsal = rehearsal;
         this.groups = groups;
     }
 
     List<Explanation.Operator> operators() {
-        dryRun.specimens().forEach(this::listAggregate);
-        for (Rehearsal.CentralOperator central : dryRun.rehearsal().centralOperators()) {
+        plan.roots().forEach(root -> list(root, null, 0));
+        // The specimen of an early iteration may not show a value that later ones keep.
+        rows.keySet().stream().filter(key -> key.place == Placement.KEEP_REMOTE).forEach(key -> kept.remove(key.line));
+        kept.forEach((line, node) -> row(line, "kept value", "n x " + node.cols(), node.placement(), node.map(), 1));
+        for (Rehearsal.CentralOperator central : rehearsal.centralOperators()) {
             Rehearsal.Origin origin = central.origin();
-            Key key = new Key(origin.line(), origin.name(), origin.rows() + " x " + origin.cols(), CENTRAL);
-            int id = add(key, List.of(), Set.of(), central.count());
-            entry(makers, origin).add(id);
-            entry(reads, id).addAll(central.inputs());
+            Row row = row(
+                    origin.line(),
+                    origin.name(),
+                    origin.rows() + " x " + origin.cols(),
+                    Placement.CENTRAL,
+                    List.of(),
+                    central.count());
+            row.reads.addAll(central.inputs());
+            makersOf(origin).add(row.id);
         }
-        return listed.values().stream()
-                .sorted(Comparator.comparingInt(Explanation.Operator::line))
+        return rows.entrySet().stream()
+                .sorted(Comparator.comparingInt(entry -> entry.getKey().line))
                 .limit(MOST_OPERATORS)
-                .map(this::withCentralInputs)
+                .map(entry -> operator(entry.getKey(), entry.getValue()))
                 .toList();
     }
 
-    private Explanation.Operator withCentralInputs(Explanation.Operator operator) {
-        Set<Integer> inputs = new LinkedHashSet<>(operator.inputs());
-        entry(reads, operator.id()).forEach(origin -> inputs.addAll(entry(makers, origin)));
+    private Explanation.Operator operator(Key key, Row row) {
+        row.reads.forEach(origin -> row.inputs.addAll(makersOf(origin)));
+        row.inputs.remove(row.id);
+        List<String> sites = row.sites.stream().map(SiteId::name).toList();
         return new Explanation.Operator(
-                operator.id(),
-                operator.line(),
-                operator.name(),
-                operator.shape(),
-                operator.place(),
-                List.copyOf(inputs),
-                operator.sites(),
-                operator.times());
+                row.id,
+                key.line,
+                key.name,
+                key.shape,
+                key.place.toString(),
+                List.copyOf(row.inputs),
+                sites,
+                row.times,
+                row.estimate);
     }
 
-    private void noteBroadcasts(int reader, List<RowExpr> nodes) {
-        nodes.forEach(node -> dryRun.rehearsal().broadcastBy(node).ifPresent(entry(reads, reader)::add));
+    private Set<Integer> makersOf(Rehearsal.Origin origin) {
+        return makers.computeIfAbsent(origin, _ -> new LinkedHashSet<>());
     }
 
-    private static <K, V> Set<V> entry(Map<K, Set<V>> sets, K key) {
-        return sets.computeIfAbsent(key, _ -> new LinkedHashSet<>());
+    /** Returns the rows that stand for the node's output. */
+    private List<Row> list(PlanNode node, Aggregate aggregate, int line) {
+        return switch (node) {
+            case PlanNode.Result result -> {
+                CallSite origin = result.aggregate().origin();
+                List<Row> made = list(result.input(), result.aggregate(), origin.line());
+                made.forEach(row -> makersOf(origin.inScript()).add(row.id));
+                yield made;
+            }
+            case PlanNode.Loop loop -> {
+                inputsOf(loop, aggregate, line);
+                yield add(
+                        loop,
+                        loop.line(),
+                        "loop: " + loop.strategy().name().toLowerCase(Locale.ROOT),
+                        "",
+                        List.of(),
+                        1);
+            }
+            case PlanNode.Materialize value -> {
+                kept.put(value.line(), value);
+                yield List.of();
+            }
+            case PlanNode.Wrapper _, PlanNode.Assemble _, PlanNode.Refuse _ -> inputsOf(node, aggregate, line);
+            case PlanNode.Table table ->
+                inputsOf(table, aggregate, lineOf(table.need().key().left(), line));
+            case PlanNode.KeptTable table -> {
+                int made = lineOf(table.table().key().left(), line);
+                yield add(
+                        table,
+                        made,
+                        "X'X",
+                        shapeOf(table.inputs().getFirst().fragment()),
+                        inputsOf(table, aggregate, made),
+                        1);
+            }
+            case PlanNode.Combine combine -> {
+                Fragment fragment = combine.partials().fragment();
+                List<Row> made = add(
+                        combine,
+                        line,
+                        "partials of " + nameOf(fragment),
+                        shapeOf(fragment),
+                        inputsOf(combine, aggregate, line),
+                        timesOf(fragment, aggregate));
+                made.getFirst().sites.addAll(combine.sites());
+                yield made;
+            }
+            case PlanNode.Scan scan -> {
+                Fragment fragment = scan.fragment();
+                long times = timesOf(fragment, aggregate);
+                List<RowExpr> roots = (fragment instanceof Fragment.Moments ? fragment : aggregate.written()).roots();
+                List<Row> made =
+                        add(scan, line, nameOf(fragment), shapeOf(fragment), listRows(roots, line, times), times);
+                readsBroadcasts(
+                        made.getFirst(),
+                        roots.stream()
+                                .filter(root -> root.op() instanceof RowOp.Constant)
+                                .toList());
+                yield made;
+            }
+            case PlanNode.Multiply _, PlanNode.Contract _ -> {
+                Fragment written = aggregate.written();
+                List<Row> made = add(
+                        node,
+                        line,
+                        nameOf(written) + " from X'X",
+                        shapeOf(written),
+                        inputsOf(node, aggregate, line),
+                        timesOf(written, aggregate));
+                // The newest broadcasts are near the top, and a recipe may be thousands of steps deep.
+                int[] steps = {0};
+                readsBroadcasts(
+                        made.getFirst(), RowExpr.inputsFirst(written.roots(), _ -> steps[0]++ > MOST_OPERATORS));
+                yield made;
+            }
+        };
     }
 
-    private void listAggregate(Lowering.Lowered lowered) {
-        CallSite origin = lowered.origin();
-        long times = plan.timesAt(origin);
-        GramPlace place = lowered.bilinear().isEmpty()
-                ? GramPlace.SCAN
-                : plan.decisionAt(origin).place();
-        if (place == GramPlace.SITES && !lowered.canKeepItsGram()) {
-            place = GramPlace.SCAN;
+    private List<Row> inputsOf(PlanNode node, Aggregate aggregate, int line) {
+        return node.inputs().stream()
+                .flatMap(input -> list(input, aggregate, line).stream())
+                .toList();
+    }
+
+    /** A table is built once, unless the bill shows otherwise. */
+    private long timesOf(Fragment fragment, Aggregate aggregate) {
+        return fragment instanceof Fragment.Moments
+                ? 1
+                : plan.at(aggregate.origin()).times();
+    }
+
+    private List<Row> add(PlanNode node, int line, String name, String shape, List<Row> inputs, long times) {
+        Row row = row(line, name, shape, node.placement(), node.map(), times);
+        inputs.forEach(input -> row.inputs.add(input.id));
+        Plan.Usage usage = plan.usages().get(node);
+        if (usage != null) {
+            row.estimate = row.estimate.plus(usage.estimate());
+            row.times = Math.max(Math.max(row.times, usage.times()), row.estimate.passes());
         }
-        Fragment written = lowered.demand().fragment();
-        String shape = origin.rows() + " x " + origin.cols();
-        Set<DatasetName> datasets = RowExpr.datasetsOf(written.roots());
-        List<Integer> inputs =
-                place == GramPlace.SCAN ? listRows(written.roots(), origin.line(), times) : listTables(lowered, place);
-        String name = nameOf(written);
-        int id = place == GramPlace.CENTRE
-                ? add(new Key(origin.line(), name + " from X'X", shape, CENTRAL), inputs, Set.of(), times)
-                : add(new Key(origin.line(), name, shape, PUSH_DOWN), inputs, datasets, times);
-        noteBroadcasts(
-                id, place == GramPlace.SCAN ? constantsAmong(written.roots()) : RowExpr.inputsFirst(written.roots()));
-        if (place != GramPlace.CENTRE) {
-            id = add(new Key(origin.line(), "partials of " + name, shape, COMBINE), List.of(id), datasets, times);
-        }
-        entry(makers, Rehearsal.Origin.ofAggregate(origin.line(), origin.rows(), origin.cols()))
-                .add(id);
+        return List.of(row);
     }
 
-    private List<Integer> listTables(Lowering.Lowered lowered, GramPlace place) {
-        List<Integer> ids = new ArrayList<>();
-        boolean atSites = place == GramPlace.SITES;
-        GramDecision decision = atSites ? GramDecision.at(GramPlace.CENTRE) : plan.decisionAt(lowered.origin());
-        for (Coverage need : lowered.bilinear().orElseThrow().needs()) {
-            boolean kept = atSites
-                    && (lowered.keptGram().isPresent()
-                            || lowered.split().orElseThrow().kept().contains(need));
-            Coverage table = kept ? need.whole() : decision.tableFor(need, groups);
-            Fragment.Moments moments = table.fragment();
-            int line = Math.max(1, lineOf(table.key().left(), lowered.origin().line()));
-            String shape = moments.resultRows() + " x " + moments.resultCols();
-            Set<DatasetName> datasets = RowExpr.datasetsOf(moments.roots());
-            List<RowExpr> roots = moments.roots().stream()
-                    .filter(root -> !root.equals(RowExpr.ONE))
-                    .toList();
-            int built = add(
-                    new Key(
-                            line,
-                            groups.together(datasets) ? "X'X" : "masked cross product",
-                            shape,
-                            kept ? KEEP_REMOTE : PUSH_DOWN),
-                    listRows(roots, line, 1),
-                    datasets,
-                    1);
-            ids.add(kept ? built : add(new Key(line, "partials of X'X", shape, COMBINE), List.of(built), datasets, 1));
-        }
-        return ids;
-    }
-
-    private List<Integer> listRows(List<RowExpr> roots, int usedAt, long times) {
-        Map<RowExpr, Integer> ids = new HashMap<>();
-        Set<RowExpr> unnamed = usedOnTheirOwnLine(roots, usedAt);
-        for (RowExpr node : RowExpr.inputsFirst(roots, node -> node.op() instanceof RowOp.Constant)) {
-            int line = lineOf(node, usedAt);
-            boolean kept = dryRun.keepsValueOf(line, plan.residence()) && !unnamed.contains(node);
-            Key key = new Key(line, nameOf(node.op()), "n x " + node.cols(), kept ? KEEP_REMOTE : PUSH_DOWN);
-            int id = add(key, idsOf(node.inputs(), ids), node.datasets(), times);
-            ids.put(node, id);
-            noteBroadcasts(id, List.of(node));
-            noteBroadcasts(id, constantsAmong(node.inputs()));
-        }
-        return idsOf(roots, ids);
-    }
-
-    /** Of a statement's operators only the last has a name in the script, so only that can be kept. */
-    private Set<RowExpr> usedOnTheirOwnLine(List<RowExpr> roots, int usedAt) {
-        return RowExpr.inputsFirst(roots).stream()
-                .limit(MOST_OPERATORS)
+    private List<Row> listRows(List<RowExpr> roots, int usedAt, long times) {
+        List<RowExpr> steps = RowExpr.inputsFirst(
+                roots,
+                step -> step.op() instanceof RowOp.Constant
+                        || (values.containsKey(step) && values.get(step).times >= times));
+        // Of a statement's operators only the last has a name in the script, so only that can be kept.
+        Set<RowExpr> unnamed = steps.stream()
                 .flatMap(user -> user.inputs().stream()
-                        .filter(node -> lineOf(user, 0) == lineOf(node, usedAt)
-                                && !user.op().equals(node.op())))
+                        .filter(input -> lineOf(user, 0) == lineOf(input, usedAt)
+                                && !user.op().equals(input.op())))
                 .collect(Collectors.toSet());
+        for (RowExpr step : steps) {
+            int line = lineOf(step, usedAt);
+            boolean isKept = kept.containsKey(line) && !unnamed.contains(step);
+            Row row = row(
+                    line,
+                    nameOf(step.op()),
+                    "n x " + step.cols(),
+                    isKept ? Placement.KEEP_REMOTE : Placement.PUSH_DOWN,
+                    groups.mapOf(step.datasets()),
+                    times);
+            values.put(step, row);
+            rowsOf(step.inputs()).forEach(input -> row.inputs.add(input.id));
+            readsBroadcasts(
+                    row,
+                    Stream.concat(
+                                    Stream.of(step),
+                                    step.inputs().stream().filter(input -> input.op() instanceof RowOp.Constant))
+                            .toList());
+        }
+        return rowsOf(roots);
     }
 
-    private int lineOf(RowExpr node, int otherwise) {
-        int line = dryRun.rehearsal().lineOf(node);
+    private List<Row> rowsOf(List<RowExpr> steps) {
+        return steps.stream().map(values::get).filter(Objects::nonNull).toList();
+    }
+
+    private void readsBroadcasts(Row row, List<RowExpr> steps) {
+        steps.forEach(step -> rehearsal.broadcastBy(step).ifPresent(row.reads::add));
+    }
+
+    private int lineOf(RowExpr step, int otherwise) {
+        int line = rehearsal.lineOf(step);
         return line == LarkspurException.NO_LINE ? otherwise : line;
     }
 
-    private static List<RowExpr> constantsAmong(List<RowExpr> nodes) {
-        return nodes.stream()
-                .filter(node -> node.op() instanceof RowOp.Constant)
-                .toList();
+    private Row row(int line, String name, String shape, Placement place, List<FederationMap> map, long times) {
+        Row row = rows.computeIfAbsent(new Key(line, name, shape, place), _ -> new Row(rows.size() + 1));
+        map.forEach(group -> row.sites.addAll(group.sites()));
+        row.times = Math.max(row.times, times);
+        return row;
     }
 
-    private static List<Integer> idsOf(List<RowExpr> nodes, Map<RowExpr, Integer> ids) {
-        return nodes.stream().map(ids::get).filter(Objects::nonNull).distinct().toList();
+    private static String shapeOf(Fragment fragment) {
+        return fragment.resultRows() + " x " + fragment.resultCols();
     }
 
-    private int add(Key key, List<Integer> inputs, Set<DatasetName> datasets, long times) {
-        Explanation.Operator known = listed.get(key);
-        int id = known == null ? listed.size() + 1 : known.id();
-        List<String> sites = datasets.stream()
-                .flatMap(dataset -> groups.of(dataset).sites().stream())
-                .map(SiteId::name)
-                .distinct()
-                .sorted()
-                .toList();
-        listed.put(
-                key,
-                new Explanation.Operator(
-                        id,
-                        key.line,
-                        key.name,
-                        key.shape,
-                        key.place,
-                        known == null
-                                ? inputs
-                                : Stream.concat(known.inputs().stream(), inputs.stream())
-                                        .filter(input -> input != id)
-                                        .distinct()
-                                        .toList(),
-                        known == null ? sites : known.sites(),
-                        known == null ? times : Math.max(times, known.times())));
-        return id;
-    }
-
-    private static String nameOf(Fragment fragment) {
+    private String nameOf(Fragment fragment) {
         return switch (fragment) {
             case Fragment.Sums _ -> "sums";
             case Fragment.Extremes extremes -> extremes.greatest() ? "maxima" : "minima";
-            case Fragment.Cross _, Fragment.Moments _, Fragment.KeptGramProduct _ -> "cross product";
+            case Fragment.Moments _ -> groups.mapOf(fragment).size() == 1 ? "X'X" : "masked cross product";
+            case Fragment.Cross _, Fragment.KeptGramProduct _ -> "cross product";
         };
     }
 

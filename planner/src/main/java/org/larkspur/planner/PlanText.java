@@ -1,7 +1,13 @@
 package org.larkspur.planner;
 
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.ByteSize;
 import org.larkspur.algebra.id.SiteId;
@@ -11,6 +17,10 @@ import org.larkspur.planner.rewrite.SiteGroups;
 /** A plan laid out for a terminal. */
 final class PlanText {
     private static final String PRICES = "%-14s %11s %11s %11s %7s %10s %9s%n";
+
+    private static final int WIDTH_OF_NAMES = 44;
+    private static final String ROW = "%7s  %-11s  %-" + WIDTH_OF_NAMES + "s  %-10s %6s %8s  %s";
+    private static final int MOST_ROWS = 24;
 
     private PlanText() {}
 
@@ -51,23 +61,76 @@ final class PlanText {
         return text.toString();
     }
 
+    /** One row for each line and place, or if that is still too long, for each stretch of lines that repeat or do not. */
     private static String listing(List<Explanation.Operator> operators) {
-        StringBuilder text = new StringBuilder(
-                "%4s  %-12s %-30s %-12s %6s  %s%n".formatted("line", "place", "operator", "shape", "times", "sites"));
-        for (Explanation.Operator operator : operators) {
-            String sites = SiteGroups.describe(
-                    operator.sites().stream().map(SiteId::new).toList());
-            String row = "%4d  %-12s %-30s %-12s %6d  %s"
-                    .formatted(
-                            operator.line(),
-                            operator.place(),
-                            operator.name(),
-                            operator.shape(),
-                            operator.times(),
-                            sites);
-            text.append(row.stripTrailing()).append('\n');
+        Collection<List<Explanation.Operator>> rows = folded(operators, line -> line);
+        if (rows.size() > MOST_ROWS) {
+            rows = folded(operators, stretches(operators)::get);
         }
+        StringBuilder text = new StringBuilder(
+                        ROW.formatted("line", "place", "operators", "shape", "times", "seconds", "sites"))
+                .append('\n');
+        rows.forEach(row -> text.append(row(row).stripTrailing()).append('\n'));
         return text.toString();
+    }
+
+    private static Collection<List<Explanation.Operator>> folded(
+            List<Explanation.Operator> operators, Function<Integer, Integer> part) {
+        return operators.stream()
+                .collect(Collectors.groupingBy(
+                        operator -> isLoop(operator)
+                                ? operator.id()
+                                : List.of(part.apply(operator.line()), operator.place()),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values();
+    }
+
+    /** For each line, the first line of its stretch. */
+    private static Map<Integer, Integer> stretches(List<Explanation.Operator> operators) {
+        Map<Integer, Boolean> repeats = new TreeMap<>();
+        // A value from before a loop is computed in each of its passes, so only central operators and combines tell.
+        operators.forEach(operator -> repeats.merge(
+                operator.line(), operator.times() > 1 && !operator.shape().startsWith("n x"), Boolean::logicalOr));
+        Map<Integer, Integer> firsts = new HashMap<>();
+        int first = operators.getFirst().line();
+        for (Map.Entry<Integer, Boolean> line : repeats.entrySet()) {
+            boolean hasOnlyRows = operators.stream()
+                    .allMatch(operator ->
+                            operator.line() != line.getKey() || operator.shape().startsWith("n x"));
+            first = hasOnlyRows || line.getValue().equals(repeats.get(first)) ? first : line.getKey();
+            firsts.put(line.getKey(), first);
+        }
+        return firsts;
+    }
+
+    private static boolean isLoop(Explanation.Operator operator) {
+        return operator.shape().isEmpty();
+    }
+
+    private static String row(List<Explanation.Operator> operators) {
+        Explanation.Operator first = operators.getFirst();
+        Explanation.Operator last = operators.getLast();
+        String names =
+                operators.stream().map(Explanation.Operator::name).distinct().collect(Collectors.joining(", "));
+        if (names.length() > WIDTH_OF_NAMES) {
+            names = "%d operators, up to %s".formatted(operators.size(), last.name());
+        }
+        double seconds = operators.stream()
+                .mapToDouble(operator -> operator.estimate().seconds())
+                .sum();
+        return ROW.formatted(
+                first.line() == last.line() ? first.line() : first.line() + "-" + last.line(),
+                first.place(),
+                names,
+                last.shape(),
+                operators.stream().mapToLong(Explanation.Operator::times).max().orElseThrow(),
+                seconds < 0.005 ? "" : String.format(Locale.ROOT, "%.2f", seconds),
+                SiteGroups.describe(operators.stream()
+                        .flatMap(operator -> operator.sites().stream())
+                        .distinct()
+                        .map(SiteId::new)
+                        .toList()));
     }
 
     private static String price(String name, Estimate estimate) {

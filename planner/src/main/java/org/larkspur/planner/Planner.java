@@ -1,7 +1,6 @@
 package org.larkspur.planner;
 
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,47 +13,59 @@ import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.cost.Conditions;
-import org.larkspur.planner.cost.CostModel;
+import org.larkspur.planner.cost.DryRun;
 import org.larkspur.planner.cost.Forecast;
+import org.larkspur.planner.cost.LoopPredictor;
+import org.larkspur.planner.kept.Materialization;
+import org.larkspur.planner.physical.Lowering;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /**
  * Plans one script for one catalog. It rehearses the script to learn which aggregates it will ask for and how often,
- * prices each legal way to answer them, and starts runs that follow the cheapest.
+ * prices each legal way to answer them, and starts runs that follow the cheapest. It learns of the outside world only
+ * through its {@link Conditions}, so the same answers from those give the same plans.
  */
 public final class Planner {
     private final Script script;
     private final Map<String, Object> args;
     private final Catalog catalog;
+    private final SiteGroups groups;
     private final Conditions conditions;
-    private final SharedTableWatch sharedTables;
+    private final LoopPredictor predictor;
+    private final Replanner.Memory memory;
     private final Map<Forcing, Forecast> foreseen = new HashMap<>();
-    private final Map<Plan, Revisions> revisions = new IdentityHashMap<>();
 
     public Planner(Script script, Map<String, Object> args, Catalog catalog, Conditions conditions) {
+        this(script, args, catalog, conditions, LoopPredictor.NONE);
+    }
+
+    public Planner(
+            Script script, Map<String, Object> args, Catalog catalog, Conditions conditions, LoopPredictor predictor) {
         this.script = script;
         this.args = args;
         this.catalog = catalog;
+        this.groups = new SiteGroups(catalog);
         this.conditions = conditions;
-        this.sharedTables = new SharedTableWatch(conditions);
+        this.predictor = predictor;
+        this.memory = new Replanner.Memory(this, groups, conditions);
     }
 
     /** @throws LarkspurException for whatever can be refused before a row is read */
     public Plan plan(Forcing forcing) {
-        SiteGroups groups = new SiteGroups(catalog);
-        Forecast forecast = foreseen.remove(forcing);
-        return search(forecast == null ? rehearse(groups, forcing).forecast() : forecast, groups, forcing);
+        Forecast forecast = Optional.ofNullable(foreseen.remove(forcing))
+                .orElseGet(() -> DryRun.forecast(
+                        script.rehearse(args, catalog, forcing.speculation()), groups, forcing.stages()));
+        return search(forecast, forcing, Optional.empty());
     }
 
     public Explanation explain(Forcing forcing) {
-        SiteGroups groups = new SiteGroups(catalog);
-        DryRun dryRun = rehearse(groups, forcing);
-        foreseen.put(forcing, dryRun.forecast());
-        Plan plan = search(foreseen.get(forcing), groups, forcing);
-        List<Explanation.Operator> operators = new OperatorListing(dryRun, plan, groups).operators();
+        Rehearsal rehearsal = script.rehearse(args, catalog, forcing.speculation());
+        foreseen.put(forcing, DryRun.forecast(rehearsal, groups, forcing.stages()));
+        Plan plan = search(foreseen.get(forcing), forcing, Optional.empty());
+        List<Explanation.Operator> operators = new OperatorListing(plan, rehearsal, groups).operators();
         // A revision may yet find a use for what is forced.
         List<String> warnings = plan.guessedSizes().isEmpty() ? forcing.unmetBy(plan.choices()) : List.of();
-        String text = PlanText.of(plan, operators, warnings, dryRun.rehearsal().endedEarly());
+        String text = PlanText.of(plan, operators, warnings, rehearsal.endedEarly());
         return new Explanation(plan.estimate(), operators, plan.choices(), warnings, text);
     }
 
@@ -68,38 +79,41 @@ public final class Planner {
         }
     }
 
-    /** A measure of the memory that its rehearsals take. */
-    public int asksForeseen() {
-        return foreseen.values().stream()
-                .mapToInt(forecast -> (int) forecast.asks().count())
-                .sum();
+    /** A measure of the memory that its rehearsals take, in which an aggregate counts 1, and 20 more with its recipe. */
+    public int weight() {
+        long weight = 0;
+        for (Forecast forecast : foreseen.values()) {
+            long asks = forecast.aggregates().count();
+            weight += asks
+                    + 20
+                            * (forecast.passes().holdsRecipes()
+                                    ? asks
+                                    : forecast.specimens().size());
+        }
+        return (int) weight;
     }
 
+    /** Runs of one plan that are given the same replies ask the same questions. Starting one costs next to nothing. */
     public PlannedRun start(Plan plan, Rounding rounding) {
         Execution execution =
                 script.start(args, catalog, rounding, plan.forcing().speculation());
-        Revisions plans = revisions.computeIfAbsent(plan, first -> new Revisions(first, this::planRest));
-        return new PlannedRun(plans, execution, rounding, new SiteGroups(catalog), conditions, sharedTables);
+        Lowering lowering = new Lowering(groups);
+        return new PlannedRun(execution, rounding, lowering, new Replanner(plan, lowering, memory, rounding.isExact()));
     }
 
     /** Empty if the rehearsal shows nothing of what is to come. If it fails, the run will too, and say why. */
-    private Optional<Plan> planRest(Map<Lineage, Matrix> answers, Forcing forcing) {
-        SiteGroups groups = new SiteGroups(catalog);
+    Optional<Plan> planRest(Map<Lineage, Matrix> answers, Forcing forcing, Optional<Materialization> settled) {
         try {
             Rehearsal rest = script.rehearseRest(args, catalog, forcing.speculation(), answers);
-            return Optional.of(new DryRun(rest, groups, forcing).forecast())
+            return Optional.of(DryRun.forecast(rest, groups, forcing.stages()))
                     .filter(forecast -> !forecast.rounds().isEmpty())
-                    .map(forecast -> search(forecast, groups, forcing));
+                    .map(forecast -> search(forecast, forcing, settled));
         } catch (LarkspurException _) {
             return Optional.empty();
         }
     }
 
-    private DryRun rehearse(SiteGroups groups, Forcing forcing) {
-        return new DryRun(script.rehearse(args, catalog, forcing.speculation()), groups, forcing);
-    }
-
-    private Plan search(Forecast forecast, SiteGroups groups, Forcing forcing) {
-        return new PlanSearch(forecast, new CostModel(groups, conditions), forcing).cheapest();
+    private Plan search(Forecast forecast, Forcing forcing, Optional<Materialization> settled) {
+        return new PlanSearch(forecast, groups, conditions, predictor, forcing).cheapest(settled);
     }
 }

@@ -3,7 +3,12 @@ package org.larkspur.planner;
 import java.util.List;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.planner.cost.CallSite;
+import org.larkspur.planner.physical.CallSite;
+import org.larkspur.planner.physical.PlanNode;
 
 /** A fragment, and the sites whose partials make up its value. */
-public record Question(Fragment fragment, List<SiteId> sites, CallSite origin) {}
+public record Question(Fragment fragment, List<SiteId> sites, CallSite origin) {
+    static Question of(PlanNode.Combine combine, CallSite origin) {
+        return new Question(combine.partials().fragment(), combine.sites(), origin);
+    }
+}

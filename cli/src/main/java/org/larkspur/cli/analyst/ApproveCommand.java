@@ -19,7 +19,6 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.cli.Exit;
 import org.larkspur.language.machine.Script;
-import org.larkspur.planner.EveryPlan;
 import org.larkspur.planner.approval.Approver;
 import org.larkspur.site.disk.JsonFile;
 import picocli.CommandLine.Command;
@@ -57,8 +56,7 @@ public final class ApproveCommand implements Callable<Integer> {
         String text = script.text();
         Map<String, Object> args = script.args();
         Catalog catalog = catalogOf(access.connect().get("/v1/datasets").path("datasets"));
-        Approver.Draft draft =
-                Approver.draft(Subject.of(text, args), new EveryPlan(Script.compile(text), args, catalog), catalog);
+        Approver.Draft draft = Approver.draft(Subject.of(text, args), Script.compile(text), args, catalog);
         Files.createDirectories(out.toAbsolutePath().getParent());
         JsonFile.write(out.toAbsolutePath(), draft.approval());
         describe(draft, spec.commandLine().getOut());

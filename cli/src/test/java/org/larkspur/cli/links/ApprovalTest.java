@@ -36,7 +36,6 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.language.machine.Script;
-import org.larkspur.planner.EveryPlan;
 import org.larkspur.planner.approval.Approver;
 import org.larkspur.site.disk.JsonFile;
 import org.larkspur.site.policy.SitePolicy;
@@ -69,8 +68,7 @@ class ApprovalTest {
         world = new Simulation(root).started();
         site = world.lender1;
         Catalog catalog = world.hub().catalog();
-        Approver.Draft draft =
-                Approver.draft(Subject.of(SCRIPT, ARGS), new EveryPlan(Script.compile(SCRIPT), ARGS, catalog), catalog);
+        Approver.Draft draft = Approver.draft(Subject.of(SCRIPT, ARGS), Script.compile(SCRIPT), ARGS, catalog);
         assertThat(draft.whole()).isTrue();
         JsonFile.write(site.root.resolve("approval.json"), draft.approval());
         admitOnly("approval.json");

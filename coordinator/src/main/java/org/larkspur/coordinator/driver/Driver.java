@@ -16,7 +16,6 @@ import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.language.Progress;
 import org.larkspur.language.machine.Script;
-import org.larkspur.planner.Deoptimization;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Plan;
@@ -70,22 +69,18 @@ public final class Driver implements Engine {
     private JobResult checked(Planner planner, Forcing forcing, ReplySource replies, double tolerance)
             throws InterruptedException {
         Plan plan = planner.plan(forcing);
-        Verdict verdict;
-        try {
-            verdict = new AccuracyCheck(rounding -> planner.start(plan, rounding), replies)
-                    .run(
-                            tolerance,
-                            AccuracyCheck.perturbedRunsFor(plan.estimate().passes()));
-        } catch (Deoptimization.Needed needed) {
-            LOG.info("starting again with {}", needed.deoptimization());
-            return checked(planner, forcing.with(needed.deoptimization()), replies, tolerance);
-        }
+        Verdict verdict = new AccuracyCheck(rounding -> planner.start(plan, rounding), replies)
+                .run(tolerance, AccuracyCheck.perturbedRunsFor(plan.estimate().passes()));
         return switch (verdict) {
             case Verdict.Vouched vouched -> resultOf(vouched);
             // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
             case Verdict.Unstable unstable
             when unstable.reordered() && forcing.leavesThePlanOpen() ->
                 checked(planner, forcing.asWritten(), replies, tolerance);
+            case Verdict.Replan(Forcing safer) -> {
+                LOG.info("a premise failed; starting again with the rewrites of {}", safer.stages());
+                yield checked(planner, safer, replies, tolerance);
+            }
             case Verdict.Unstable unstable -> throw unstable.reason();
         };
     }

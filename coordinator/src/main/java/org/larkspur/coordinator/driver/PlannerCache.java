@@ -15,7 +15,7 @@ final class PlannerCache {
     /** An entry is garbage once its job has started, or if the script was only explained. */
     private final Cache<Submission, Planner> planners = Caffeine.newBuilder()
             .maximumWeight(MOST_ASKS)
-            .<Submission, Planner>weigher((_, planner) -> ASKS_OF_AN_ENTRY + planner.asksForeseen())
+            .<Submission, Planner>weigher((_, planner) -> ASKS_OF_AN_ENTRY + planner.weight())
             .expireAfterWrite(Duration.ofMinutes(1))
             .softValues()
             .executor(Runnable::run)

@@ -12,14 +12,13 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.planner.Question;
-import org.larkspur.planner.rewrite.KeepCarried;
-import org.larkspur.planner.rewrite.MaterializationPolicy;
+import org.larkspur.planner.kept.KeptValues;
 
 /** Answers each round of one attempt by a round trip to its sites, and tracks what they keep between rounds. */
 final class SiteReplies implements ReplySource {
     private final Federation federation;
     private final Combine combine;
-    private final KeepCarried keeping = new KeepCarried(MaterializationPolicy.RECOMPUTE);
+    private final KeptValues keeping = new KeptValues();
 
     SiteReplies(Federation federation, Combine combine) {
         this.federation = federation;
@@ -35,7 +34,6 @@ final class SiteReplies implements ReplySource {
                 .distinct()
                 .toList();
         // A replayed round marks its values as kept too. Sites that lack them are then caught up from checkpoints.
-        keeping.follow(round.residence());
         List<Fragment> cut = keeping.apply(fragments, round.liveRows());
         if (questions.isEmpty()) {
             return List.of();

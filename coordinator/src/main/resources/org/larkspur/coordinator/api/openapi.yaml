@@ -420,6 +420,7 @@ components:
               inputs: {type: array, items: {type: integer}}
               sites: {type: array, items: {type: string}}
               times: {type: integer}
+              estimate: {$ref: "#/components/schemas/Estimate"}
         choices:
           type: array
           items:

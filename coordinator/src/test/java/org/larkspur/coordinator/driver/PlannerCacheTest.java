@@ -42,8 +42,9 @@ class PlannerCacheTest {
         rehearsed.keep(submission, admitted(4));
         Planner planner = plannerFor(4);
         planner.learnFrom(rehearsed.take(submission).orElseThrow());
-        assertThat(planner.asksForeseen()).isEqualTo(5);
-        assertThat(planner.plan(Forcing.NONE)).isEqualTo(plannerFor(4).plan(Forcing.NONE));
+        assertThat(planner.weight()).isPositive();
+        assertThat(planner.plan(Forcing.NONE).estimate())
+                .isEqualTo(plannerFor(4).plan(Forcing.NONE).estimate());
         assertThat(rehearsed.take(submission)).isEmpty();
     }
 
@@ -51,7 +52,8 @@ class PlannerCacheTest {
     void aRehearsalOnAnotherVersionOfTheDataIsNot() {
         Planner planner = plannerFor(9);
         planner.learnFrom(admitted(4));
-        assertThat(planner.plan(Forcing.NONE)).isEqualTo(plannerFor(9).plan(Forcing.NONE));
+        assertThat(planner.plan(Forcing.NONE).estimate())
+                .isEqualTo(plannerFor(9).plan(Forcing.NONE).estimate());
     }
 
     private static Planner admitted(int cols) {

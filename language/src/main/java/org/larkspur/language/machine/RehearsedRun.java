@@ -95,8 +95,9 @@ final class RehearsedRun extends Run implements Rehearsal {
         } else {
             outcome = graph.need(condition.cells()).get(0, 0) != 0;
         }
-        if (branch.role() == Instruction.Role.TESTS_LOOP && !outcome) {
-            stays[branch.id()] = 0;
+        if (branch.role() == Instruction.Role.TESTS_LOOP) {
+            trace.tested(branch.id(), machine.line(), outcome);
+            stays[branch.id()] = outcome ? stays[branch.id()] : 0;
         }
         return outcome;
     }
@@ -173,6 +174,11 @@ final class RehearsedRun extends Run implements Rehearsal {
     @Override
     public int lineOf(RowExpr expr) {
         return trace.lineOf(expr);
+    }
+
+    @Override
+    public Optional<Loop> loopAround(Origin aggregate) {
+        return trace.loopAround(aggregate);
     }
 
     @Override

@@ -1,7 +1,6 @@
 package org.larkspur.language.machine;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -212,7 +211,7 @@ sealed class Run implements Execution permits RehearsedRun {
     }
 
     @Override
-    public Collection<RowExpr> liveRows() {
+    public Map<RowExpr, Integer> liveRows() {
         Footprint footprint = footprint();
         graph.effects().visitUnsettled(graph.effects().mark(), footprint);
         return footprint.rows();

@@ -2,12 +2,12 @@ package org.larkspur.language.value;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -23,7 +23,7 @@ public final class Footprint implements Consumer<Lazy<?>> {
     private static final int CELLS_OF_A_RECIPE_STEP = 32;
 
     private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    private final Set<RowExpr> rows = new LinkedHashSet<>();
+    private final Map<RowExpr, Integer> rows = new LinkedHashMap<>();
     private final List<RowExpr> asked = new ArrayList<>();
     private final Deque<Lazy<?>> open = new ArrayDeque<>();
     private long cells;
@@ -54,14 +54,14 @@ public final class Footprint implements Consumer<Lazy<?>> {
             if (node.isPending() && seen.add(node)) {
                 Collections.addAll(open, node.inputs);
             } else if (node.isKnown()) {
-                hold(node.value);
+                hold(node.value, node.line);
             }
         }
     }
 
-    private void hold(Object result) {
+    private void hold(Object result, int line) {
         switch (result) {
-            case RowExpr expr -> rows.add(expr);
+            case RowExpr expr -> rows.putIfAbsent(expr, line);
             case Optional<?> wanted
             when wanted.orElse(null) instanceof Fragment fragment -> asked.addAll(fragment.roots());
             case Matrix matrix -> cells += seen.add(matrix.values()) ? of(matrix) : 0;
@@ -69,13 +69,14 @@ public final class Footprint implements Consumer<Lazy<?>> {
         }
     }
 
-    /** The known values at the sites that the roots are, or wait on. */
-    public Collection<RowExpr> rows() {
+    /** The known values at the sites that the roots are, or wait on, each with the line that made it. */
+    public Map<RowExpr, Integer> rows() {
         return rows;
     }
 
     public long cells() {
-        List<RowExpr> roots = Stream.concat(rows.stream(), asked.stream()).toList();
+        List<RowExpr> roots =
+                Stream.concat(rows.keySet().stream(), asked.stream()).toList();
         return cells
                 + RowExpr.inputsFirst(roots).stream().mapToLong(Footprint::of).sum();
     }

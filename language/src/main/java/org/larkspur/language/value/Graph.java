@@ -127,6 +127,7 @@ public final class Graph {
                 new Lazy<>(Lazy.Kind.AGGREGATE, line, () -> Matrix.filled(rows, cols, 0), new Lazy<?>[] {fragment});
         if (rehearsal.isPresent()) {
             node.origin = Rehearsal.Origin.ofAggregate(line, rows, cols);
+            rehearsal.get().aggregate(node.origin);
         }
         if (!fragment.isKnown()) {
             backlog.addDependent(node);

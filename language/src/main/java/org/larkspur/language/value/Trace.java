@@ -11,11 +11,14 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rehearsal.CentralOperator;
 import org.larkspur.language.Rehearsal.Origin;
 
 /** What a rehearsal knows beforehand, and what it notes down for {@code explain}. */
 public final class Trace {
+    private static final int NO_LOOP = -1;
+
     private static final class Uses {
         final Set<Origin> inputs = new LinkedHashSet<>();
         long count;
@@ -25,6 +28,10 @@ public final class Trace {
     private final Map<RowExpr, Integer> lines = new HashMap<>();
     private final Map<RowExpr, Origin> broadcasts = new HashMap<>();
     private final Map<Lineage, Matrix> answers;
+    private final Map<Origin, Integer> loopLines = new HashMap<>();
+    private final Map<Integer, Long> iterations = new HashMap<>();
+    private int outermostLoop = NO_LOOP;
+    private int loopLine;
     private long placeholders;
     private boolean guessed;
 
@@ -65,6 +72,25 @@ public final class Trace {
                 broadcasts.putIfAbsent(expr, input.origin);
             }
         }
+    }
+
+    public void tested(int loop, int line, boolean goesOn) {
+        if (outermostLoop == NO_LOOP || outermostLoop == loop) {
+            outermostLoop = goesOn ? loop : NO_LOOP;
+            loopLine = line;
+            iterations.merge(line, goesOn ? 1L : 0, Long::sum);
+        }
+    }
+
+    void aggregate(Origin origin) {
+        if (outermostLoop != NO_LOOP) {
+            loopLines.putIfAbsent(origin, loopLine);
+        }
+    }
+
+    public Optional<Rehearsal.Loop> loopAround(Origin aggregate) {
+        return Optional.ofNullable(loopLines.get(aggregate))
+                .map(line -> new Rehearsal.Loop(line, iterations.get(line)));
     }
 
     /** From here on, the real run may differ. */

@@ -3,6 +3,7 @@ package org.larkspur.planner.approval;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
@@ -17,6 +18,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.Scenario;
+import org.larkspur.language.machine.Script;
 
 /**
  * Drafts the approval of one script. It rehearses the script with loops of several lengths, down both arms of each
@@ -33,7 +35,7 @@ public final class Approver {
     private static final int ERRATIC_SCENARIOS = 6;
     private static final Rounding ASKEW = (value, magnitude) -> value + 0x1p-48 * magnitude;
 
-    private final ScenarioFragments repertoire;
+    private final PossibleFragments fragments;
     private final Catalog catalog;
     private final List<Take> takes = new ArrayList<>();
     private final Set<Lineage> bound = new HashSet<>();
@@ -46,18 +48,19 @@ public final class Approver {
     /** A scenario may hold a random generator, so it is made anew for each rehearsal. */
     private record Take(Catalog catalog, Supplier<Scenario> scenario) {}
 
-    private Approver(ScenarioFragments repertoire, Catalog catalog) {
-        this.repertoire = repertoire;
+    private Approver(PossibleFragments fragments, Catalog catalog) {
+        this.fragments = fragments;
         this.catalog = catalog;
     }
 
-    public static Draft draft(Subject subject, ScenarioFragments repertoire, Catalog catalog) {
-        Approver approver = new Approver(repertoire, catalog);
+    public static Draft draft(Subject subject, Script script, Map<String, Object> args, Catalog catalog) {
+        PossibleFragments fragments = new PossibleFragments(script, args, catalog);
+        Approver approver = new Approver(fragments, catalog);
         approver.explore();
         ShapeGrammar grammar = new ShapeGrammar(approver.bound);
         boolean whole = false;
         for (Take take : approver.takes) {
-            whole |= repertoire.rehearse(take.catalog, take.scenario.get(), (fragment, _) -> grammar.learn(fragment));
+            whole |= fragments.rehearse(take.catalog, take.scenario.get(), (fragment, _) -> grammar.learn(fragment));
         }
         return new Draft(grammar.approval(subject), whole);
     }
@@ -90,7 +93,7 @@ public final class Approver {
         Set<Lineage> always = null;
         for (Take variant : variants) {
             Set<Lineage> seen = new HashSet<>();
-            boolean whole = repertoire.rehearse(variant.catalog, variant.scenario.get(), (fragment, turn) -> {
+            boolean whole = fragments.rehearse(variant.catalog, variant.scenario.get(), (fragment, turn) -> {
                 if (turn <= TURNS_BOUND) {
                     note(fragment, seen);
                 }

@@ -19,4 +19,36 @@ public record Estimate(
         long maskedBytes,
         double maskedSeconds,
         long mostCountBytes,
-        double mostCountSeconds) {}
+        double mostCountSeconds) {
+    public static final Estimate ZERO = of(0, 0, 0);
+
+    public static Estimate of(long roundTrips, long passes, double seconds) {
+        return new Estimate(roundTrips, 0, 0, passes, 0, seconds, 0, 0, 0, 0);
+    }
+
+    public static Estimate ofTraffic(long bytesFromSites, long bytesToSites, double seconds) {
+        return new Estimate(0, bytesFromSites, bytesToSites, 0, 0, seconds, 0, 0, 0, 0);
+    }
+
+    public Estimate plus(Estimate other) {
+        return plus(1, other);
+    }
+
+    public Estimate minus(Estimate other) {
+        return plus(-1, other);
+    }
+
+    private Estimate plus(int sign, Estimate other) {
+        return new Estimate(
+                roundTrips + sign * other.roundTrips,
+                bytesFromSites + sign * other.bytesFromSites,
+                bytesToSites + sign * other.bytesToSites,
+                passes + sign * other.passes,
+                memoryBytes + sign * other.memoryBytes,
+                seconds + sign * other.seconds,
+                maskedBytes + sign * other.maskedBytes,
+                maskedSeconds + sign * other.maskedSeconds,
+                mostCountBytes + sign * other.mostCountBytes,
+                mostCountSeconds + sign * other.mostCountSeconds);
+    }
+}

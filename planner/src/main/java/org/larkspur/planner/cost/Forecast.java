@@ -2,27 +2,34 @@ package org.larkspur.planner.cost;
 
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.stream.Stream;
-import org.larkspur.planner.rewrite.MaterializationPolicy;
+import org.larkspur.language.Rehearsal;
+import org.larkspur.planner.physical.Aggregate;
+import org.larkspur.planner.physical.CallSite;
 
 /**
- * What a rehearsal says the script will ask for, with its loops unrolled.
+ * What a rehearsal says the script will ask for, with its loops unrolled. It does not depend on the {@link Conditions}.
  *
  * @param rounds the aggregates that become ready together
- * @param columnsKept under each residence that was rehearsed, the most row-length columns held at once
+ * @param specimens one for all of a call site's aggregates that need the same tables, and so take the same route
+ * @param loops the outermost loop around each call site that has one
  * @param guessedSizes the lines at which the data will decide a size or a loop's count
  */
 public record Forecast(
-        List<List<Ask>> rounds, Map<MaterializationPolicy, Integer> columnsKept, List<Integer> guessedSizes) {
-    public Stream<Ask> asks() {
-        return rounds.stream().flatMap(List::stream);
-    }
+        List<List<Ask>> rounds,
+        List<Aggregate> specimens,
+        Map<CallSite, Rehearsal.Loop> loops,
+        PassTrials passes,
+        List<Integer> guessedSizes) {
+    /**
+     * One aggregate.
+     *
+     * @param number its place among all of them
+     * @param specimen the index of the one that stands for it
+     */
+    public record Ask(int number, int specimen) {}
 
-    /** The line of the first aggregate whose pass differs between the two. */
-    public OptionalInt firstDifference(MaterializationPolicy one, MaterializationPolicy other) {
-        return asks().filter(ask -> !ask.scans().get(one).equals(ask.scans().get(other)))
-                .mapToInt(ask -> ask.origin().line())
-                .findFirst();
+    public Stream<Aggregate> aggregates() {
+        return rounds.stream().flatMap(List::stream).map(ask -> specimens.get(ask.specimen()));
     }
 }

@@ -17,6 +17,10 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.TableKey;
+import org.larkspur.planner.physical.Aggregate;
+import org.larkspur.planner.physical.CallSite;
+import org.larkspur.planner.physical.GramDecision;
+import org.larkspur.planner.physical.GramPlace;
 
 /**
  * Call sites that would draw on the same X'X, and so are decided together: in PCA, the means, the deviations and the
@@ -25,12 +29,12 @@ import org.larkspur.planner.linear.TableKey;
 public record GramFamily(List<CallSite> members, List<GramPlace> options, GramDecision template, String subject) {
     /** The families for which there is a choice to make. A lone sum is none: the gate sees it as it was written. */
     public static List<GramFamily> in(Forecast forecast) {
-        Set<TableKey> wanted = forecast.asks()
+        Set<TableKey> wanted = forecast.aggregates()
                 .flatMap(ask -> ask.needs().stream())
                 .map(Coverage::key)
                 .collect(Collectors.toSet());
         List<Gathering> gatherings = new ArrayList<>();
-        forecast.asks().filter(ask -> ask.allows(GramPlace.CENTRE)).forEach(ask -> {
+        forecast.aggregates().filter(ask -> ask.allows(GramPlace.CENTRE)).forEach(ask -> {
             Gathering joined = new Gathering(ask, wanted);
             for (Iterator<Gathering> others = gatherings.iterator(); others.hasNext(); ) {
                 Gathering other = others.next();
@@ -53,7 +57,7 @@ public record GramFamily(List<CallSite> members, List<GramPlace> options, GramDe
         return members.stream().mapToInt(CallSite::line).max().orElseThrow();
     }
 
-    private static Coverage largestOf(Ask ask, Set<TableKey> wanted) {
+    private static Coverage largestOf(Aggregate ask, Set<TableKey> wanted) {
         return ask.needs().stream()
                 .map(need -> need.key().isMargin() && wanted.contains(need.key().square()) ? need.square() : need)
                 .max(Comparator.comparingLong(Coverage::cells))
@@ -71,7 +75,7 @@ public record GramFamily(List<CallSite> members, List<GramPlace> options, GramDe
         private boolean needsTables;
         private boolean sumsFromSquare;
 
-        Gathering(Ask ask, Set<TableKey> wanted) {
+        Gathering(Aggregate ask, Set<TableKey> wanted) {
             first = largestOf(ask, wanted).key();
             members.add(ask.origin());
             largest.add(first);

@@ -7,8 +7,8 @@ import org.larkspur.algebra.catalog.SiteRates;
 /**
  * How fast a group of sites works. A round trip ends with its slowest site, so each figure is the worst of the group.
  *
- * @param secondsPerColumn to read one column. Half of the charge is the job's wait, which is a whole pass however many
- *     ride, and half is its share of the work
+ * @param secondsPerColumn to read one column. Half of the charge is the job's wait, which is a whole pass however many jobs
+ *     share it, and half is its share of the work
  * @param secondsPerFlop for one operation on every row
  * @param secondsPerKeptColumn to write or read one
  */
@@ -25,6 +25,13 @@ record GroupRates(
 
     /** A spilled value is one file, however many cores scan. */
     private static final double SPILL_BYTES_PER_SECOND = 4e9;
+
+    /** What any round trip costs beside the wire: the gate, the boundary log's sync, and waking each node's threads. */
+    private static final double OVERHEAD_SECONDS = 0.01;
+
+    double secondsOfATrip() {
+        return roundTripSeconds + OVERHEAD_SECONDS;
+    }
 
     /** @param columnsHeld the most that the job keeps at once. The site's other consumers are taken to keep as many */
     static GroupRates of(FederationMap group, Conditions conditions, int columnsHeld) {

@@ -5,18 +5,18 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.planner.linear.Coverage;
 
 /**
- * What a fragment, with its twins, asks of each site in a group.
+ * What a fragment, with those of the perturbed runs, asks of each site in a group.
  *
  * @param columnsRead zero if it needs no pass
  * @param columnsKept those of kept values that it writes or reads
  */
 public record Load(
         FederationMap group, double flopsPerRow, int columnsRead, int columnsKept, double cellsOut, double cellsIn) {
-    /** The twins ask again, of the smallest sites at least, whatever rests on broadcast values. */
-    static final double TRAFFIC_WITH_SAMPLED_TWINS = 1.5;
+    /** The accuracy check's perturbed run asks again whatever rests on broadcast values. */
+    static final int COPIES_OF_A_PASS = 2;
 
-    /** A plan of few passes has two twins, and both ask every site for each product with a kept table. */
-    private static final double TRAFFIC_WITH_TWO_TWINS = 3;
+    /** A plan of few passes has two perturbed runs. */
+    private static final int COPIES_OF_A_KEPT_PRODUCT = 3;
 
     public static Load ofTable(Coverage table, FederationMap group) {
         return new Load(group, 2.0 * table.cells(), table.key().left().cols(), 0, (double) table.cells(), 0);
@@ -29,8 +29,8 @@ public record Load(
                 0,
                 0,
                 0,
-                TRAFFIC_WITH_TWO_TWINS * product.resultRows() * product.resultCols(),
-                TRAFFIC_WITH_TWO_TWINS * product.factor().values().length);
+                (double) COPIES_OF_A_KEPT_PRODUCT * product.resultRows() * product.resultCols(),
+                (double) COPIES_OF_A_KEPT_PRODUCT * product.factor().values().length);
     }
 
     /** The work without the traffic: a table that stays where it is built. */

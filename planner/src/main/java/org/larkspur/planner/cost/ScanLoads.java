@@ -14,20 +14,16 @@ import org.larkspur.planner.rewrite.SiteGroups;
 
 /** What each of a run's passes asks of the sites, in the order in which they are sent. */
 public final class ScanLoads {
-    /** Beyond this a recipe carries a vector, and its twin is evaluated at every site. */
-    private static final int MOST_PRODUCTS_SAMPLED = 2;
-
     private static final int MOST_REMEMBERED = 1 << 14;
 
     private final SiteGroups groups;
-    private final RowMemo<RowTraits> traits;
+    private final RowMemo<RowTraits> traits = RowTraits.memo();
 
     /** A link carries a broadcast value once, however many recipes repeat it. */
     private final Set<Lineage> sent = new HashSet<>();
 
-    public ScanLoads(SiteGroups groups, RowMemo<RowTraits> traits) {
+    public ScanLoads(SiteGroups groups) {
         this.groups = groups;
-        this.traits = traits;
     }
 
     public Load of(Fragment fragment) {
@@ -44,16 +40,6 @@ public final class ScanLoads {
         return of(whole, cut, RowTraits.memo(), columnsKept);
     }
 
-    /** How often the largest site evaluates it: once, or once more for a twin that no smaller site can take. */
-    public int copiesOf(Fragment fragment) {
-        int products = fragment.operands().stream()
-                .mapToInt(root -> traits.of(root).products())
-                .max()
-                .orElse(0);
-        boolean alone = groups.of(fragment.cohort().base()).holdings().size() == 1;
-        return products > (alone ? 0 : MOST_PRODUCTS_SAMPLED) ? 2 : 1;
-    }
-
     private Load of(Fragment whole, Fragment cut, RowMemo<RowTraits> traitsOfCut, int columnsKept) {
         double flops = RowTraits.flopsOfProduct(whole.resultRows(), whole.resultCols());
         int columnsRead = 1;
@@ -64,16 +50,16 @@ public final class ScanLoads {
             flops += own.flops();
             columnsRead = Math.max(columnsRead, own.columnsRead());
         }
-        int copies = copiesOf(whole);
-        long cellsIn = newBroadcastCells(whole);
-        double traffic = Math.max(copies, cellsIn > 0 ? Load.TRAFFIC_WITH_SAMPLED_TWINS : 1);
+        boolean fitted =
+                whole.operands().stream().anyMatch(root -> traits.of(root).fitted());
+        int copies = fitted ? Load.COPIES_OF_A_PASS : 1;
         return new Load(
                 groups.of(whole.cohort().base()),
                 copies * flops,
                 columnsRead,
                 copies * columnsKept,
-                traffic * whole.resultRows() * whole.resultCols(),
-                traffic * cellsIn);
+                (double) copies * whole.resultRows() * whole.resultCols(),
+                (double) copies * newBroadcastCells(whole));
     }
 
     private long newBroadcastCells(Fragment fragment) {

@@ -23,19 +23,16 @@ import org.larkspur.algebra.rows.RowOp;
  * products may be Inf and -Inf, whose sum is NaN, where the fused product is infinite. The sites confirm that ({@link
  * #premises}). Coefficients that leave the safe range or cancel each other are not fused.
  */
-public final class FuseProducts {
+public final class FuseProducts implements Rule {
     private final RowMemo<Rewritten> nodes = new RowMemo<>(this::rewrite, Rewritten::cells);
 
+    @Override
     public RowExpr apply(RowExpr expr) {
         return nodes.of(expr).sum.expr;
     }
 
-    public Fragment apply(Fragment fragment) {
-        List<RowExpr> fused = fragment.operands().stream().map(this::apply).toList();
-        return fused.equals(fragment.operands()) ? fragment : fragment.with(fragment.cohort(), fused);
-    }
-
     /** What must hold of the rows for {@link #apply} to leave the fragment's value as it is. */
+    @Override
     public Set<Bound> premises(Fragment fragment) {
         Set<Bound> bounds = new LinkedHashSet<>();
         for (RowExpr operand : fragment.operands()) {

@@ -25,7 +25,7 @@ import org.larkspur.algebra.rows.RowOp;
  * <p>The value equals the script's up to rounding if neither the weight nor the matrix is huge or infinite, which the
  * sites confirm ({@link #premises}). Column sums need no premise, since their terms are the very same products.
  */
-public final class MoveWeights {
+public final class MoveWeights implements Rule {
     /** The sites stack nothing narrower. */
     static final int FEWEST_COLUMNS = 8;
 
@@ -48,10 +48,12 @@ public final class MoveWeights {
         }
     }
 
+    @Override
     public RowExpr apply(RowExpr expr) {
         return forms.of(expr).expr;
     }
 
+    @Override
     public Fragment apply(Fragment fragment) {
         List<Form> sides = fragment.operands().stream().map(forms::of).toList();
         Form first = sides.getFirst();
@@ -72,6 +74,7 @@ public final class MoveWeights {
     }
 
     /** A weight that is moved past another factor, and its matrix, must be of a sane size. */
+    @Override
     public Set<Bound> premises(Fragment fragment) {
         Set<RowExpr> values = new LinkedHashSet<>();
         fragment.operands().forEach(operand -> values.addAll(moved.of(operand)));

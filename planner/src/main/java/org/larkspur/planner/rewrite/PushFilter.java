@@ -9,6 +9,7 @@ import java.util.Set;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -25,7 +26,7 @@ import org.larkspur.algebra.rows.RowOp;
  * <p>The value equals the script's if the operands are finite on the rows that are skipped, since zero times NaN is
  * NaN. {@link SkippedRows} has the sites confirm that.
  */
-public final class PushFilter {
+public final class PushFilter implements Rule {
     static final RowExpr ZERO = RowExpr.constant(0);
     private static final int COHORTS_REMEMBERED = 32;
 
@@ -33,13 +34,29 @@ public final class PushFilter {
     private static final int MOST_FILTERS = 32;
 
     private final RowMemo<RowTraits> traits;
+    private final SkippedRows skippedRows;
     private final RowMemo<Set<RowExpr>> filters = new RowMemo<>(this::filtersOf);
     private final Map<List<RowExpr>, RowMemo<RowExpr>> simplified = new HashMap<>();
 
-    public PushFilter(RowMemo<RowTraits> traits) {
+    public PushFilter(RowMemo<RowTraits> traits, SiteGroups groups) {
         this.traits = traits;
+        this.skippedRows = new SkippedRows(traits, groups);
     }
 
+    /** A value changes only within a cohort. */
+    @Override
+    public RowExpr apply(RowExpr value) {
+        return value;
+    }
+
+    @Override
+    public Set<Bound> premises(Fragment fragment) {
+        return fragment.cohort().filters().isEmpty()
+                ? skippedRows.premises(fragment, apply(fragment).cohort().filters())
+                : Set.of();
+    }
+
+    @Override
     public Fragment apply(Fragment fragment) {
         if (fragment instanceof Fragment.Extremes || isCheapAnyway(fragment)) {
             return fragment;
@@ -54,12 +71,13 @@ public final class PushFilter {
         return fragment.with(
                 cohort,
                 fragment.operands().stream()
-                        .map(operand -> within(cohort, operand))
+                        .map(operand -> apply(cohort, operand))
                         .toList());
     }
 
     /** The expression as it is on the cohort's rows, where each of its filters is 1. */
-    public RowExpr within(Cohort cohort, RowExpr expr) {
+    @Override
+    public RowExpr apply(Cohort cohort, RowExpr expr) {
         if (cohort.filters().isEmpty()) {
             return expr;
         }

@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
-import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
@@ -17,7 +16,7 @@ import org.larkspur.algebra.rows.RowOp;
  * shifted and scaled, and compute only the other parts. But {@code -cbind(X, X[, 1] ^ 2)} as a whole they would have to build.
  * Every cell goes through the same operations as before.
  */
-public final class ScaleEachPart {
+public final class ScaleEachPart implements Rule {
     private static final int MOST_PARTS = 64;
     private static final Set<BinaryOp> AFFINE =
             Set.of(BinaryOp.ADD, BinaryOp.SUBTRACT, BinaryOp.MULTIPLY, BinaryOp.DIVIDE);
@@ -30,13 +29,9 @@ public final class ScaleEachPart {
      */
     private record Form(RowExpr expr, boolean inPlace, List<RowExpr> parts) {}
 
+    @Override
     public RowExpr apply(RowExpr expr) {
         return forms.of(expr).expr;
-    }
-
-    public Fragment apply(Fragment fragment) {
-        List<RowExpr> operands = fragment.operands().stream().map(this::apply).toList();
-        return operands.equals(fragment.operands()) ? fragment : fragment.with(fragment.cohort(), operands);
     }
 
     private static Form formOf(RowExpr node, List<Form> inputs) {

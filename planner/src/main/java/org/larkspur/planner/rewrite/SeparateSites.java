@@ -75,6 +75,25 @@ public final class SeparateSites {
         return Optional.of(pieces);
     }
 
+    /** The whole aggregate, from the value of each of its pieces. */
+    public static Matrix assemble(Fragment whole, List<Piece> pieces, List<Matrix> values) {
+        if (pieces.getFirst().isWhole()) {
+            return values.getFirst();
+        }
+        int cols = whole.resultCols();
+        double[] cells = new double[whole.resultRows() * cols];
+        for (int p = 0; p < pieces.size(); p++) {
+            Piece piece = pieces.get(p);
+            Matrix part = values.get(p);
+            for (int row = 0; row < part.rows(); row++) {
+                for (int col = 0; col < part.cols(); col++) {
+                    cells[piece.rows[row] * cols + piece.cols[col]] += part.get(row, col);
+                }
+            }
+        }
+        return new Matrix(whole.resultRows(), cols, cells);
+    }
+
     private record Columns(Object owner, int[] positions, RowExpr expr) {}
 
     private List<Columns> columnsByOwner(RowExpr expr) {

@@ -78,4 +78,20 @@ public final class SiteGroups {
                 ? sorted.stream().map(SiteId::name).collect(Collectors.joining(" and "))
                 : sorted.size() + " sites (" + sorted.getFirst() + " to " + sorted.getLast() + ")";
     }
+
+    /** The federation map of a value that is made from these datasets: the row ranges of each group that holds some. */
+    public List<FederationMap> mapOf(Set<DatasetName> datasets) {
+        List<FederationMap> maps = new ArrayList<>();
+        datasets.stream()
+                .sorted()
+                .map(this::of)
+                .filter(group -> maps.stream().noneMatch(known -> known == group))
+                .forEachOrdered(maps::add);
+        return maps;
+    }
+
+    public List<FederationMap> mapOf(Fragment fragment) {
+        Set<DatasetName> datasets = RowExpr.datasetsOf(fragment.roots());
+        return mapOf(datasets.isEmpty() ? Set.of(fragment.cohort().base()) : datasets);
+    }
 }

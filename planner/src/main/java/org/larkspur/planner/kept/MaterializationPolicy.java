@@ -1,4 +1,4 @@
-package org.larkspur.planner.rewrite;
+package org.larkspur.planner.kept;
 
 /** What becomes of a row-length value that a later round trip needs again. */
 public enum MaterializationPolicy {
@@ -8,6 +8,6 @@ public enum MaterializationPolicy {
     KEEP,
     /** It is computed anew from the data in each pass. */
     RECOMPUTE,
-    /** Every named value that took a product stays at the sites, as a naive planner would have it. */
+    /** It stays at the sites if it took any product, as a naive planner would have it. */
     KEEP_ALL
 }

@@ -1,4 +1,4 @@
-package org.larkspur.planner.cost;
+package org.larkspur.planner.physical;
 
 /** Where a linear aggregate's X'X is, if anywhere. */
 public enum GramPlace {

@@ -1,9 +1,11 @@
-package org.larkspur.planner.rewrite;
+package org.larkspur.planner.kept;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,48 +17,32 @@ import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.rewrite.RowMemo;
 
 /**
- * Keeps at the sites a row-length vector that a loop carries, so that its recipe does not grow with every iteration.
- * It tracks what the sites hold for one attempt. They may lose any of it, and are then sent the recipes {@link #again}.
+ * Tracks the row-length values that the sites hold for one attempt, and marks them in the fragments that are sent, so that
+ * a recipe does not grow with every iteration. Which values may be kept is the plan's choice, and comes with each {@link
+ * LiveValue}. All of an attempt's runs share the sites' memory, so they share this too. The sites may lose any value, and
+ * are then sent the recipes {@link #again}.
  */
-public final class KeepCarried {
+public final class KeptValues {
     private static final int WIDEST = 16;
     private static final int LONGEST_RECIPE = 32;
     private static final int SIGHTINGS_WORTH_KEEPING = 3;
     private static final int SIGHTINGS_REMEMBERED = 256;
 
-    private final PushFilter filters = new PushFilter(RowTraits.memo());
-    private final FuseProducts fusing = new FuseProducts();
     private final Map<Cohort, Set<RowExpr>> held = new HashMap<>();
     private final Map<Cohort, Checkpoints> checkpoints = new HashMap<>();
     private final Map<Lineage, Integer> sightings = new HashMap<>();
-    private final List<RowExpr> keptLast = new ArrayList<>();
-    private MaterializationPolicy residence;
-
-    public KeepCarried(MaterializationPolicy residence) {
-        this.residence = residence;
-    }
-
-    /** What was held under another residence is let go, and its recipe sent again if it is still wanted. */
-    public void follow(MaterializationPolicy revised) {
-        if (revised != residence) {
-            residence = revised;
-            held.clear();
-            checkpoints.clear();
-        }
-    }
+    private final Map<RowExpr, Integer> keptLast = new LinkedHashMap<>();
 
     /**
      * The fragments of one round trip, with what is held recalled, and what is worth holding kept.
      *
      * @param live the values that the script can still name; only what they are made of is kept
      */
-    public List<Fragment> apply(List<Fragment> fragments, Supplier<Collection<RowExpr>> live) {
+    public List<Fragment> apply(List<Fragment> fragments, Supplier<Collection<LiveValue>> live) {
         keptLast.clear();
-        if (residence == MaterializationPolicy.RECOMPUTE) {
-            return fragments;
-        }
         if (sightings.size() > SIGHTINGS_REMEMBERED) {
             sightings.clear();
         }
@@ -131,23 +117,17 @@ public final class KeepCarried {
                 .sum();
     }
 
-    /** The live values, as the script wrote them, that the last round trip kept. */
-    public List<RowExpr> keptLast() {
-        return List.copyOf(keptLast);
-    }
-
-    /** A value that the script names, as it appears in the fragments of a cohort. */
-    private RowExpr asSent(Cohort cohort, RowExpr value) {
-        RowExpr filtered = filters.within(cohort, value);
-        return residence == MaterializationPolicy.FUSE ? fusing.apply(filtered) : filtered;
+    /** The values that the last round trip kept, each with its line. */
+    public Map<RowExpr, Integer> keptLast() {
+        return Collections.unmodifiableMap(keptLast);
     }
 
     /** A held value is of use while some live value's recipe reaches it before any other held value. */
-    private void dropUnreachable(Collection<RowExpr> live) {
+    private void dropUnreachable(Collection<LiveValue> live) {
         held.forEach((cohort, kept) -> {
             Set<RowExpr> reached = new HashSet<>();
             RowExpr.inputsFirst(
-                    live.stream().map(value -> asSent(cohort, value)).toList(), node -> {
+                    live.stream().map(value -> value.asSent().apply(cohort)).toList(), node -> {
                         boolean isHeld = kept.contains(node);
                         if (isHeld) {
                             reached.add(node);
@@ -174,14 +154,14 @@ public final class KeepCarried {
     private final class Cut {
         private final Cohort cohort;
         private final List<Fragment> fragments;
-        private final Supplier<Collection<RowExpr>> live;
+        private final Supplier<Collection<LiveValue>> live;
         private final Set<RowExpr> before;
         private final Checkpoints marks;
         private final Set<RowExpr> added = new HashSet<>();
         private final Map<RowExpr, Sent> sent = new HashMap<>();
-        private Map<RowExpr, RowExpr> asWritten;
+        private Map<RowExpr, LiveValue> named;
 
-        Cut(Cohort cohort, List<Fragment> fragments, Supplier<Collection<RowExpr>> live) {
+        Cut(Cohort cohort, List<Fragment> fragments, Supplier<Collection<LiveValue>> live) {
             this.fragments = fragments;
             this.cohort = cohort;
             this.live = live;
@@ -239,43 +219,51 @@ public final class KeepCarried {
                 recurring |= below.recurring;
             }
             Sent plain = new Sent(node.with(inputs), dear, depth, recurring);
-            if (node.cols() > WIDEST || !worthKeeping(plain) || !asWritten().containsKey(node)) {
+            if (node.cols() > WIDEST
+                    || (dear.isEmpty() && depth < LONGEST_RECIPE)
+                    || !named().containsKey(node)
+                    || !worthKeeping(plain, named.get(node).policy())) {
                 return plain;
             }
             added.add(node);
-            keptLast.add(asWritten.get(node));
+            keptLast.put(node, named.get(node).line());
             return Sent.stored(plain.expr.kept());
         }
 
-        private boolean worthKeeping(Sent value) {
-            return value.dear.size() > 1
-                    || value.recurring
-                    || value.depth >= LONGEST_RECIPE
-                    || (residence == MaterializationPolicy.KEEP_ALL && !value.dear.isEmpty());
+        private static boolean worthKeeping(Sent value, MaterializationPolicy policy) {
+            return switch (policy) {
+                case FUSE, KEEP -> value.dear.size() > 1 || value.recurring || value.depth >= LONGEST_RECIPE;
+                case RECOMPUTE -> false;
+                case KEEP_ALL -> true;
+            };
         }
 
         /**
          * The nodes of this round trip at which live values' recipes first meet it, each with such a value. The script
          * has run ahead, so what it names may be a step or two beyond what is being computed.
          */
-        private Map<RowExpr, RowExpr> asWritten() {
-            if (asWritten == null) {
-                asWritten = new HashMap<>();
+        private Map<RowExpr, LiveValue> named() {
+            if (named == null) {
+                named = new HashMap<>();
                 List<RowExpr> operands = fragments.stream()
                         .filter(fragment -> fragment.cohort().equals(cohort))
                         .flatMap(fragment -> fragment.operands().stream())
                         .toList();
                 Set<RowExpr> computed = new HashSet<>(RowExpr.inputsFirst(operands, before::contains));
-                for (RowExpr value : live.get()) {
-                    RowExpr.inputsFirst(List.of(asSent(cohort, value)), node -> {
+                for (LiveValue value : live.get()) {
+                    RowExpr root = value.asSent().apply(cohort);
+                    if (computed.contains(root)) {
+                        named.put(root, value);
+                    }
+                    RowExpr.inputsFirst(List.of(root), node -> {
                         if (computed.contains(node)) {
-                            asWritten.putIfAbsent(node, value);
+                            named.putIfAbsent(node, value);
                         }
                         return computed.contains(node) || before.contains(node);
                     });
                 }
             }
-            return asWritten;
+            return named;
         }
     }
 

@@ -1,4 +1,4 @@
-package org.larkspur.planner;
+package org.larkspur.planner.physical;
 
 /** How a loop gets the aggregates that each of its iterations needs. */
 public enum LoopStrategy {

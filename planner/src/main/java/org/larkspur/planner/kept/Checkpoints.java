@@ -1,4 +1,4 @@
-package org.larkspur.planner.rewrite;
+package org.larkspur.planner.kept;
 
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,4 +1,4 @@
-package org.larkspur.planner.cost;
+package org.larkspur.planner.physical;
 
 import java.util.BitSet;
 import java.util.Map;

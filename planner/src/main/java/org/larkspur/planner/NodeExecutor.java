@@ -1,0 +1,225 @@
+package org.larkspur.planner;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lru;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.language.Demand;
+import org.larkspur.language.Rounding;
+import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.linear.GramTable;
+import org.larkspur.planner.linear.Patch;
+import org.larkspur.planner.physical.CallSite;
+import org.larkspur.planner.physical.PlanNode;
+import org.larkspur.planner.physical.PlanNode.Failure;
+import org.larkspur.planner.physical.PlanNode.Guard;
+
+/** Runs the nodes of one run's aggregates. A node that needs the sites yields a step, and goes on when they have replied. */
+final class NodeExecutor {
+    private static final int PROBES_REMEMBERED = 256;
+
+    /**
+     * @param questions empty if the centre can answer by itself
+     * @param then settles the demand, or gives the next step
+     */
+    record Step(List<Question> questions, Function<List<Reply>, Optional<Step>> then) {}
+
+    private final Rounding rounding;
+    private final Replanner replanner;
+    private final PremiseChecks premises;
+    private final TableCache tables = new TableCache();
+    private final Lru<Coverage, Boolean> gaps = new Lru<>(PROBES_REMEMBERED);
+    private boolean reordered;
+
+    NodeExecutor(Rounding rounding, Replanner replanner, PremiseChecks premises) {
+        this.rounding = rounding;
+        this.replanner = replanner;
+        this.premises = premises;
+    }
+
+    /** Empty if the demand is settled already. */
+    Optional<Step> start(Demand demand, PlanNode.Result result) {
+        if (!rounding.isExact()) {
+            result.aggregate()
+                    .bilinear()
+                    .filter(_ -> result.subtree().anyMatch(PlanNode.Contract.class::isInstance))
+                    .ifPresent(bilinear -> bilinear.disturb(rounding));
+        }
+        return new Task(demand, result.aggregate().origin()).run(result);
+    }
+
+    boolean reordered() {
+        return reordered;
+    }
+
+    /** One demand on its way through its nodes. */
+    private final class Task {
+        private final Demand demand;
+        private final CallSite origin;
+        private Optional<Guard> guard = Optional.empty();
+
+        Task(Demand demand, CallSite origin) {
+            this.demand = demand;
+            this.origin = origin;
+        }
+
+        Optional<Step> run(PlanNode node) {
+            return switch (node) {
+                case PlanNode.Result result -> run(result.input());
+                case PlanNode.Assume assume -> {
+                    // A perturbed run is too close to the script's own to need its premises confirmed again.
+                    if (rounding.isExact()) {
+                        assume.premises().forEach(premise -> premises.add(premise, origin));
+                    }
+                    yield run(assume.input());
+                }
+                case Guard next -> {
+                    guard = Optional.of(next);
+                    boolean futile = replanner.hasFailed(origin, next.risk()) && needsTheSites(next.input());
+                    yield futile ? fail(Failure.lackOfDigits(List.of())) : run(next.input());
+                }
+                case PlanNode.Probe probe -> probe(probe);
+                case PlanNode.Assemble assemble -> Optional.of(assemble(assemble));
+                case PlanNode.Contract contract -> Optional.of(contract(contract));
+                case PlanNode.Refuse refuse -> fail(new Failure(refuse.reason(), List.of()));
+                case PlanNode.Combine _,
+                        PlanNode.Table _,
+                        PlanNode.Partials _,
+                        PlanNode.KeptTable _,
+                        PlanNode.Materialize _,
+                        PlanNode.Loop _ ->
+                    throw new IllegalStateException(
+                            node.getClass().getSimpleName() + " is not the value of an aggregate");
+            };
+        }
+
+        private boolean needsTheSites(PlanNode node) {
+            return node instanceof PlanNode.Table table
+                    ? tables.find(table.need()).isEmpty()
+                    : node instanceof PlanNode.Combine || node.inputs().stream().anyMatch(this::needsTheSites);
+        }
+
+        /** The reply is one site's table, and so is never part of a value. */
+        private Optional<Step> probe(PlanNode.Probe probe) {
+            PlanNode.Table sample = probe.sample();
+            Optional<Boolean> hasGaps = needsTheSites(sample) ? gaps.find(sample.need()) : Optional.of(false);
+            if (hasGaps.isPresent()) {
+                return hasGaps.get() ? fail(Failure.lackOfDigits(List.of())) : run(probe.input());
+            }
+            return Optional.of(ask(List.of(sample.source()), replies -> {
+                Optional<GramTable> table =
+                        TableCache.Entry.of(sample.extent(), replies.getFirst()).table();
+                gaps.keep(sample.need(), table.isPresent() && table.get().hasGapsIn(sample.need()));
+                return probe(probe);
+            }));
+        }
+
+        private Step assemble(PlanNode.Assemble assemble) {
+            reordered |= assemble.reorders();
+            return ask(
+                    assemble.inputs(),
+                    replies -> refusalAmong(replies)
+                            .map(reason -> fail(new Failure(reason, List.of())))
+                            .orElseGet(() -> supply(assemble.layout()
+                                    .apply(replies.stream()
+                                            .map(NodeExecutor::cellsOf)
+                                            .toList()))));
+        }
+
+        private Step contract(PlanNode.Contract contract) {
+            reordered = true;
+            List<Optional<TableCache.Entry>> atHand = contract.tables().stream()
+                    .map(table -> tables.find(table.need()))
+                    .toList();
+            List<PlanNode.Combine> asked = new ArrayList<>(contract.products());
+            IntStream.range(0, atHand.size())
+                    .filter(i -> atHand.get(i).isEmpty())
+                    .forEach(i -> asked.add(contract.tables().get(i).source()));
+            return ask(asked, replies -> {
+                Iterator<Reply> next = replies.iterator();
+                List<Reply> products =
+                        contract.products().stream().map(_ -> next.next()).toList();
+                List<TableCache.Entry> entries = IntStream.range(0, atHand.size())
+                        .mapToObj(i -> atHand.get(i)
+                                .orElseGet(() ->
+                                        tables.put(contract.tables().get(i).extent(), next.next())))
+                        .toList();
+                return evaluate(contract, entries, products);
+            });
+        }
+
+        private Optional<Step> evaluate(
+                PlanNode.Contract contract, List<TableCache.Entry> entries, List<Reply> products) {
+            List<GramTable> arrived =
+                    entries.stream().flatMap(entry -> entry.table().stream()).toList();
+            Optional<LarkspurException> refusal = refusalAmong(
+                            entries.stream().map(TableCache.Entry::reply).toList())
+                    .or(() -> refusalAmong(products));
+            if (refusal.isPresent()) {
+                return fail(new Failure(refusal.get(), arrived));
+            }
+            Map<Patch, Matrix> patched = new HashMap<>();
+            IntStream.range(0, products.size())
+                    .forEach(i -> patched.put(contract.patches().get(i), cellsOf(products.get(i))));
+            return contract.bilinear()
+                    .evaluate(arrived, patched)
+                    .map(exact -> supply(rounded(exact)))
+                    .orElseGet(() -> fail(Failure.lackOfDigits(arrived)));
+        }
+
+        /** The tables are taken about their pivots, and so are more exact than the value's own last digit. */
+        private Matrix rounded(Matrix exact) {
+            Rounding own = rounding.of(demand.fragment());
+            double[] cells = Arrays.stream(exact.values())
+                    .map(cell -> cell == Math.rint(cell) && Math.abs(cell) < 0x1p40
+                            ? cell
+                            : own.disturb(cell, Math.abs(cell)))
+                    .toArray();
+            return new Matrix(exact.rows(), exact.cols(), cells);
+        }
+
+        private Step ask(List<PlanNode.Combine> combines, Function<List<Reply>, Optional<Step>> then) {
+            return new Step(
+                    combines.stream()
+                            .map(combine -> Question.of(combine, origin))
+                            .toList(),
+                    then);
+        }
+
+        private Optional<Step> supply(Matrix value) {
+            demand.supply(value);
+            replanner.answered(demand.fragment(), value);
+            return Optional.empty();
+        }
+
+        private Optional<Step> fail(Failure failure) {
+            if (guard.isEmpty()) {
+                demand.refuse(failure.reason());
+                return Optional.empty();
+            }
+            Guard failed = guard.get();
+            guard = Optional.empty();
+            replanner.guardFailed(origin, failed.risk());
+            return run(failed.fallback().apply(failure));
+        }
+    }
+
+    private static Optional<LarkspurException> refusalAmong(List<Reply> replies) {
+        return replies.stream()
+                .filter(Reply.Refused.class::isInstance)
+                .map(reply -> ((Reply.Refused) reply).reason())
+                .findFirst();
+    }
+
+    private static Matrix cellsOf(Reply reply) {
+        return ((Reply.Value) reply).cells();
+    }
+}

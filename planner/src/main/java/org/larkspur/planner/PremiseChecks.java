@@ -1,0 +1,50 @@
+package org.larkspur.planner;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.Lru;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.planner.physical.CallSite;
+import org.larkspur.planner.physical.PlanNode;
+import org.larkspur.planner.rewrite.Stage;
+
+/** The premises that one run has yet to have confirmed. They go with the next round trip, so the script need not wait. */
+final class PremiseChecks {
+    private static final int MOST_UNASKED = 64;
+    private static final int REMEMBERED = 256;
+
+    private final Lru<Bound, Boolean> seen = new Lru<>(REMEMBERED);
+    private final List<PlanNode.Premise> premises = new ArrayList<>();
+    private final List<Question> questions = new ArrayList<>();
+
+    void add(PlanNode.Premise premise, CallSite origin) {
+        if (seen.find(premise.bound()).isEmpty()) {
+            seen.keep(premise.bound(), true);
+            premises.add(premise);
+            questions.add(Question.of(premise.count(), origin));
+        }
+    }
+
+    boolean isFull() {
+        return questions.size() >= MOST_UNASKED;
+    }
+
+    List<Question> questions() {
+        return questions;
+    }
+
+    /** The stage of a premise that has failed. A refusal confirms nothing: the rows that break a bound may be too few to count. */
+    Optional<Stage> answer(List<Reply> replies) {
+        for (int i = 0; i < replies.size(); i++) {
+            long allRows = premises.get(i).count().partials().map().getFirst().rows();
+            if (!(replies.get(i) instanceof Reply.Value(Matrix count) && (long) count.get(0, 0) == allRows)) {
+                return Optional.of(premises.get(i).stage());
+            }
+        }
+        premises.clear();
+        questions.clear();
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,132 @@
+package org.larkspur.planner.approval;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.language.Demand;
+import org.larkspur.language.Progress;
+import org.larkspur.language.Rehearsal;
+import org.larkspur.language.Scenario;
+import org.larkspur.language.Speculation;
+import org.larkspur.language.machine.Script;
+import org.larkspur.planner.cost.DryRun;
+import org.larkspur.planner.cost.GramFamily;
+import org.larkspur.planner.physical.Aggregate;
+import org.larkspur.planner.physical.CallSite;
+import org.larkspur.planner.physical.GramDecision;
+import org.larkspur.planner.physical.GramPlace;
+import org.larkspur.planner.physical.Lowering;
+import org.larkspur.planner.physical.PlanNode;
+import org.larkspur.planner.physical.Router;
+import org.larkspur.planner.rewrite.BiasRowSums;
+import org.larkspur.planner.rewrite.SiteGroups;
+import org.larkspur.planner.rewrite.SkippedRows;
+import org.larkspur.planner.rewrite.Stage;
+
+/** Every fragment that a script might send: those of each aggregate's nodes and their fallbacks, under every choice. */
+final class PossibleFragments {
+    /** A plan may or may not fuse, and a failed premise takes the earlier stages away. */
+    private static final List<Set<Stage>> STAGES =
+            List.of(Set.of(Stage.values()), Set.of(Stage.LOGICAL, Stage.SCAN), Set.of(Stage.FUSION), Set.of());
+
+    private static final PlanNode.Failure ANY_FAILURE = PlanNode.Failure.lackOfDigits(List.of());
+
+    private final Script script;
+    private final Map<String, Object> args;
+    private final Map<CallSite, GramDecision> planned = new HashMap<>();
+
+    /** @throws LarkspurException for whatever can be refused before a row is read */
+    PossibleFragments(Script script, Map<String, Object> args, Catalog catalog) {
+        this.script = script;
+        this.args = args;
+        for (GramFamily family : GramFamily.in(
+                DryRun.forecast(script.rehearse(args, catalog), new SiteGroups(catalog), STAGES.getFirst()))) {
+            family.members().forEach(member -> planned.put(member, family.template()));
+        }
+    }
+
+    /**
+     * @param audience is told each fragment, and how often the script has been by its line, counted from 1
+     * @return whether the rehearsal reached the script's end
+     */
+    boolean rehearse(Catalog catalog, Scenario scenario, BiConsumer<Fragment, Integer> audience) {
+        Lowering lowering = new Lowering(new SiteGroups(catalog));
+        List<BiasRowSums> biases = List.of(
+                BiasRowSums.by(1),
+                BiasRowSums.by(-1),
+                BiasRowSums.whateverTheWeights(1),
+                BiasRowSums.whateverTheWeights(-1));
+        List<BiasRowSums> nudges =
+                List.of(BiasRowSums.nudging(1, true, Set.of()), BiasRowSums.nudging(-1, true, Set.of()));
+        Map<Integer, Integer> turns = new HashMap<>();
+        Rehearsal rehearsal = script.rehearse(args, catalog, Speculation.ON, scenario);
+        try {
+            while (rehearsal.advance() instanceof Progress.Waiting(List<Demand> demands)) {
+                for (Demand demand : demands) {
+                    int turn = turns.merge(demand.line(), 1, Integer::sum);
+                    Fragment asked = demand.fragment();
+                    CallSite origin = CallSite.of(demand.line(), asked);
+                    // The accuracy check nudges the script's own questions, and biases the aggregates of perturbed
+                    // runs.
+                    for (Fragment own : fragmentsOf(origin, asked, lowering)) {
+                        audience.accept(own, turn);
+                        nudges.forEach(nudge -> audience.accept(nudge.apply(own), turn));
+                    }
+                    biases.stream()
+                            .map(bias -> bias.apply(asked))
+                            .filter(biased -> !biased.equals(asked))
+                            .distinct()
+                            .forEach(biased ->
+                                    fragmentsOf(origin, biased, lowering).forEach(sent -> audience.accept(sent, turn)));
+                    demand.supply(Matrix.filled(asked.resultRows(), asked.resultCols(), 0));
+                }
+            }
+            return !rehearsal.endedEarly();
+        } catch (LarkspurException impossibleScenario) {
+            return false;
+        }
+    }
+
+    private Set<Fragment> fragmentsOf(CallSite origin, Fragment written, Lowering lowering) {
+        List<GramDecision> decisions = new ArrayList<>(
+                Stream.of(GramPlace.values()).map(GramDecision::at).toList());
+        Optional.ofNullable(planned.get(origin)).ifPresent(decisions::add);
+        Set<Fragment> fragments = new LinkedHashSet<>();
+        for (Set<Stage> stages : STAGES) {
+            Aggregate aggregate = lowering.lower(origin, written, stages);
+            if (!aggregate.rewritten().cohort().equals(written.cohort())) {
+                // Which premises a filter needs depends on the broadcast values, which a rehearsal only makes up.
+                written.operands().stream()
+                        .map(SkippedRows::finite)
+                        .filter(lowering::canConfirm)
+                        .forEach(aggregate.premises()::add);
+            }
+            Router router = new Router(lowering, stages, _ -> false);
+            decisions.forEach(decision -> collect(router.route(aggregate, decision), fragments));
+        }
+        return fragments;
+    }
+
+    private static void collect(PlanNode root, Set<Fragment> fragments) {
+        root.subtree().forEach(node -> {
+            switch (node) {
+                case PlanNode.Combine combine ->
+                    fragments.add(combine.partials().fragment());
+                case PlanNode.Guard guard -> collect(guard.fallback().apply(ANY_FAILURE), fragments);
+                case PlanNode.Assume assume ->
+                    assume.premises().forEach(premise -> collect(premise.count(), fragments));
+                default -> {}
+            }
+        });
+    }
+}

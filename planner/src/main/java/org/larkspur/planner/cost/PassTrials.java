@@ -1,0 +1,150 @@
+package org.larkspur.planner.cost;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.planner.kept.KeptValues;
+import org.larkspur.planner.kept.Materialization;
+import org.larkspur.planner.kept.MaterializationPolicy;
+import org.larkspur.planner.physical.Aggregate;
+import org.larkspur.planner.physical.GramDecision;
+import org.larkspur.planner.physical.GramPlace;
+import org.larkspur.planner.physical.Lowering;
+import org.larkspur.planner.physical.PlanNode;
+import org.larkspur.planner.physical.Router;
+import org.larkspur.planner.rewrite.SiteGroups;
+import org.larkspur.planner.rewrite.Stage;
+
+/**
+ * What a rehearsal's passes would take under any choice of the values to fuse, keep and recompute. It finds out by sending
+ * them through the same router and {@link KeptValues} as a run would.
+ */
+public final class PassTrials {
+    /** A recomputed chain that has grown this long is hopeless, and the trial takes the rest to be recomputed too. */
+    private static final int LONGEST_RECIPE = 1000;
+
+    record Round(List<Aggregate> aggregates, Map<RowExpr, Integer> liveRows) {}
+
+    /**
+     * @param loads for each of the forecast's asks, those of its scans
+     * @param columnsKept the most row-length columns held at once
+     * @param kept by line
+     * @param firstFused the line of the first aggregate in which products were fused
+     */
+    public record Outcome(
+            List<List<Load>> loads,
+            int columnsKept,
+            NavigableMap<Integer, PlanNode.Materialize> kept,
+            Optional<Integer> firstFused) {}
+
+    private final SiteGroups groups;
+    private final Set<Stage> stages;
+    private final Map<Materialization, Outcome> outcomes = new HashMap<>();
+    private final Optional<Outcome> only;
+    private final List<Round> rounds;
+
+    PassTrials(List<Round> rounds, SiteGroups groups, Set<Stage> stages) {
+        this.groups = groups;
+        this.stages = stages;
+        Materialization fusing = Materialization.uniform(MaterializationPolicy.FUSE);
+        Outcome outcome = new Trial(fusing).run(rounds);
+        outcomes.put(fusing, outcome);
+        // Most scripts carry nothing. Their recipes are then let go, which matters when hundreds of jobs wait to start.
+        this.only = Optional.of(outcome).filter(_ -> outcome.kept.isEmpty() && outcome.firstFused.isEmpty());
+        this.rounds = only.isPresent() ? List.of() : rounds;
+    }
+
+    public Outcome under(Materialization choice) {
+        return only.orElseGet(() -> outcomes.computeIfAbsent(choice, _ -> new Trial(choice).run(rounds)));
+    }
+
+    public boolean holdsRecipes() {
+        return only.isEmpty();
+    }
+
+    private final class Trial {
+        private final Materialization choice;
+        private final Set<Stage> used;
+        private final Lowering lowering = new Lowering(groups);
+        private final Router router;
+        private final ScanLoads scans = new ScanLoads(groups);
+        private final KeptValues keeping = new KeptValues();
+        private final NavigableMap<Integer, PlanNode.Materialize> kept = new TreeMap<>();
+        private Optional<Integer> firstFused = Optional.empty();
+        private int mostColumns;
+        private boolean hopeless;
+
+        Trial(Materialization choice) {
+            this.choice = choice;
+            this.used = choice.stagesAmong(stages);
+            this.router = new Router(lowering, used, _ -> false);
+        }
+
+        Outcome run(List<Round> trips) {
+            List<List<Load>> loads = new ArrayList<>();
+            for (Round round : trips) {
+                List<List<Fragment>> passes =
+                        round.aggregates.stream().map(this::passesOf).toList();
+                Iterator<Load> next = loadsOf(
+                                passes.stream().flatMap(List::stream).toList(), round)
+                        .iterator();
+                passes.forEach(
+                        own -> loads.add(own.stream().map(_ -> next.next()).toList()));
+            }
+            return new Outcome(loads, mostColumns, kept, firstFused);
+        }
+
+        private List<Fragment> passesOf(Aggregate aggregate) {
+            if (!aggregate.allows(GramPlace.SCAN)) {
+                return List.of();
+            }
+            List<Fragment> passes = new ArrayList<>();
+            router.route(aggregate, GramDecision.SCAN).subtree().forEach(node -> {
+                if (node instanceof PlanNode.Scan scan) {
+                    passes.add(scan.fragment());
+                } else if (node instanceof PlanNode.Assemble assemble && assemble.reorders() && firstFused.isEmpty()) {
+                    firstFused = Optional.of(aggregate.origin().line());
+                }
+            });
+            return passes;
+        }
+
+        private List<Load> loadsOf(List<Fragment> whole, Round round) {
+            if (hopeless) {
+                return whole.stream().map(scans::of).toList();
+            }
+            int before = keeping.columnsHeld();
+            List<Fragment> sent = keeping.apply(
+                    whole,
+                    () -> round.liveRows.entrySet().stream()
+                            .map(live -> lowering.live(live.getKey(), live.getValue(), choice, used))
+                            .toList());
+            hopeless = choice.recomputes()
+                    && sent.stream()
+                            .anyMatch(cut -> RowExpr.inputsFirst(cut.operands()).size() > LONGEST_RECIPE);
+            if (before == 0 && keeping.keptLast().isEmpty()) {
+                return whole.stream().map(scans::of).toList();
+            }
+            keeping.keptLast()
+                    .forEach((value, line) -> kept.putIfAbsent(
+                            line, new PlanNode.Materialize(line, value.cols(), groups.mapOf(value.datasets()))));
+            // A carried value is let go only once its successor is whole, and the perturbed run has both too.
+            int added =
+                    keeping.keptLast().keySet().stream().mapToInt(RowExpr::cols).sum();
+            int copies = before > 0 && added > 0 ? Load.COPIES_OF_A_PASS : 1;
+            mostColumns = Math.max(mostColumns, copies * (before + added));
+            return IntStream.range(0, sent.size())
+                    .mapToObj(i -> scans.ofCut(whole.get(i), sent.get(i)))
+                    .toList();
+        }
+    }
+}

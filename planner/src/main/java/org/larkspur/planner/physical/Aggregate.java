@@ -1,0 +1,56 @@
+package org.larkspur.planner.physical;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.planner.linear.Bilinear;
+import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.rewrite.KeepGramAtSites;
+import org.larkspur.planner.rewrite.SeparateSites;
+
+/**
+ * One of the script's aggregates after the logical rewrites, with the legal ways to answer it.
+ *
+ * @param premises what the rewrites took for granted
+ * @param pieces one for each group of sites; none if no site could compute it from its rows
+ * @param bilinear present if it follows from tables that the sites can build
+ */
+public record Aggregate(
+        CallSite origin,
+        Fragment written,
+        Fragment rewritten,
+        Set<Bound> premises,
+        List<SeparateSites.Piece> pieces,
+        Optional<Bilinear> bilinear) {
+    public boolean isLegal() {
+        return allows(GramPlace.SCAN) || allows(GramPlace.CENTRE);
+    }
+
+    public boolean allows(GramPlace place) {
+        return switch (place) {
+            case SCAN -> !pieces.isEmpty();
+            case SITES -> keptGram().isPresent() || split().isPresent();
+            case CENTRE -> bilinear.isPresent();
+        };
+    }
+
+    public List<Coverage> needs() {
+        return bilinear.map(Bilinear::needs).orElse(List.of());
+    }
+
+    /** Present if, just as it is written, it is a product with an X'X that the sites can keep. */
+    Optional<KeepGramAtSites.Match> keptGram() {
+        return isLinearAtOneGroup() ? KeepGramAtSites.apply(pieces.getFirst().fragment()) : Optional.empty();
+    }
+
+    /** Present if it can be taken apart into such products and small tables. */
+    Optional<Bilinear.Split> split() {
+        return isLinearAtOneGroup() ? bilinear.orElseThrow().split() : Optional.empty();
+    }
+
+    private boolean isLinearAtOneGroup() {
+        return pieces.size() == 1 && pieces.getFirst().isWhole() && bilinear.isPresent();
+    }
+}

@@ -1,0 +1,126 @@
+package org.larkspur.planner.physical;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.planner.kept.LiveValue;
+import org.larkspur.planner.kept.Materialization;
+import org.larkspur.planner.linear.Bilinear;
+import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.linear.HoistGram;
+import org.larkspur.planner.linear.TableKey;
+import org.larkspur.planner.masked.CrossSiteRefusal;
+import org.larkspur.planner.masked.MaskedProduct;
+import org.larkspur.planner.masked.SplitFactors;
+import org.larkspur.planner.rewrite.RowMemo;
+import org.larkspur.planner.rewrite.RowTraits;
+import org.larkspur.planner.rewrite.Rules;
+import org.larkspur.planner.rewrite.SeparateSites;
+import org.larkspur.planner.rewrite.SiteGroups;
+import org.larkspur.planner.rewrite.Stage;
+
+/** Takes one run's aggregates through the logical rewrites, and finds the legal ways to answer each. */
+public final class Lowering {
+    final SiteGroups groups;
+    final RowMemo<RowTraits> traits = RowTraits.memo();
+    final Rules rules;
+    private final HoistGram hoistGram;
+    private final SeparateSites separateSites;
+
+    public Lowering(SiteGroups groups) {
+        this.groups = groups;
+        this.rules = new Rules(traits, groups);
+        this.hoistGram = new HoistGram(traits, groups);
+        this.separateSites = new SeparateSites(groups);
+    }
+
+    public Aggregate lower(CallSite origin, Fragment written, Set<Stage> stages) {
+        Set<Bound> premises = new LinkedHashSet<>();
+        Fragment fragment =
+                stages.contains(Stage.LOGICAL) ? rules.apply(Stage.LOGICAL, written, premises::add) : written;
+        List<SeparateSites.Piece> pieces = separateSites.apply(fragment).orElse(List.of());
+        Optional<Bilinear> bilinear = (pieces.isEmpty() ? acrossSites(fragment) : hoistGram.apply(fragment))
+                .filter(found -> !found.needs().isEmpty()
+                        && found.needs().stream()
+                                .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
+        return new Aggregate(origin, written, fragment, premises, pieces, bilinear);
+    }
+
+    /** A value that the script made at a line, in the form in which these stages send it. */
+    public LiveValue live(RowExpr value, int line, Materialization materialization, Set<Stage> stages) {
+        return new LiveValue(line, materialization.at(line), cohort -> rules.apply(stages, cohort, value));
+    }
+
+    public boolean canConfirm(Bound premise) {
+        return rules.canConfirm(premise);
+    }
+
+    /** Whether masked exchange could answer it, were the sites to opt in. */
+    public boolean lacksOnlyOptIn(Aggregate illegal) {
+        return allNeeds(illegal, need -> isLocal(need) || masked(need).isPresent());
+    }
+
+    /** @param illegal the first is the one refused; the others add to the price of opting in */
+    public LarkspurException crossSiteRows(List<Aggregate> illegal) {
+        Aggregate first = illegal.getFirst();
+        if (!lacksOnlyOptIn(first)) {
+            return (allNeeds(first, this::hasLocalAtoms)
+                            ? CrossSiteRefusal.beyondMasking(first.rewritten(), groups)
+                            : CrossSiteRefusal.notLinear(first.rewritten(), groups))
+                    .at(first.origin().line());
+        }
+        Map<TableKey, Coverage> tables = new HashMap<>();
+        for (Aggregate aggregate : illegal) {
+            acrossSites(aggregate.rewritten())
+                    .orElseThrow()
+                    .needs()
+                    .forEach(need -> tables.merge(need.key(), need, Coverage::union));
+        }
+        List<MaskedProduct> products = tables.values().stream()
+                .flatMap(table -> masked(table).stream())
+                .toList();
+        return CrossSiteRefusal.forWantOfOptIn(first.rewritten(), products, groups)
+                .at(first.origin().line());
+    }
+
+    private Optional<Bilinear> acrossSites(Fragment fragment) {
+        return hoistGram.apply(SplitFactors.apply(fragment, groups));
+    }
+
+    private boolean allNeeds(Aggregate illegal, Predicate<Coverage> test) {
+        return acrossSites(illegal.rewritten())
+                .filter(found -> found.needs().stream().allMatch(test))
+                .isPresent();
+    }
+
+    private boolean isLocal(Coverage need) {
+        return groups.together(need.key().datasets());
+    }
+
+    private boolean hasLocalAtoms(Coverage need) {
+        return groups.together(need.key().left().datasets())
+                && groups.together(need.key().right().datasets());
+    }
+
+    private boolean mayBeMasked(Coverage need) {
+        return masked(need)
+                .filter(product -> product.holdouts(groups.optIns()).isEmpty())
+                .isPresent();
+    }
+
+    /** A weight or a filter that changes with the model would make a new product in every iteration. */
+    private Optional<MaskedProduct> masked(Coverage need) {
+        Fragment.Moments table = need.fragment();
+        return table.roots().stream().anyMatch(root -> traits.of(root).fitted())
+                ? Optional.empty()
+                : MaskedProduct.of(table, groups);
+    }
+}

@@ -1,0 +1,213 @@
+package org.larkspur.planner.physical;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.planner.linear.Bilinear;
+import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.linear.Patch;
+import org.larkspur.planner.masked.MaskedProduct;
+import org.larkspur.planner.physical.PlanNode.Assemble;
+import org.larkspur.planner.physical.PlanNode.Assume;
+import org.larkspur.planner.physical.PlanNode.Combine;
+import org.larkspur.planner.physical.PlanNode.Contract;
+import org.larkspur.planner.physical.PlanNode.Failure;
+import org.larkspur.planner.physical.PlanNode.Guard;
+import org.larkspur.planner.physical.PlanNode.KeptTable;
+import org.larkspur.planner.physical.PlanNode.Multiply;
+import org.larkspur.planner.physical.PlanNode.Premise;
+import org.larkspur.planner.physical.PlanNode.Probe;
+import org.larkspur.planner.physical.PlanNode.Refuse;
+import org.larkspur.planner.physical.PlanNode.Result;
+import org.larkspur.planner.physical.PlanNode.Risk;
+import org.larkspur.planner.physical.PlanNode.Scan;
+import org.larkspur.planner.physical.PlanNode.Table;
+import org.larkspur.planner.rewrite.SeparateSites;
+import org.larkspur.planner.rewrite.SiteGroups;
+import org.larkspur.planner.rewrite.Stage;
+
+/**
+ * Builds the nodes that answer an aggregate under the planner's choices. Each shortcut falls back on the next, from
+ * tables at the centre, to an X'X at the sites, to a rewritten pass, to the pass as the script wrote it.
+ */
+public final class Router {
+    private final Lowering lowering;
+    private final SiteGroups groups;
+    private final Set<Stage> stages;
+    private final Predicate<Coverage> worthProbing;
+
+    /** @param worthProbing whether a table takes so long to send that it pays to try the smallest site's first */
+    public Router(Lowering lowering, Set<Stage> stages, Predicate<Coverage> worthProbing) {
+        this.lowering = lowering;
+        this.groups = lowering.groups;
+        this.stages = stages;
+        this.worthProbing = worthProbing;
+    }
+
+    /** Where the decision is not legal for this aggregate, the nearest place that is. */
+    public Result route(Aggregate aggregate, GramDecision decision) {
+        if (!aggregate.isLegal()) {
+            return new Result(aggregate, new Refuse(lowering.crossSiteRows(List.of(aggregate))));
+        }
+        PlanNode node = switch (aggregate.allows(GramPlace.SCAN) ? decision.place() : GramPlace.CENTRE) {
+            case CENTRE -> aggregate.allows(GramPlace.CENTRE) ? atCentre(aggregate, decision) : scan(aggregate);
+            case SITES -> atSites(aggregate);
+            case SCAN -> scan(aggregate);
+        };
+        List<Premise> premises = new ArrayList<>();
+        aggregate.premises().forEach(bound -> assume(Stage.LOGICAL, bound, aggregate, premises));
+        return new Result(aggregate, assuming(premises, node));
+    }
+
+    private PlanNode atCentre(Aggregate aggregate, GramDecision decision) {
+        Bilinear bilinear = aggregate.bilinear().orElseThrow();
+        Contract contract = new Contract(bilinear, tables(bilinear.needs(), decision), List.of(), List.of());
+        if (!aggregate.allows(GramPlace.SCAN)) {
+            return new Guard(Risk.JOINED_TABLES, contract, failure -> patched(contract, failure));
+        }
+        Table largest = contract.tables().get(bilinear.needs().indexOf(bilinear.largestNeed()));
+        boolean probes = worthProbing.test(largest.extent()) && aggregate.allows(GramPlace.SITES);
+        // If the gate withholds a cell, the sites have built their tables by then, and may as well use them.
+        return new Guard(
+                Risk.TABLES, probes ? new Probe(ofSmallestSite(largest), contract) : contract, _ -> atSites(aggregate));
+    }
+
+    /** The blocks whose tables lack a cell go to their own sites, and the rest still comes from the centre. */
+    private PlanNode patched(Contract whole, Failure failure) {
+        boolean allArrived = failure.tables().size() == whole.tables().size();
+        List<Patch> patches = allArrived ? whole.bilinear().patches(failure.tables()) : List.of();
+        // A masked product lacks no cell, so a block of one is NaN only if the model is.
+        if (patches.isEmpty()
+                || patches.stream()
+                        .anyMatch(patch -> groups.localize(patch.fragment()).isEmpty())) {
+            return new Refuse(failure.reason());
+        }
+        List<Table> tables = new ArrayList<>(whole.tables());
+        patches.reversed().forEach(patch -> tables.remove(patch.block()));
+        return new Contract(
+                whole.bilinear(),
+                tables,
+                patches,
+                patches.stream().map(patch -> combine(pass(patch.fragment()))).toList());
+    }
+
+    private PlanNode atSites(Aggregate aggregate) {
+        return aggregate
+                .keptGram()
+                .<PlanNode>map(match -> new Assemble(
+                        List.of(multiply(match.fragment(), aggregate.needs())),
+                        values -> match.transposed() ? values.getFirst().transpose() : values.getFirst(),
+                        true))
+                .or(() -> aggregate.split().map(split -> split(aggregate, split)))
+                .orElseGet(() -> scan(aggregate));
+    }
+
+    /** In {@code t(X) %*% (X %*% w - y)} the sites multiply with their X'X, and X'y is a small table at the centre. */
+    private PlanNode split(Aggregate aggregate, Bilinear.Split split) {
+        List<Combine> products = IntStream.range(0, split.products().size())
+                .mapToObj(i -> multiply(
+                        split.products().get(i).fragment(), List.of(split.kept().get(i))))
+                .toList();
+        List<Table> tables = tables(split.tables(), GramDecision.at(GramPlace.CENTRE));
+        Contract contract = new Contract(aggregate.bilinear().orElseThrow(), tables, split.products(), products);
+        return new Guard(Risk.SPLIT_TABLES, contract, _ -> scan(aggregate));
+    }
+
+    private PlanNode scan(Aggregate aggregate) {
+        return scan(aggregate, stages.contains(Stage.SCAN));
+    }
+
+    private PlanNode scan(Aggregate aggregate, boolean mayReshape) {
+        List<Premise> premises = new ArrayList<>();
+        List<Combine> parts = new ArrayList<>();
+        boolean reshaped = false;
+        boolean fused = false;
+        for (SeparateSites.Piece piece : aggregate.pieces()) {
+            // An aggregate that does not change with the model is asked once, and stays as it is.
+            boolean repeats = piece.fragment().operands().stream()
+                    .anyMatch(operand -> lowering.traits.of(operand).fitted());
+            Fragment pass = mayReshape && repeats
+                    ? rewrite(Stage.SCAN, piece.fragment(), aggregate, premises)
+                    : piece.fragment();
+            Fragment sent = rewrite(Stage.FUSION, pass, aggregate, premises);
+            reshaped |= !pass.equals(piece.fragment());
+            fused |= !sent.equals(pass);
+            parts.add(combine(new Scan(sent, groups.mapOf(sent))));
+        }
+        PlanNode node = assuming(
+                premises,
+                new Assemble(
+                        parts,
+                        values -> SeparateSites.assemble(aggregate.written(), aggregate.pieces(), values),
+                        fused));
+        return reshaped ? new Guard(Risk.RESHAPED_OPERANDS, node, _ -> scan(aggregate, false)) : node;
+    }
+
+    private Fragment rewrite(Stage stage, Fragment fragment, Aggregate aggregate, List<Premise> premises) {
+        return stages.contains(stage)
+                ? lowering.rules.apply(stage, fragment, bound -> assume(stage, bound, aggregate, premises))
+                : fragment;
+    }
+
+    /** The count is fused as the aggregate is, or its recipe would grow with a carried score's. */
+    private void assume(Stage stage, Bound bound, Aggregate aggregate, List<Premise> premises) {
+        Fragment count = bound.count(aggregate.rewritten().cohort().base());
+        Fragment sent = rewrite(Stage.FUSION, count, aggregate, premises);
+        premises.add(new Premise(stage, bound, combine(pass(sent))));
+    }
+
+    private static PlanNode assuming(List<Premise> premises, PlanNode node) {
+        return premises.isEmpty() ? node : new Assume(premises, node);
+    }
+
+    private List<Table> tables(List<Coverage> needs, GramDecision decision) {
+        return needs.stream()
+                .map(need -> table(need, decision.tableFor(need, groups)))
+                .toList();
+    }
+
+    private Table table(Coverage need, Coverage extent) {
+        Fragment.Moments moments = extent.fragment();
+        if (groups.together(extent.key().datasets())) {
+            return new Table(need, extent, combine(pass(moments)));
+        }
+        List<SiteId> sites = MaskedProduct.of(moments, groups).orElseThrow().sites();
+        return new Table(need, extent, new Combine(new Scan(moments, groups.mapOf(moments)), sites));
+    }
+
+    private static Table ofSmallestSite(Table table) {
+        PlanNode.Partials partials = table.source().partials();
+        Holding smallest =
+                Collections.min(partials.map().getFirst().holdings(), Comparator.comparingLong(Holding::rows));
+        return new Table(table.need(), table.extent(), new Combine(partials, List.of(smallest.site())));
+    }
+
+    private Combine multiply(Fragment product, List<Coverage> kept) {
+        Scan instead = pass(product);
+        List<KeptTable> tables = kept.stream()
+                .map(need ->
+                        new KeptTable(need.whole(), List.of(pass(need.whole().fragment())), instead.map()))
+                .toList();
+        return combine(new Multiply(instead.fragment(), tables, instead.map()));
+    }
+
+    private Scan pass(Fragment fragment) {
+        Fragment local = groups.localize(fragment).orElseThrow();
+        return new Scan(local, groups.mapOf(local));
+    }
+
+    private static Combine combine(PlanNode.Partials partials) {
+        if (partials.map().size() != 1) {
+            throw new IllegalStateException("no one group of sites holds all that is read by " + partials.fragment());
+        }
+        return new Combine(partials, partials.map().getFirst().sites());
+    }
+}
