@@ -1,5 +1,8 @@
 package org.larkspur.planner.rewrite;
 
+import org.larkspur.algebra.bounds.SafeRange;
+import java.util.stream.Stream;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,14 +36,18 @@ public final class MoveWeights implements Rule {
     private final RowMemo<Form> forms = new RowMemo<>(this::formOf);
     private final RowMemo<Set<RowExpr>> moved = new RowMemo<>(this::movedIn);
 
-    /** @param expr the node with the products beneath it rewritten, which is {@code matrix * weight} */
-    private record Form(RowExpr expr, RowExpr matrix, Optional<RowExpr> weight) {
+    /**
+     * @param expr the node with the products beneath it rewritten, which is {@code matrix * weight}
+     * @param regrouped whether the script multiplies those factors in another order
+     */
+    private record Form(RowExpr expr, RowExpr matrix, Optional<RowExpr> weight, boolean regrouped) {
         static Form plain(RowExpr expr) {
-            return new Form(expr, expr, Optional.empty());
+            return new Form(expr, expr, Optional.empty(), false);
         }
 
         List<RowExpr> factors() {
-            return List.of(weight.orElseThrow(), matrix);
+            List<RowExpr> weights = regrouped ? Factors.of(weight.orElseThrow()) : List.of(weight.orElseThrow());
+            return Stream.concat(weights.stream(), Stream.of(matrix)).toList();
         }
 
         RowExpr weigh(RowExpr narrow) {
@@ -83,6 +90,8 @@ public final class MoveWeights implements Rule {
             Form last = forms.of(right);
             values.addAll(isWorthMoving(first, last) ? first.factors() : List.of());
             values.addAll(isWorthMoving(last, first) ? last.factors() : List.of());
+        } else if (fragment instanceof Fragment.Sums sums && forms.of(sums.input()).regrouped) {
+            values.addAll(forms.of(sums.input()).factors());
         }
         return values.stream()
                 .map(value -> new Bound(value, SkippedRows.SANE))
@@ -136,19 +145,23 @@ public final class MoveWeights implements Rule {
         }
         Form input = inputs.get(wide);
         return other.cols() == 1 && !isConstant(input.expr)
-                ? new Form(expr, input.matrix, Optional.of(input.weigh(other)))
+                ? new Form(expr, input.matrix, Optional.of(input.weigh(other)), input.weight.isPresent())
                 : Form.plain(expr);
     }
 
     /** For an operator that may as well come before the weight of one of its inputs. */
     private static Form beneathWeight(RowExpr expr, List<Form> inputs, int which) {
         Form input = inputs.get(which);
-        if (input.weight.isEmpty()) {
+        if (input.weight.isEmpty() || !expr.inputs().stream().allMatch(MoveWeights::isSafeIfConstant)) {
             return Form.plain(expr);
         }
         List<RowExpr> unweighted = new ArrayList<>(expr.inputs());
         unweighted.set(which, input.matrix);
-        return new Form(expr, expr.with(unweighted), input.weight);
+        return new Form(expr, expr.with(unweighted), input.weight, input.regrouped || expr.op() instanceof RowOp.Binary);
+    }
+
+    private static boolean isSafeIfConstant(RowExpr node) {
+        return !(node.op() instanceof RowOp.Constant(Matrix row)) || Arrays.stream(row.values()).allMatch(SafeRange::contains);
     }
 
     private static boolean isConstant(RowExpr node) {
