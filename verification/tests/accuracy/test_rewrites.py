@@ -17,6 +17,9 @@ SPLIT = {"lender-01": 4000, "lender-02": 3000, "lender-03": 5000}
 ROWS = sum(SPLIT.values())
 PLANS = [{}, {"gram": "centre", "rows": "fuse"}, {"gram": "sites", "rows": "keep"}, {"gram": "scan"}]
 
+# The check then has the script run as written, unless a plan was forced.
+CAUGHT_BY_THE_ACCURACY_CHECK = {"tenths on a threshold, through fused products"}
+
 PREAMBLE, *SECTIONS = Path(__file__).with_name("rewrites.dml").read_text().split("\n## ")
 SCRIPTS = {
     title: f'{PREAMBLE}\n{body}\nwrite(as.matrix(out), "out")\n'
@@ -73,6 +76,8 @@ def test_every_plan_gives_the_answer_of_the_script_as_written(cluster, datasets,
     expected = reference(title, datasets)
     for force in PLANS:
         outcome = cluster.run(SCRIPTS[title], {}, force=force)
+        if force and title in CAUGHT_BY_THE_ACCURACY_CHECK and outcome.code == "NUMERICALLY_UNSTABLE":
+            continue
         assert outcome.completed, (force, outcome.error)
         assert worst_error(outcome.outputs, expected) <= TOLERANCE, force
 

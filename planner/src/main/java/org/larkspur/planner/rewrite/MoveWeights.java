@@ -26,7 +26,8 @@ import org.larkspur.algebra.rows.RowOp;
  * <p>Each cell has the same terms as before, and the weight is still a factor, so the gate still sees it as one.
  *
  * <p>The value equals the script's up to rounding if neither the weight nor the matrix is huge or infinite, which the
- * sites confirm ({@link #premises}). Column sums need no premise, since their terms are the very same products.
+ * sites confirm ({@link #premises}). Column sums under one bare weight need no premise, since their terms are the
+ * very same products.
  */
 public final class MoveWeights implements Rule {
     /** The sites stack nothing narrower. */

@@ -62,10 +62,12 @@ record MaskedOperand(Function<List<RowExpr>, RowCursor> range, Fragment.Moments 
                 count = cursor.advance();
                 at = 0;
             }
-            double weight = inCohort(Objects.checkIndex(at, count)) ? cursor.values(WEIGHT)[at] : 0;
+            boolean inCohort = inCohort(Objects.checkIndex(at, count));
+ double weight = inCohort ? cursor.values(WEIGHT)[at] : 0;
             double[] values = cursor.values(COLUMNS);
             for (int col = 0; col < pivots.length; col++) {
-                row[col] = weight == 0 ? 0 : weight * (values[at * pivots.length + col] - pivots[col]);
+                // A weight of zero does not hide a missing value, as it does not in the script.
+ row[col] = inCohort ? weight * (values[at * pivots.length + col] - pivots[col]) + 0.0 : 0;
             }
             row[pivots.length] = weight;
             at++;

@@ -16,19 +16,19 @@ final class LiteralViews {
     private final Map<RowExpr, ColumnView> views;
     private final Map<RowExpr, ColumnView> literal = new IdentityHashMap<>();
 
-    /** @param nodes inputs first */
-    LiteralViews(List<RowExpr> nodes, Map<RowExpr, ColumnView> views, Request request) {
+    private LiteralViews(Map<RowExpr, ColumnView> views) {
         this.views = views;
-        for (RowExpr node : nodes) {
-            if (views.containsKey(node) && isLiteral(node) && views.get(node).isFaithful(request)) {
-                literal.put(node, views.get(node));
-            }
-        }
     }
 
-    /** The view, or null. */
-    ColumnView of(RowExpr node) {
-        return literal.get(node);
+    /** @param nodes inputs first */
+    static Map<RowExpr, ColumnView> among(List<RowExpr> nodes, Map<RowExpr, ColumnView> views, Request request) {
+        LiteralViews found = new LiteralViews(views);
+        for (RowExpr node : nodes) {
+            if (views.containsKey(node) && found.isLiteral(node) && views.get(node).isFaithful(request)) {
+                found.literal.put(node, views.get(node));
+            }
+        }
+        return found.literal;
     }
 
     private boolean isLiteral(RowExpr node) {
@@ -45,16 +45,10 @@ final class LiteralViews {
         for (int col = 0; col < node.cols(); col++) {
             int l = left.cols() == 1 ? 0 : col;
             int r = right.cols() == 1 ? 0 : col;
-            boolean alike = left.columns()[l] == ColumnView.CONSTANT
-                    ? roundsAlike(function, right, r, left.scales()[l])
-                    : roundsAlike(function, left, l, right.scales()[r]);
-            if (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT) {
-                alike &= keepsSignOfZero(
-                        function,
-                        views.get(node),
-                        col,
-                        left.columns()[l] == ColumnView.CONSTANT ? left.scales()[l] : right.scales()[r]);
-            }
+            boolean leftConstant = left.columns()[l] == ColumnView.CONSTANT;
+            double constant = leftConstant ? left.scales()[l] : right.scales()[r];
+            boolean alike = roundsAlike(function, leftConstant ? right : left, leftConstant ? r : l, constant)
+                    && keepsSignOfZero(function, views.get(node), col, constant);
             if (!alike) {
                 return false;
             }
@@ -75,8 +69,11 @@ final class LiteralViews {
 
     /** A sum that comes to zero is +0, but a view with a negative scale makes it -0, whose reciprocal is -Inf. */
     private static boolean keepsSignOfZero(BinaryOp function, ColumnView sum, int col, double constant) {
+        if (sum.columns()[col] == ColumnView.CONSTANT || (function != BinaryOp.ADD && function != BinaryOp.SUBTRACT)) {
+            return true;
+        }
         boolean subtractsZero = function == BinaryOp.SUBTRACT && Double.compare(constant, 0) == 0;
-        return sum.columns()[col] == ColumnView.CONSTANT || (sum.scales()[col] > 0 && (constant != 0 || subtractsZero));
+        return sum.scales()[col] > 0 && (constant != 0 || subtractsZero);
     }
 
     private static boolean isPowerOfTwo(double value) {

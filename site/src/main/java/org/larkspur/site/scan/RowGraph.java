@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -19,7 +20,8 @@ final class RowGraph {
     private final Map<RowExpr, Value> byLineage = new HashMap<>();
     private final List<Value> order = new ArrayList<>();
     private final Map<RowExpr, ColumnView> views;
-    private final Request request;
+    private final Map<RowExpr, ColumnView> literal;
+ private final Request request;
 
     /** One value. A node and the keeps and recalls of it are one value, since they have one lineage. */
     static final class Value {
@@ -49,9 +51,9 @@ final class RowGraph {
         all.addAll(alongside);
         List<RowExpr> nodes = RowExpr.inputsFirst(all);
         views = ViewFinder.among(nodes);
-        LiteralViews literal = new LiteralViews(nodes, views, request);
-        nodes.forEach(node -> add(node, literal.of(node)));
-        roots.forEach(root -> of(root).root = true);
+        literal = LiteralViews.among(nodes, views, request);
+ nodes.forEach(node -> add(node, literal.get(node)));
+roots.forEach(root -> of(root).root = true);
         for (Value value : order.reversed()) {
             if (value.needed()) {
                 link(value);
@@ -78,7 +80,12 @@ final class RowGraph {
         List<RowExpr> inputs = value.node.inputs();
         if (value.node.op() instanceof RowOp.Product(Matrix factor)) {
             RowExpr input = inputs.getFirst();
-            value.split = tame(factor) ? Split.of(input, views, request) : Split.whole(input, views, request);
+            // A product that is not stacked has nothing to gain from a view that rounds otherwise than the script.
+            value.split = Optional.of(input)
+                    .filter(_ -> tame(factor))
+                    .map(wide -> Split.of(wide, views, request))
+                    .filter(split -> split.folded().isPresent())
+                    .orElseGet(() -> Split.whole(input, literal, request));
             inputs = new ArrayList<>();
             for (Split.Piece piece : value.split.rest()) {
                 inputs.addAll(piece.operand().roots());
