@@ -52,6 +52,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0150](0150-a-test-that-has-sunk-into-rounding.md) A stopping test that has sunk into rounding
 - [0151](0151-sizes-of-masked-and-signed-cells.md) The sizes of masked cells, and of cells under signed weights
 - [0152](0152-fresh-seeds.md) Fresh seeds, and a long diagonal
+- [0190](0190-conditions-for-every-rewrite.md) A condition for every rewrite
 
 ## The shared scan and its kernels
 
@@ -144,6 +145,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0109](0109-checkpoints.md) Long chains are replayed in stages
 - [0143](0143-a-turn-for-everyone.md) A turn for everyone
 - [0144](0144-rot-that-a-start-finds.md) Rot that a start finds
+- [0191](0191-check-every-read.md) Check every read, and nothing afterwards
 
 ## Checking the promises
 

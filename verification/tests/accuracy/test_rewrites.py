@@ -18,7 +18,10 @@ ROWS = sum(SPLIT.values())
 PLANS = [{}, {"gram": "centre", "rows": "fuse"}, {"gram": "sites", "rows": "keep"}, {"gram": "scan"}]
 
 # The check then has the script run as written, unless a plan was forced.
-CAUGHT_BY_THE_ACCURACY_CHECK = {"tenths on a threshold, through fused products"}
+CAUGHT_BY_THE_ACCURACY_CHECK = {
+    "tenths on a threshold, through fused products",
+    "a group whose digits a pivot rounds away, leaving whole numbers",
+}
 
 PREAMBLE, *SECTIONS = Path(__file__).with_name("rewrites.dml").read_text().split("\n## ")
 SCRIPTS = {

@@ -54,6 +54,7 @@ public final class Bilinear {
     private final boolean symmetric;
     private final int leftCols;
     private final int rightCols;
+    private Rounding rounding = Rounding.NONE;
 
     Bilinear(Cohort cohort, LinearForm left, LinearForm right, Part part, boolean sameSides) {
         this.part = part;
@@ -74,6 +75,7 @@ public final class Bilinear {
      * cancel between the terms would otherwise be lost alike in every run.
      */
     public void disturb(Rounding rounding) {
+        this.rounding = rounding;
         UnaryOperator<LinearColumn[]> disturbed = lines ->
                 Arrays.stream(lines).map(line -> line.disturbed(rounding)).toArray(LinearColumn[]::new);
         blocks.replaceAll(block ->
@@ -103,7 +105,13 @@ public final class Bilinear {
         for (int b = 0; b < blocks.size(); b++) {
             Block block = blocks.get(b);
             double[] sum = {0};
-            tables.get(b).contract(block.first(), block.second(), part != Part.WHOLE, (_, _, value) -> sum[0] += value);
+            tables.get(b)
+                    .contract(
+                            block.first(),
+                            block.second(),
+                            part != Part.WHOLE,
+                            Rounding.NONE,
+                            (_, _, value) -> sum[0] += value);
             if (Double.isNaN(sum[0])) {
                 patches.add(new Patch(b, block.needs.key(), block.first(), block.second()));
             }
@@ -156,7 +164,7 @@ public final class Bilinear {
                 continue;
             }
             GramTable table = unpatched.next();
-            table.contract(first, block.second(), part != Part.WHOLE, sink);
+            table.contract(first, block.second(), part != Part.WHOLE, rounding, sink);
             if (sumOfSquares
                     && block.needs.key().left().equals(block.needs.key().right())) {
                 Arrays.setAll(squares, col -> squares[col] + table.squaresWithoutCancellation(first[col]));

@@ -3,7 +3,9 @@ package org.larkspur.planner.linear;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.language.Rounding;
 
 /** The consortium's table of moments for two atoms, from which products of their linear forms are read. */
 public final class GramTable {
@@ -54,13 +56,19 @@ public final class GramTable {
         void add(int first, int second, double value);
     }
 
-    /** The weighted sum over the rows of each first line times each second line, or only of those that face. */
-    void contract(LinearColumn[] first, LinearColumn[] second, boolean diagonal, CellSink sink) {
+    /**
+     * The weighted sum over the rows of each first line times each second line, or only of those that face.
+     *
+     * <p>Taking a pivot off a much smaller cell has rounded its digits away, and may have left a whole number that looks
+     * exact. So where adding the pivots back cancels, a perturbed run's sum is disturbed by their size.
+     */
+    void contract(LinearColumn[] first, LinearColumn[] second, boolean diagonal, Rounding rounding, CellSink sink) {
         if (symmetric && second.length < first.length) {
-            contract(second, first, diagonal, (j, i, value) -> sink.add(i, j, value));
+            contract(second, first, diagonal, rounding, (j, i, value) -> sink.add(i, j, value));
             return;
         }
         double[] offsets = Arrays.stream(second).mapToDouble(right::offsetOf).toArray();
+        double[] ofOnes = Arrays.copyOfRange(cells, left.ones() * width, cells.length);
         double[] sums = new double[width];
         for (int i = 0; i < first.length; i++) {
             Arrays.fill(sums, 0);
@@ -68,9 +76,16 @@ public final class GramTable {
             for (int e = 0; e < line.index().length; e++) {
                 addRow(left.position[line.index()[e]], line.coef()[e], sums);
             }
-            addRow(left.ones(), left.offsetOf(line), sums);
+            double offset = left.offsetOf(line);
+            addRow(left.ones(), offset, sums);
             for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
-                sink.add(i, j, dot(second[j], offsets[j], sums));
+                double value = dot(second[j], offsets[j], sums);
+                if (!rounding.isExact()) {
+                    double pivots = Math.abs(offsets[j] * sums[right.ones()])
+                            + Math.abs(offset * dot(second[j], offsets[j], ofOnes));
+                    value = SafeRange.cancels(value, pivots) ? rounding.disturb(value, pivots) : value;
+                }
+                sink.add(i, j, value);
             }
         }
     }

@@ -1,18 +1,18 @@
 package org.larkspur.planner.rewrite;
 
-import org.larkspur.algebra.bounds.SafeRange;
-import java.util.stream.Stream;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -158,11 +158,13 @@ public final class MoveWeights implements Rule {
         }
         List<RowExpr> unweighted = new ArrayList<>(expr.inputs());
         unweighted.set(which, input.matrix);
-        return new Form(expr, expr.with(unweighted), input.weight, input.regrouped || expr.op() instanceof RowOp.Binary);
+        return new Form(
+                expr, expr.with(unweighted), input.weight, input.regrouped || expr.op() instanceof RowOp.Binary);
     }
 
     private static boolean isSafeIfConstant(RowExpr node) {
-        return !(node.op() instanceof RowOp.Constant(Matrix row)) || Arrays.stream(row.values()).allMatch(SafeRange::contains);
+        return !(node.op() instanceof RowOp.Constant(Matrix row))
+                || Arrays.stream(row.values()).allMatch(SafeRange::contains);
     }
 
     private static boolean isConstant(RowExpr node) {

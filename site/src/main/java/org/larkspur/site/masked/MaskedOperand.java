@@ -63,11 +63,11 @@ record MaskedOperand(Function<List<RowExpr>, RowCursor> range, Fragment.Moments 
                 at = 0;
             }
             boolean inCohort = inCohort(Objects.checkIndex(at, count));
- double weight = inCohort ? cursor.values(WEIGHT)[at] : 0;
+            double weight = inCohort ? cursor.values(WEIGHT)[at] : 0;
             double[] values = cursor.values(COLUMNS);
             for (int col = 0; col < pivots.length; col++) {
                 // A weight of zero does not hide a missing value, as it does not in the script.
- row[col] = inCohort ? weight * (values[at * pivots.length + col] - pivots[col]) + 0.0 : 0;
+                row[col] = inCohort ? weight * (values[at * pivots.length + col] - pivots[col]) + 0.0 : 0;
             }
             row[pivots.length] = weight;
             at++;

@@ -24,7 +24,9 @@ final class LiteralViews {
     static Map<RowExpr, ColumnView> among(List<RowExpr> nodes, Map<RowExpr, ColumnView> views, Request request) {
         LiteralViews found = new LiteralViews(views);
         for (RowExpr node : nodes) {
-            if (views.containsKey(node) && found.isLiteral(node) && views.get(node).isFaithful(request)) {
+            if (views.containsKey(node)
+                    && found.isLiteral(node)
+                    && views.get(node).isFaithful(request)) {
                 found.literal.put(node, views.get(node));
             }
         }

@@ -1,11 +1,11 @@
 package org.larkspur.site.scan;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.bounds.SafeRange;
@@ -21,7 +21,7 @@ final class RowGraph {
     private final List<Value> order = new ArrayList<>();
     private final Map<RowExpr, ColumnView> views;
     private final Map<RowExpr, ColumnView> literal;
- private final Request request;
+    private final Request request;
 
     /** One value. A node and the keeps and recalls of it are one value, since they have one lineage. */
     static final class Value {
@@ -52,8 +52,8 @@ final class RowGraph {
         List<RowExpr> nodes = RowExpr.inputsFirst(all);
         views = ViewFinder.among(nodes);
         literal = LiteralViews.among(nodes, views, request);
- nodes.forEach(node -> add(node, literal.get(node)));
-roots.forEach(root -> of(root).root = true);
+        nodes.forEach(node -> add(node, literal.get(node)));
+        roots.forEach(root -> of(root).root = true);
         for (Value value : order.reversed()) {
             if (value.needed()) {
                 link(value);
