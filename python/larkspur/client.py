@@ -85,7 +85,11 @@ class Client:
         force: Mapping[str, str] | None = None,
         request_id: str | None = None,
     ) -> Job:
-        """Returns once the job is durable. A `request_id` that you have used before gives that job again."""
+        """Returns once the job is durable.
+
+        A `request_id` that you have used before gives that job again, or `RequestIdReused` if the script or its
+        arguments differ.
+        """
         body = _body(script, args, force) | {"tolerance": tolerance, "request_id": request_id or str(uuid.uuid4())}
         return self.job(self._coordinators.call("POST", "/v1/jobs", body)["id"])
 

@@ -136,6 +136,12 @@ class NotReady(LarkspurError):
     code = "NOT_READY"
 
 
+class RequestIdReused(LarkspurError):
+    """You gave this request id to a job with another script or other arguments."""
+
+    code = "REQUEST_ID_REUSED"
+
+
 class Unavailable(LarkspurError):
     """No coordinator could be reached. Jobs that were accepted are not affected."""
 

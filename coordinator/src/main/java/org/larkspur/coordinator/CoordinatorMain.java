@@ -2,6 +2,7 @@ package org.larkspur.coordinator;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.larkspur.protocol.FatalErrors;
 
 /** Runs a coordinator until the process is stopped. Its one argument is the {@link CoordinatorConfig} file. */
 public final class CoordinatorMain {
@@ -15,8 +16,8 @@ public final class CoordinatorMain {
             System.exit(2);
         }
         System.getProperties().putIfAbsent(LOG_SETTINGS, "org/larkspur/coordinator/logback.xml");
-        try {
-            // There is no orderly way out: all that matters is in the ledger, so a stop may as well be a crash.
+        FatalErrors.install();
+        try { // There is no orderly way out: all that matters is in the ledger, so a stop may as well be a crash.
             CoordinatorNode.serve(CoordinatorConfig.read(Path.of(args[0])));
         } catch (IOException | RuntimeException e) {
             System.err.println("error: the coordinator cannot start: " + e);

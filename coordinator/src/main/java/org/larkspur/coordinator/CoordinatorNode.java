@@ -118,7 +118,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 register,
                 Scheduler.system(),
                 config.wanBytesPerSecond()));
-        own(LinkServer.listen(new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub));
+        own(LinkServer.listen(
+                new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub, ledger.protocol()));
         Jobs jobs = own(new Jobs(ledger, new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
         // The leader term ends before any part goes, so that no job is failed for what stopping does to it.
         ledger.start(new Succession(ledger, register, hub, jobs));

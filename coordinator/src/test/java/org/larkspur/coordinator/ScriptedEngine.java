@@ -27,6 +27,7 @@ import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.PinnedVersionLost;
 import org.larkspur.coordinator.federation.Resumption;
 import org.larkspur.coordinator.jobs.JobRequest;
 import org.larkspur.coordinator.recovery.RecoveryLog;
@@ -35,7 +36,8 @@ import org.larkspur.planner.cost.Estimate;
 
 /**
  * An engine whose scripts are single words. {@code draw} writes a random matrix from the arguments {@code rows},
- * {@code cols} and {@code seed}; {@code hold} does the same once released; the rest fail in their several ways.
+ * {@code cols} and {@code seed}; {@code hold} does the same once released, and so does {@code persist}, whose
+ * attempt alone can be resumed; the rest fail in their several ways.
  */
 public final class ScriptedEngine implements Engine {
     public static final Estimate ESTIMATE = new Estimate(3, 100, 50, 1, 64, 0.25, 0, 0, 0, 0);
@@ -60,7 +62,7 @@ public final class ScriptedEngine implements Engine {
         if (submission.script().equals("trip")) {
             throw new StackOverflowError("a secret");
         }
-        if (!Set.of("draw", "hold", "stop", "crash", "spoil").contains(submission.script())) {
+        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil").contains(submission.script())) {
             throw new LarkspurException(ErrorCode.SCRIPT_ERROR, "unknown word", "Try draw.", 7);
         }
         return new Explanation(
@@ -82,7 +84,7 @@ public final class ScriptedEngine implements Engine {
         switch (submission.script()) {
             case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
             case "crash" -> throw new AssertionError("a secret");
-            case "hold" -> hold(attempt);
+            case "hold", "persist" -> hold(attempt);
             default -> {}
         }
         int rows = argument(submission, "rows");
@@ -117,6 +119,9 @@ public final class ScriptedEngine implements Engine {
 
         @Override
         public Federation resume(AttemptId attempt, Submission submission, Resumption from) {
+            if (!submission.script().equals("persist")) {
+                throw new PinnedVersionLost(new SiteId("lender-01"));
+            }
             return new Pinned(attempt);
         }
 

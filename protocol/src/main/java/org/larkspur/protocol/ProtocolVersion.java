@@ -20,11 +20,24 @@ public final class ProtocolVersion {
 
     private static final Logger LOG = LoggerFactory.getLogger(ProtocolVersion.class);
 
+    private final int spoken;
     private final Map<String, String> mismatches = new ConcurrentHashMap<>();
+
+    public ProtocolVersion() {
+        this(CURRENT);
+    }
+
+    public ProtocolVersion(int spoken) {
+        this.spoken = spoken;
+    }
+
+    public int spoken() {
+        return spoken;
+    }
 
     /** Whether the peer can be talked to. A mismatch is logged once, however often the peer calls. */
     public boolean admits(String peer, int stated) {
-        if (stated == CURRENT) {
+        if (stated == spoken) {
             mismatches.remove(peer);
             return true;
         }
@@ -33,8 +46,8 @@ public final class ProtocolVersion {
                         peer,
                         stated,
                         stated == UNSTATED ? " (it states none)" : "",
-                        CURRENT,
-                        stated < CURRENT ? peer : "this node");
+                        spoken,
+                        stated < spoken ? peer : "this node");
         if (!problem.equals(mismatches.put(peer, problem))) {
             LOG.error(problem);
         }

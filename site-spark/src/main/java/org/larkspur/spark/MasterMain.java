@@ -13,7 +13,7 @@ import org.apache.spark.deploy.master.WorkerInfo;
 import org.apache.spark.rpc.RpcEndpointRef;
 import org.apache.spark.rpc.RpcEnv;
 import org.apache.spark.rpc.RpcTimeout;
-import org.apache.spark.util.SparkUncaughtExceptionHandler;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.site.OperatorPages;
 import org.larkspur.site.WorkersConfig;
 import org.larkspur.spark.cluster.ProcessHealth;
@@ -34,7 +34,7 @@ public final class MasterMain {
 
     /** Takes the workers' configuration. */
     public static void main(String[] arguments) throws IOException {
-        Thread.setDefaultUncaughtExceptionHandler(new SparkUncaughtExceptionHandler(false));
+        FatalErrors.install();
         WorkersConfig config = WorkersConfig.read(Path.of(arguments[0]));
         SparkSettings settings = SparkSettings.of(config);
         RpcEnv rpc = Master.startRpcEnvAndEndpoint(config.masterHost(), settings.masterPort(), 0, settings.daemon())

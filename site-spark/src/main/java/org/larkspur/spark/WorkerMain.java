@@ -8,7 +8,7 @@ import org.apache.spark.SparkConf;
 import org.apache.spark.deploy.worker.Worker;
 import org.apache.spark.rpc.RpcAddress;
 import org.apache.spark.rpc.RpcEnv;
-import org.apache.spark.util.SparkUncaughtExceptionHandler;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.site.OperatorPages;
 import org.larkspur.site.WorkersConfig;
 import org.larkspur.spark.cluster.ProcessHealth;
@@ -21,7 +21,7 @@ public final class WorkerMain {
 
     /** Takes the workers' configuration, and then this one's name. */
     public static void main(String[] arguments) throws IOException {
-        Thread.setDefaultUncaughtExceptionHandler(new SparkUncaughtExceptionHandler(false));
+        FatalErrors.install();
         WorkersConfig config = WorkersConfig.read(Path.of(arguments[0]));
         WorkersConfig.Worker own = config.worker(arguments[1]);
         Worker worker = start(config, own);

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.site.OperatorPages.Reply;
 import org.larkspur.site.source.ImportException;
 
@@ -58,10 +60,14 @@ final class SiteHttp implements AutoCloseable {
         boolean ready = state.equals("serving");
         String version = running.map(site -> "\"" + site.store().current().version() + "\"")
                 .orElse("null");
+        String mismatches = running.stream()
+                .flatMap(site -> site.protocol().mismatches().entrySet().stream())
+                .map(peer -> "\"%s\": \"%s\"".formatted(peer.getKey(), peer.getValue()))
+                .collect(Collectors.joining(", "));
         return Reply.health(
-                ready,
-                "{\"site\": \"%s\", \"ready\": %s, \"state\": \"%s\", \"version\": %s}\n"
-                        .formatted(config.site(), ready, state, version));
+                ready, """
+                {"site": "%s", "ready": %s, "state": "%s", "version": %s, "protocol": %d, "protocol_mismatches": {%s}}
+                """.formatted(config.site(), ready, state, version, ProtocolVersion.CURRENT, mismatches));
     }
 
     /** The registry is built at the first scrape, to keep it out of the site's start. */

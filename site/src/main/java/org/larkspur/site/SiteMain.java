@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.link.PortWait;
 import org.larkspur.site.disk.Durable;
 import org.larkspur.site.source.ImportException;
@@ -35,6 +36,7 @@ public final class SiteMain {
 
     /** Ends the process if the site cannot go on. */
     public static void serve(Path configFile, Workers workers) throws InterruptedException {
+        FatalErrors.install();
         try {
             run(SiteConfig.read(configFile), workers);
         } catch (IOException | ImportException e) {

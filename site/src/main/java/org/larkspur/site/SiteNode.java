@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
@@ -30,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A site's parts, put together: the store feeds the scan, whose verdicts the gateway logs and then sends. */
-public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Gateway gateway)
+public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Gateway gateway, ProtocolVersion protocol)
         implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
     /** Longer than the 120 s for which a job waits for a site. */
@@ -63,12 +64,13 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Ga
                 log,
                 Math.max(2, config.scanThreads()));
         Gateway gateway = new Gateway(config.markDir(), store, policy, log, evaluator, joins, Scheduler.system());
+        ProtocolVersion protocol = new ProtocolVersion();
         gateway.dial(
-                new LinkDialer(credentials),
+                new LinkDialer(credentials, protocol),
                 config.coordinators().stream()
                         .map(at -> new Endpoint(at.name(), at.host(), at.port()))
                         .toList());
-        return new SiteNode(store, evaluator, log, gateway);
+        return new SiteNode(store, evaluator, log, gateway, protocol);
     }
 
     /** Takes the first version from a program, for data too large to hold twice. A site that has one keeps it. */

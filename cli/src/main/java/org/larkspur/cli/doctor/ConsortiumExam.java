@@ -17,7 +17,9 @@ final class ConsortiumExam {
 
     static List<Finding> of(ApiClient api) throws IOException, InterruptedException {
         List<Finding> findings = new ArrayList<>();
-        api.get("/v1/sites").path("sites").forEach(site -> findings.add(presence(site)));
+        JsonNode status = api.get("/v1/sites");
+        status.path("sites").forEach(site -> findings.add(presence(site)));
+        findings.add(ProtocolChecks.in(status));
         findings.add(Finding.of("keys", () -> alignment(api.get("/v1/datasets").path("datasets"))));
         return findings;
     }

@@ -21,12 +21,12 @@ import org.larkspur.site.policy.SitePolicy;
 final class NodeExam {
     private NodeExam() {}
 
-    static List<Finding> of(Path config) throws IOException {
+    static List<Finding> of(Path config) throws IOException, InterruptedException {
         boolean isCoordinator = Json.MAPPER.readTree(Files.readAllBytes(config)).has("ledger_port");
         return isCoordinator ? ofCoordinator(CoordinatorConfig.read(config)) : ofSite(SiteConfig.read(config));
     }
 
-    private static List<Finding> ofSite(SiteConfig site) {
+    private static List<Finding> ofSite(SiteConfig site) throws InterruptedException {
         SiteConfig.Tls tls = site.tls();
         KeyChecks keys = new KeyChecks(
                 new Identity(site.name(), Role.SITE), tls.authority(), tls.certificate(), tls.privateKey());
@@ -43,10 +43,15 @@ final class NodeExam {
         findings.add(DiskChecks.apart("boundary log's copy", site.boundaryLogCopy(), site.boundaryLog()));
         findings.add(DiskChecks.apart("marks", site.markDir(), site.stateDir()));
         site.coordinators().forEach(peer -> findings.add(Reachability.of(peer.name(), peer.host(), peer.port(), keys)));
+        ProtocolChecks.at(
+                        URI.create("http://" + site.http().host() + ":"
+                                + site.http().port()),
+                        tls.authority())
+                .ifPresent(findings::add);
         return findings;
     }
 
-    private static List<Finding> ofCoordinator(CoordinatorConfig config) {
+    private static List<Finding> ofCoordinator(CoordinatorConfig config) throws InterruptedException {
         KeyChecks keys = new KeyChecks(
                 new Identity(config.name(), Role.COORDINATOR), config.ca(), config.certificate(), config.privateKey());
         List<Finding> findings = new ArrayList<>(keys.run(Instant.now()));
@@ -61,6 +66,8 @@ final class NodeExam {
             if (!peer.name().equals(config.name())) {
                 URI address = URI.create("tls://" + peer.ledger());
                 findings.add(Reachability.of(peer.name(), address.getHost(), address.getPort(), keys));
+            } else {
+                ProtocolChecks.at(peer.api(), config.ca()).ifPresent(findings::add);
             }
         }
         return findings;

@@ -30,6 +30,7 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Hub;
+import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.link.Endpoint;
@@ -88,11 +89,15 @@ class RandomFaultsTest {
                 LinkServer server = LinkServer.listen(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         authority.issueToCoordinator("coordinator-1", List.of()),
-                        hub)) {
+                        hub,
+                        new ProtocolVersion())) {
             hub.lead(1);
             List<Endpoint> endpoints = List.of(new Endpoint("coordinator-1", "127.0.0.1", server.port()));
             for (TestSite site : sites) {
-                site.start(new LinkDialer(authority.issueToSite(site.id.name())), endpoints, Scheduler.system());
+                site.start(
+                        new LinkDialer(authority.issueToSite(site.id.name()), new ProtocolVersion()),
+                        endpoints,
+                        Scheduler.system());
             }
             List<FutureTask<Long>> jobs = IntStream.range(0, JOBS)
                     .mapToObj(job -> new FutureTask<>(() -> run(hub, job)))
@@ -105,7 +110,10 @@ class RandomFaultsTest {
                 }
                 TestSite site = sites.get(restart % sites.size());
                 site.close();
-                site.start(new LinkDialer(authority.issueToSite(site.id.name())), endpoints, Scheduler.system());
+                site.start(
+                        new LinkDialer(authority.issueToSite(site.id.name()), new ProtocolVersion()),
+                        endpoints,
+                        Scheduler.system());
             }
             faultsAreOver.set(true);
             for (Future<Long> job : jobs) {

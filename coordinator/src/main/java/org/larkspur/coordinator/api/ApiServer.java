@@ -14,6 +14,7 @@ import java.util.Optional;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.coordinator.jobs.Jobs;
 import org.larkspur.coordinator.jobs.Overloaded;
+import org.larkspur.coordinator.jobs.RequestIdReused;
 import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.NotLeading;
 import org.slf4j.Logger;
@@ -124,6 +125,7 @@ public final class ApiServer implements AutoCloseable {
             case Rejection rejection -> rejection;
             case LarkspurException refusal -> Rejection.of(refusal);
             case Overloaded overloaded -> Rejection.overloaded(overloaded.getMessage());
+            case RequestIdReused reused -> Rejection.requestIdReused(reused.getMessage());
             case NotLeading _, InterruptedException _ -> Rejection.unavailable("no leader is known just now");
             case HttpResponseException unrouted when unrouted.getStatus() == 404 -> Rejection.notFound("path");
             case HttpResponseException unrouted ->

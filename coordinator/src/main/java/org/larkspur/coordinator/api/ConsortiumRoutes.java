@@ -16,6 +16,7 @@ import org.larkspur.coordinator.federation.SiteHealth;
 import org.larkspur.coordinator.jobs.Jobs;
 import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.ReplicaStatus;
+import org.larkspur.protocol.ProtocolVersion;
 
 /** The catalog, the sites, and whether jobs can run. */
 final class ConsortiumRoutes {
@@ -41,7 +42,13 @@ final class ConsortiumRoutes {
             long bytesToSite,
             Anchor anchor) {}
 
-    private record Health(boolean ready, String role, String leader, List<String> missingSites) {}
+    private record Health(
+            boolean ready,
+            String role,
+            String leader,
+            List<String> missingSites,
+            int protocol,
+            Map<String, String> protocolMismatches) {}
 
     private final Ledger ledger;
     private final Jobs jobs;
@@ -66,7 +73,13 @@ final class ConsortiumRoutes {
 
     void sites(Context http) {
         jobs.confirmLead();
-        ApiJson.reply(http, Map.of("sites", describeSites()));
+        ApiJson.reply(
+                http,
+                Map.of(
+                        "sites",
+                        describeSites(),
+                        "protocol_mismatches",
+                        ledger.protocol().mismatches()));
     }
 
     void anchors(Context http) {
@@ -93,7 +106,13 @@ final class ConsortiumRoutes {
         String role = standing.role().name().toLowerCase(Locale.ROOT);
         ApiJson.reply(
                 http.status(ready ? 200 : 503),
-                new Health(ready, role, standing.leader().orElse(null), missing));
+                new Health(
+                        ready,
+                        role,
+                        standing.leader().orElse(null),
+                        missing,
+                        ProtocolVersion.CURRENT,
+                        ledger.protocol().mismatches()));
     }
 
     /** In the form that {@code larkspur audit --anchor} reads. */

@@ -28,7 +28,7 @@ final class JobRoutes {
         this.sites = sites;
     }
 
-    void submit(AnalystId analyst, Context http) throws InterruptedException {
+    void submit(AnalystId analyst, Context http) throws IOException, InterruptedException {
         JobBody body = JobBody.read(analyst, http);
         checkCanPlan();
         JobId id = jobs.submit(body.request(), body.requestId());

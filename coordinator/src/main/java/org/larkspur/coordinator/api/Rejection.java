@@ -57,6 +57,10 @@ final class Rejection extends RuntimeException {
         return of(409, "NOT_READY", "the job has not ended", "Wait for it with ?wait=30 on the job.");
     }
 
+    static Rejection requestIdReused(String message) {
+        return of(409, "REQUEST_ID_REUSED", message, "Give each different submission a request_id of its own.");
+    }
+
     static Rejection unavailable(String message) {
         return of(503, "UNAVAILABLE", message, "Try again, here or at another coordinator, with the same request_id.");
     }

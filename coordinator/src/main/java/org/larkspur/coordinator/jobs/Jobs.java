@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
@@ -75,20 +76,21 @@ public final class Jobs implements Leadership, AutoCloseable {
      * @param requestId may be null; if the analyst has used it before, that job is returned and nothing else is done
      * @throws LarkspurException if the script is refused
      * @throws Overloaded if there is no room for it
+     * @throws RequestIdReused if that earlier job has another script or other arguments
      */
-    public JobId submit(JobRequest request, String requestId) throws InterruptedException {
+    public JobId submit(JobRequest request, String requestId) throws IOException, InterruptedException {
         AnalystId analyst = request.submission().analyst();
         Dispatcher leading = leading();
         Optional<Job> earlier = ledger.requested(analyst, requestId);
         if (earlier.isPresent()) {
-            return earlier.get().id();
+            return repeated(earlier.get(), request);
         }
         leading.checkRoomFor(analyst);
         JobId id = new JobId(UUID.randomUUID().toString());
         JobDocuments.accept(leading.leaderTerm(), id, requestId, request, explain(request));
         Optional<Job> accepted = ledger.job(id);
         if (accepted.isEmpty()) {
-            return ledger.requested(analyst, requestId).orElseThrow().id();
+            return repeated(ledger.requested(analyst, requestId).orElseThrow(), request);
         }
         LOG.info("job {}: accepted from {}", id, analyst);
         leading.enqueue(List.of(accepted.get()));
@@ -175,6 +177,16 @@ public final class Jobs implements Leadership, AutoCloseable {
     @Override
     public void close() {
         explainer.close();
+    }
+
+    private JobId repeated(Job earlier, JobRequest request) throws IOException {
+        Submission first = archive.request(earlier.id()).submission();
+        if (!first.equals(request.submission())) {
+            throw new RequestIdReused(
+                    earlier.id(),
+                    first.script().equals(request.submission().script()) ? "other arguments" : "another script");
+        }
+        return earlier.id();
     }
 
     private Dispatcher leading() {

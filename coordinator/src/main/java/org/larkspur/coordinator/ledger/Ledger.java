@@ -13,6 +13,8 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.protocol.FatalErrors;
+import org.larkspur.protocol.ProtocolVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +41,7 @@ public final class Ledger implements Closeable {
 
     /** To be called once. Until then this coordinator replicates, but takes up no leader term. */
     public void start(Leadership leadership) {
-        watcher = Thread.ofPlatform().name("ledger-watch").daemon().start(() -> watch(leadership));
+        watcher = FatalErrors.essential("ledger-watch").start(() -> watch(leadership));
     }
 
     public ReplicaStatus standing() {
@@ -57,6 +59,11 @@ public final class Ledger implements Closeable {
         return new ReplicaStatus(
                 leaderTerm != null && raft.isLeader() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER,
                 leader);
+    }
+
+    /** Knows which nodes were turned away for their version. The sites' port shares it. */
+    public ProtocolVersion protocol() {
+        return replica.protocol();
     }
 
     public Optional<Job> job(JobId id) {

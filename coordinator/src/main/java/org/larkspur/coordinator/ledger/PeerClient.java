@@ -17,6 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
+import org.larkspur.protocol.ProtocolVersion;
 
 /** Calls to one other coordinator. Each has a deadline and heeds interrupts, however silent the link may be. */
 final class PeerClient implements Closeable {
@@ -25,10 +26,12 @@ final class PeerClient implements Closeable {
     private final String peer;
     private final InetSocketAddress address;
     private final SSLContext tls;
+    private final ProtocolVersion protocol;
     private final Queue<PeerSocket> idle = new ConcurrentLinkedQueue<>();
     private final ExecutorService callers;
 
-    PeerClient(String peer, InetSocketAddress address, SSLContext tls) {
+    PeerClient(String peer, InetSocketAddress address, SSLContext tls, ProtocolVersion protocol) {
+        this.protocol = protocol;
         this.peer = peer;
         this.address = address;
         this.tls = tls;
@@ -63,7 +66,7 @@ final class PeerClient implements Closeable {
 
     private PeerSocket dial(Socket plain) throws IOException {
         plain.connect(new InetSocketAddress(address.getHostString(), address.getPort()));
-        return PeerSocket.secure(plain, tls, true, Set.of(peer));
+        return PeerSocket.secure(plain, tls, true, Set.of(peer), protocol);
     }
 
     private <T> T within(Callable<T> blocking) throws IOException {

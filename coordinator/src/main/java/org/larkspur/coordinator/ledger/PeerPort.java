@@ -8,6 +8,8 @@ import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
+import org.larkspur.protocol.FatalErrors;
+import org.larkspur.protocol.ProtocolVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,9 +27,12 @@ final class PeerPort implements Closeable {
     private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
     private final SSLContext tls;
     private final Set<String> peers;
+    private final ProtocolVersion protocol;
     private volatile Thread acceptor;
 
-    PeerPort(InetSocketAddress address, SSLContext tls, Set<String> peers) throws IOException {
+    PeerPort(InetSocketAddress address, SSLContext tls, Set<String> peers, ProtocolVersion protocol)
+            throws IOException {
+        this.protocol = protocol;
         this.tls = tls;
         this.peers = peers;
         listener.setReuseAddress(true);
@@ -35,7 +40,7 @@ final class PeerPort implements Closeable {
     }
 
     void serve(Responder responder) {
-        acceptor = Thread.ofPlatform().name("ledger-port").daemon().start(() -> {
+        acceptor = FatalErrors.essential("ledger-port").start(() -> {
             while (!listener.isClosed()) {
                 try {
                     admit(listener.accept(), responder);
@@ -78,7 +83,7 @@ final class PeerPort implements Closeable {
     private void converse(Socket plain, Responder responder) {
         try (plain) {
             plain.setSoTimeout(SILENCE_MILLIS);
-            PeerSocket socket = PeerSocket.secure(plain, tls, false, peers);
+            PeerSocket socket = PeerSocket.secure(plain, tls, false, peers, protocol);
             while (!listener.isClosed()) {
                 PeerCall call = PeerCall.values()[socket.in().readUnsignedByte()];
                 PeerCall.writeFrame(socket.out(), responder.respond(call, PeerCall.readFrame(socket.in())));

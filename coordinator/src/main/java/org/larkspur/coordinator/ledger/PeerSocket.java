@@ -10,13 +10,19 @@ import java.security.cert.X509Certificate;
 import java.util.Set;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
+import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
 
 /** A connection between two coordinators, over mutual TLS. */
 record PeerSocket(Socket plain, String peer, DataInputStream in, DataOutputStream out) implements Closeable {
+    /** No call has this number, so the first byte tells a peer that states no version. */
+    private static final int GREETING = 0xff;
+
     /** The authority signs the sites' certificates too, so a valid one is not enough: it must name a coordinator. */
-    static PeerSocket secure(Socket plain, SSLContext tls, boolean dialled, Set<String> admitted) throws IOException {
+    static PeerSocket secure(
+            Socket plain, SSLContext tls, boolean dialled, Set<String> admitted, ProtocolVersion protocol)
+            throws IOException {
         plain.setTcpNoDelay(true);
         SSLSocket secure = (SSLSocket) tls.getSocketFactory()
                 .createSocket(plain, plain.getInetAddress().getHostAddress(), plain.getPort(), true);
@@ -28,11 +34,23 @@ record PeerSocket(Socket plain, String peer, DataInputStream in, DataOutputStrea
         if (peer.role() != Role.COORDINATOR || !admitted.contains(peer.name())) {
             throw new IOException(peer.name() + " is not one of " + admitted);
         }
-        return new PeerSocket(
+        PeerSocket socket = new PeerSocket(
                 plain,
                 peer.name(),
                 new DataInputStream(secure.getInputStream()),
                 new DataOutputStream(new BufferedOutputStream(secure.getOutputStream())));
+        if (!protocol.admits(peer.name(), socket.exchangeVersions(protocol.spoken()))) {
+            throw new IOException(peer.name() + " speaks another version of the protocol");
+        }
+        return socket;
+    }
+
+    /** A peer that states no version hangs up when it is dialled, and is found out when it dials. */
+    private int exchangeVersions(int own) throws IOException {
+        out.writeByte(GREETING);
+        out.writeInt(own);
+        out.flush();
+        return in.readUnsignedByte() == GREETING ? in.readInt() : ProtocolVersion.UNSTATED;
     }
 
     /** Skips TLS's farewell, which would block on a silent link. */

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.Closeable;
 import java.time.Duration;
+import org.larkspur.protocol.FatalErrors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +17,7 @@ final class PeriodicTask implements Closeable {
     private final Thread thread;
 
     PeriodicTask(String name, Duration rest, Work work) {
-        thread = Thread.ofPlatform().name(name).daemon().start(() -> {
+        thread = FatalErrors.essential(name).start(() -> {
             try {
                 while (true) {
                     Thread.sleep(rest);

@@ -29,6 +29,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.larkspur.protocol.ProtocolVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +49,7 @@ final class Replica implements Closeable {
     private final Map<String, PeerClient> lines = new HashMap<>();
     private final Map<String, PeerHighWaterMark> witnesses = new HashMap<>();
     private final ClientId client = ClientId.randomId();
+    private final ProtocolVersion protocol = new ProtocolVersion();
     private final HighWaterMark mark;
     private final RecoveryGuard recoveryGuard;
     private LedgerMachine machine;
@@ -77,6 +79,10 @@ final class Replica implements Closeable {
 
     LedgerMachine machine() {
         return machine;
+    }
+
+    ProtocolVersion protocol() {
+        return protocol;
     }
 
     Scrubber scrubber() {
@@ -179,8 +185,8 @@ final class Replica implements Closeable {
     private void startAmongPeers() throws IOException {
         SSLContext tls = config.credentials().sslContext();
         // The port comes first, so that a second process with the same settings stops before it touches the disk.
-        PeerPort port = own(new PeerPort(config.address(), tls, config.peers().keySet()));
-        config.peers().forEach((name, address) -> lines.put(name, own(new PeerClient(name, address, tls))));
+        PeerPort port = own(new PeerPort(config.address(), tls, config.peers().keySet(), protocol));
+        config.peers().forEach((name, address) -> lines.put(name, own(new PeerClient(name, address, tls, protocol))));
         lines.forEach((name, line) -> witnesses.put(
                 name, new PeerHighWaterMark(config.markDir().resolve(name + ".witnessed"), line, config.name())));
         try {

@@ -145,6 +145,7 @@ paths:
                 required: [sites]
                 properties:
                   sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
+                  protocol_mismatches: {$ref: "#/components/schemas/Mismatches"}
         "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
@@ -267,7 +268,9 @@ components:
                 propertyNames: {maxLength: 256}
                 additionalProperties: {type: [number, boolean, string], maxLength: 8192}
               request_id:
-                description: If you have used it before you get that job again, whatever else the body says.
+                description: >-
+                  If you have used it before you get that job again, with its own tolerance and plan. If the script or
+                  its arguments differ you get 409 and `REQUEST_ID_REUSED`.
                 type: [string, "null"]
                 minLength: 1
                 maxLength: 256
@@ -330,18 +333,25 @@ components:
               role: {enum: [leader, follower, catching_up, stopped]}
               leader: {type: string, description: The coordinator that this one follows.}
               missing_sites: {type: array, items: {type: string}}
+              protocol: {type: integer, description: The version of the protocol that this coordinator speaks.}
+              protocol_mismatches: {$ref: "#/components/schemas/Mismatches"}
 
   schemas:
+    Mismatches:
+      description: By name, each site or coordinator that was turned away for its protocol version, and what to do.
+      type: object
+      additionalProperties: {type: string}
+
     Error:
       type: object
       required: [code, message]
       additionalProperties: false
       properties:
         code:
-          description: The last four concern a request, and never a job.
+          description: The last five concern a request, and never a job.
           enum: [SCRIPT_ERROR, UNSUPPORTED, ROW_DATA_RELEASE, TOO_FEW_ROWS, CROSS_SITE_ROWS, KEY_MISMATCH,
                  POLICY_DENIED, NUMERICALLY_UNSTABLE, SITE_UNREACHABLE, VERSION_UNAVAILABLE, LIMIT_EXCEEDED,
-                 CANCELLED, INTERNAL, UNAUTHORIZED, NOT_FOUND, NOT_READY, UNAVAILABLE]
+                 CANCELLED, INTERNAL, UNAUTHORIZED, NOT_FOUND, NOT_READY, REQUEST_ID_REUSED, UNAVAILABLE]
         message: {type: string}
         line: {type: integer}
         hint: {type: string}
@@ -368,7 +378,7 @@ components:
       properties:
         id: {type: string}
         state: {enum: [QUEUED, RUNNING, COMPLETED, FAILED]}
-        attempt: {type: integer, description: "0 until the job starts, and one more under each new leader."}
+        attempt: {type: integer, description: "0 until the job starts, and one more each time that it must start again. A new leader carries the same attempt on if it can."}
         request_id: {type: string}
         accepted_at: {type: string, format: date-time}
         started_at: {type: string, format: date-time}

@@ -139,6 +139,22 @@ class ApiTest {
     }
 
     @Test
+    void aRequestIdIsRefusedForAnotherScriptOrOtherArguments() throws Exception {
+        String id = ada.submit("{'script': 'draw', 'args': {'rows': 2, 'x': 0.5, 'y': 1e3}, 'request_id': 'once'}");
+
+        for (String other : List.of(
+                "'script': 'hold', 'args': {'rows': 2, 'x': 0.5, 'y': 1e3}",
+                "'script': 'draw', 'args': {'rows': 3, 'x': 0.5, 'y': 1e3}",
+                "'script': 'draw'")) {
+            Analyst.Reply refused = ada.post("/v1/jobs", "{" + other + ", 'request_id': 'once'}");
+            assertThat(refused.status()).isEqualTo(409);
+            assertThat(refused.json().path("error").toString()).contains("REQUEST_ID_REUSED", id);
+        }
+        assertThat(ada.submit("{'args': {'y': 1000.0, 'x': 0.5, 'rows': 2}, 'script': 'draw', 'request_id': 'once'}"))
+                .isEqualTo(id);
+    }
+
+    @Test
     void oneRequestIdMakesOneJobForEachAnalystEvenInARace() throws Exception {
         String body = "{'script': 'draw', 'request_id': 'r'}";
         Set<String> ids = new HashSet<>();

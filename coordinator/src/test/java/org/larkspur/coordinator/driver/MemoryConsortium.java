@@ -32,6 +32,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.Resumption;
 
 /** Lenders and a partner in this process. They compute plainly, hold kept values, and withhold rare cells. */
 final class MemoryConsortium implements Consortium {
@@ -103,6 +104,13 @@ final class MemoryConsortium implements Consortium {
     @Override
     public boolean shares(Fragment.Moments moments) {
         return sharesTables;
+    }
+
+    /** As under a new leader, the sites have freed what they kept. */
+    @Override
+    public Federation resume(AttemptId attempt, Submission submission, Resumption from) {
+        kept.clear();
+        return open(attempt, submission, from.datasets());
     }
 
     @Override

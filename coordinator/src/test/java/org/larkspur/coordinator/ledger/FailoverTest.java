@@ -13,16 +13,19 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Analyst;
 import org.larkspur.coordinator.Analyst.Reply;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
 
@@ -78,6 +81,47 @@ class FailoverTest {
         assertThat(ada.submit("{'script': 'hold', 'request_id': 'r'}")).isEqualTo(held);
         assertThat(ada.awaitEnd(held).get("attempt").asInt()).isEqualTo(2);
         assertThat(cluster.terms).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void anAttemptThatHasStoredItsPinsIsResumedUnlessAVersionIsGone() throws IOException {
+        String resumed = first.ada().submit("{'script': 'persist', 'request_id': 'r'}");
+        String lost = first.ada().submit("{'script': 'hold'}");
+        await().until(() ->
+                Stream.of(resumed, lost).allMatch(id -> first.ledger.pieces(new JobId(id), Document.RECOVERY) > 0));
+
+        first.stop();
+        Node next = cluster.leader();
+        cluster.engine.release.countDown();
+
+        assertThat(next.ada().awaitEnd(resumed).get("attempt").asInt()).isEqualTo(1);
+        assertThat(next.ada().job(resumed).at("/versions/lender-01").asText()).isEqualTo("v1");
+        assertThat(next.ada().awaitEnd(lost).get("attempt").asInt()).isEqualTo(2);
+        assertThat(next.ada().job(lost).at("/versions/lender-01").asText()).isEqualTo("v2");
+        assertThat(Folders.named(next.stateDir, "recovery-")).isEmpty();
+        assertThat(next.ada()
+                        .post("/v1/jobs", "{'script': 'draw', 'request_id': 'r'}")
+                        .status())
+                .isEqualTo(409);
+    }
+
+    @Test
+    void aCoordinatorOfAnotherVersionIsTurnedAwayAndNamedInTheHealth() throws IOException {
+        String peer = cluster.others(first).getFirst().name;
+        cluster.others(first).getFirst().stop();
+        ProtocolVersion newer = new ProtocolVersion(ProtocolVersion.CURRENT + 1);
+
+        try (PeerClient line = new PeerClient(
+                first.name,
+                first.ledgerAddress,
+                Coordinators.AUTHORITY.issueToCoordinator(peer, List.of()).sslContext(),
+                newer)) {
+            assertThatThrownBy(() -> line.call(PeerCall.WORD, new byte[0])).hasMessageContaining("another version");
+        }
+
+        assertThat(newer.mismatches()).containsOnlyKeys(first.name);
+        await().until(() ->
+                first.ada().get("/health").json().path("protocol_mismatches").has(peer));
     }
 
     @Test
@@ -165,7 +209,8 @@ class FailoverTest {
     }
 
     private byte[] call(Credentials caller) throws IOException {
-        try (PeerClient line = new PeerClient(first.name, first.ledgerAddress, caller.sslContext())) {
+        try (PeerClient line =
+                new PeerClient(first.name, first.ledgerAddress, caller.sslContext(), new ProtocolVersion())) {
             return line.call(PeerCall.WORD, new byte[0]);
         }
     }

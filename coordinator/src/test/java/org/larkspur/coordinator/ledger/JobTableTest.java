@@ -55,6 +55,33 @@ class JobTableTest {
     }
 
     @Test
+    void aResumedAttemptDropsTheOutputsThatItsLastLeaderBegan() throws IOException {
+        accept(JOB);
+        apply(new Command.Start(attempt(1), 2));
+        apply(new Command.Extend(attempt(1)), "half");
+        apply(new Command.Resume(attempt(1)));
+        apply(new Command.Complete(attempt(1), 3), "result");
+
+        assertThat(table.row(JOB).orElseThrow().bytes()).isEqualTo("result".length());
+    }
+
+    @Test
+    void aNewAttemptHasNoRepliesOfAnEarlierOneHoweverLateTheyCome() throws IOException {
+        Command checkpoint = new Command.Checkpoint(List.of(new Command.Checkpoint.Piece(attempt(1), 3)));
+        Entry stored = Entry.decode(new Entry(0, checkpoint, Map.of(Document.RECOVERY, new byte[3])).encode());
+        accept(JOB);
+        apply(new Command.Start(attempt(1), 2));
+        table.apply(stored);
+        assertThat(table.row(JOB).orElseThrow().bytes()).isEqualTo(3);
+
+        apply(new Command.Start(attempt(2), 3));
+        table.apply(stored);
+
+        assertThat(table.row(JOB).orElseThrow().bytes()).isZero();
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
     void aResultHoldsNothingOfAnEarlierAttempt() throws IOException {
         accept(JOB);
         apply(new Command.Start(attempt(1), 2));

@@ -5,14 +5,18 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.coordinator.jobs.JobLimits;
@@ -41,6 +45,56 @@ class LoneCoordinatorTest {
             JsonNode job = node.ada().awaitEnd(held);
             assertThat(job.get("attempt").asInt()).isEqualTo(2);
             assertThat(job.at("/versions/lender-01").asText()).isEqualTo("v2");
+        }
+    }
+
+    @Test
+    void aLostRecoveryLogCostsOnlyANewAttempt() throws Exception {
+        Retention eager = new Retention(Duration.ofDays(1), 100, 1 << 30, 1);
+        try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, eager)) {
+            Node node = cluster.leader();
+            String id = node.ada().submit("{'script': 'persist', 'request_id': 'r'}");
+            await().until(() -> node.ledger.pieces(new JobId(id), Document.RECOVERY) > 0);
+            node.ledger.replica().machine().takeSnapshot();
+
+            node.stop();
+            for (Path pack : Folders.named(node.stateDir, "recovery-")) {
+                Files.delete(pack);
+            }
+            node.start();
+            cluster.engine.release.countDown();
+
+            JsonNode job = cluster.leader().ada().awaitEnd(id);
+            assertThat(job.get("state").asText()).isEqualTo("COMPLETED");
+            assertThat(job.get("attempt").asInt()).isEqualTo(2);
+            assertThat(node.ada()
+                            .post("/v1/jobs", "{'script': 'draw', 'request_id': 'r'}")
+                            .status())
+                    .isEqualTo(409);
+        }
+    }
+
+    @Test
+    void theRepliesOfEndedAttemptsLeaveTheDisk() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            byte[] replies = new byte[2 << 20];
+            AttemptId attempt = new AttemptId(new JobId(node.ada().submit("{'script': 'hold'}")), 1);
+            await().until(() -> cluster.engine.started.contains(attempt));
+            Command checkpoint = new Command.Checkpoint(List.of(new Command.Checkpoint.Piece(attempt, replies.length)));
+            for (int i = 0; i < 24; i++) {
+                node.ledger
+                        .replica()
+                        .append(new Entry(cluster.terms.getLast(), checkpoint, Map.of(Document.RECOVERY, replies)))
+                        .join();
+            }
+            assertThat(Folders.size(node.stateDir)).isGreaterThan(96 << 20);
+
+            cluster.engine.release.countDown();
+
+            await().atMost(Coordinators.PATIENCE)
+                    .ignoreExceptions()
+                    .until(() -> Folders.size(node.stateDir) < 20 << 20);
         }
     }
 

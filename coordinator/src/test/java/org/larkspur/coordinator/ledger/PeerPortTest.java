@@ -7,6 +7,7 @@ import java.util.Set;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.larkspur.coordinator.Coordinators;
+import org.larkspur.protocol.ProtocolVersion;
 
 class PeerPortTest {
     @Test
@@ -16,7 +17,7 @@ class PeerPortTest {
 
         assertThatCode(() -> {
                     for (int i = 0; i < 300; i++) {
-                        try (PeerPort port = new PeerPort(address, tls, Set.of())) {
+                        try (PeerPort port = new PeerPort(address, tls, Set.of(), new ProtocolVersion())) {
                             port.serve((_, request) -> request);
                             // Gives its thread the time to block in accept.
                             Thread.sleep(1);

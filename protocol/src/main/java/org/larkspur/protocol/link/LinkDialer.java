@@ -15,6 +15,7 @@ import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.EncodedWork;
 import org.larkspur.protocol.identity.Credentials;
@@ -30,9 +31,11 @@ public final class LinkDialer implements Dialer {
     private static final long MAX_QUEUED_BYTES = 256L << 20;
 
     private final SslContext tls;
+    private final ProtocolVersion protocol;
     private final EventLoopGroup loop = new NioEventLoopGroup(1, new DefaultThreadFactory("links", true));
 
-    public LinkDialer(Credentials credentials) {
+    public LinkDialer(Credentials credentials, ProtocolVersion protocol) {
+        this.protocol = protocol;
         this.tls = MutualTls.forClient(credentials);
     }
 
@@ -91,11 +94,15 @@ public final class LinkDialer implements Dialer {
                     new ClientCall.Listener<>() {
                         @Override
                         public void onHeaders(Metadata headers) {
-                            verified = MutualTls.peerOf(call.getAttributes()).equals(Optional.of(expected));
+                            boolean named =
+                                    MutualTls.peerOf(call.getAttributes()).equals(Optional.of(expected));
+                            if (!named) {
+                                LOG.warn("Whoever answers for {} is not that coordinator", expected.name());
+                            }
+                            verified = named && protocol.admits(expected.name(), VersionHeader.in(headers));
                             if (verified) {
                                 drain();
                             } else {
-                                LOG.warn("Whoever answers for {} is not that coordinator", expected.name());
                                 close();
                             }
                         }
@@ -120,7 +127,7 @@ public final class LinkDialer implements Dialer {
                             listener.closed();
                         }
                     },
-                    new Metadata());
+                    VersionHeader.stating(protocol));
             call.request(1);
         }
 

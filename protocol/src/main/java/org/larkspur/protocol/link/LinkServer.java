@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
@@ -36,13 +37,16 @@ public final class LinkServer implements AutoCloseable {
 
     private final EventLoopGroup loops = new NioEventLoopGroup(THREADS, new DefaultThreadFactory("links", true));
     private final Acceptor acceptor;
+    private final ProtocolVersion protocol;
     private final Server server;
 
-    private LinkServer(InetSocketAddress address, Credentials credentials, Acceptor acceptor) {
+    private LinkServer(
+            InetSocketAddress address, Credentials credentials, Acceptor acceptor, ProtocolVersion protocol) {
+        this.protocol = protocol;
         this.acceptor = acceptor;
         ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(Lane.SERVICE);
         for (Lane lane : Lane.values()) {
-            service.addMethod(lane.method(), (call, headers) -> answer(lane, call));
+            service.addMethod(lane.method(), (call, headers) -> answer(lane, call, headers));
         }
         this.server = NettyServerBuilder.forAddress(address)
                 .sslContext(MutualTls.forServer(credentials))
@@ -59,9 +63,10 @@ public final class LinkServer implements AutoCloseable {
                 .build();
     }
 
-    public static LinkServer listen(InetSocketAddress address, Credentials credentials, Acceptor acceptor)
+    public static LinkServer listen(
+            InetSocketAddress address, Credentials credentials, Acceptor acceptor, ProtocolVersion protocol)
             throws IOException {
-        LinkServer listening = new LinkServer(address, credentials, acceptor);
+        LinkServer listening = new LinkServer(address, credentials, acceptor, protocol);
         try {
             listening.server.start();
         } catch (IOException e) {
@@ -81,8 +86,15 @@ public final class LinkServer implements AutoCloseable {
         loops.shutdownGracefully(50, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
-    private ServerCall.Listener<Wire.Frame> answer(Lane lane, ServerCall<Wire.Frame, Wire.Frame> call) {
+    private ServerCall.Listener<Wire.Frame> answer(
+            Lane lane, ServerCall<Wire.Frame, Wire.Frame> call, Metadata headers) {
         Optional<Identity> peer = MutualTls.peerOf(call.getAttributes());
+        if (peer.isPresent() && !protocol.admits(peer.get().name(), VersionHeader.in(headers))) {
+            // The site learns this end's version all the same, so that it too can say what is wrong.
+            call.sendHeaders(VersionHeader.stating(protocol));
+            call.close(Status.FAILED_PRECONDITION, new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
         Incoming link = new Incoming(peer.map(Identity::name).orElse("a nameless node"), currentLoop(), call);
         Optional<Link.Listener> listener = peer.filter(node -> node.role() == Role.SITE)
                 .flatMap(site -> acceptor.accept(new SiteId(site.name()), lane, link));
@@ -91,7 +103,7 @@ public final class LinkServer implements AutoCloseable {
             call.close(Status.PERMISSION_DENIED, new Metadata());
             return new ServerCall.Listener<>() {};
         }
-        call.sendHeaders(new Metadata());
+        call.sendHeaders(VersionHeader.stating(protocol));
         call.request(1);
         return link.forwardTo(listener.get());
     }

@@ -2,6 +2,7 @@ package org.larkspur.protocol.link;
 
 import java.time.Duration;
 import java.time.Instant;
+import org.larkspur.protocol.FatalErrors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +22,7 @@ final class SystemScheduler implements Scheduler {
 
     @Override
     public Repetition every(Duration period, Runnable task) {
-        Thread thread = Thread.ofPlatform().name("link-timer").daemon().start(() -> repeat(period, task));
+        Thread thread = FatalErrors.essential("timer").start(() -> repeat(period, task));
         return thread::interrupt;
     }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
 
@@ -58,6 +59,8 @@ class GrpcLinkTest {
 
     private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
     private final Heard site = new Heard();
+    private final ProtocolVersion coordinatorSpeaks = new ProtocolVersion();
+    private ProtocolVersion siteSpeaks = new ProtocolVersion();
     private LinkServer server;
     private LinkDialer dialer;
 
@@ -135,6 +138,19 @@ class GrpcLinkTest {
         assertNothingPasses(COORDINATOR, LENDER, "coordinator-2");
     }
 
+    @Test
+    void bothEndsSayWhyASiteOfAnotherVersionIsTurnedAway() throws Exception {
+        siteSpeaks = new ProtocolVersion(ProtocolVersion.CURRENT + 1);
+
+        assertNothingPasses(COORDINATOR, LENDER, "coordinator-1");
+
+        assertThat(calls).isEmpty();
+        assertThat(coordinatorSpeaks.mismatches().get("lender-01"))
+                .contains("version " + siteSpeaks.spoken(), "Upgrade this node");
+        assertThat(siteSpeaks.mismatches().get("coordinator-1"))
+                .contains("version " + ProtocolVersion.CURRENT, "Upgrade coordinator-1");
+    }
+
     private void assertNothingPasses(Credentials answering, Credentials dialling, String expected) throws Exception {
         connect(answering, dialling, expected).send(HELLO);
         site.closed.get();
@@ -147,13 +163,16 @@ class GrpcLinkTest {
 
     private Link connect(Credentials answering, Credentials dialling, String expected) throws IOException {
         server = LinkServer.listen(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), answering, (name, lane, link) -> {
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                answering,
+                (name, lane, link) -> {
                     Heard heard = new Heard();
                     calls.add(new Call(name, lane, link, heard));
                     link.send(HELLO);
                     return Optional.of(heard);
-                });
-        dialer = new LinkDialer(dialling);
+                },
+                coordinatorSpeaks);
+        dialer = new LinkDialer(dialling, siteSpeaks);
         return dialer.dial(new Endpoint(expected, "127.0.0.1", server.port()), Lane.BULK, site);
     }
 }

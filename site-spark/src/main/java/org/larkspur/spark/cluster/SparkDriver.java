@@ -10,7 +10,9 @@ import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.spark.gateway.Cluster;
+import org.larkspur.spark.gateway.Cluster.Seat;
 import org.larkspur.spark.wire.GatewayEndpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +42,7 @@ public final class SparkDriver implements Cluster {
     public SparkDriver(SparkConf conf, GatewayEndpoint desk) {
         this.conf = conf;
         ScanPlugin.answerWith(desk);
-        keeper = Thread.ofPlatform().daemon().name("spark-driver").start(this::keepRegistered);
+        keeper = FatalErrors.essential("spark-driver").start(this::keepRegistered);
     }
 
     @Override

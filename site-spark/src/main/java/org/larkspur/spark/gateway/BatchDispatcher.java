@@ -11,6 +11,7 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.site.scan.Declined;
 
 /**
@@ -49,7 +50,7 @@ final class BatchDispatcher implements AutoCloseable {
         this.firstGapNanos = firstGap.toNanos();
         this.mostBytes = mostBytes;
         this.journey = journey;
-        Thread.ofPlatform().daemon().name("departures").start(this::dispatch);
+        FatalErrors.essential("batch-dispatcher").start(this::dispatch);
     }
 
     /** @throws Declined if the queue is full */

@@ -18,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.kernels.gram.Panel;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.Shard;
@@ -89,8 +90,8 @@ public final class ShardScanner implements AutoCloseable {
 
     /** Calls {@link #pulse} and {@link #restock} from now on, on two threads: a restock may take hours. */
     public void keepInTouch() {
-        Thread.ofPlatform().daemon().name("pulse").start(() -> repeat(this::pulse));
-        Thread.ofPlatform().daemon().name("restock").start(() -> repeat(this::restock));
+        FatalErrors.essential("pulse").start(() -> repeat(this::pulse));
+        FatalErrors.essential("restock").start(() -> repeat(this::restock));
     }
 
     /** Tells the gateway how things stand, and frees the values of attempts that are over. */

@@ -17,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.site.disk.Durable;
 import org.larkspur.site.disk.JsonFile;
 import org.slf4j.Logger;
@@ -68,7 +69,7 @@ public final class BoundaryLog implements AutoCloseable {
         for (LogFolder copy : folders) {
             copies.add(new LogCopy(copy, head.seq() == 0 ? 1 : copy.firstSeqs().last(), disk));
         }
-        this.writer = Thread.ofPlatform().name("boundary-log").daemon().start(this::writeUntilClosed);
+        this.writer = FatalErrors.essential("boundary-log").start(this::writeUntilClosed);
     }
 
     /**

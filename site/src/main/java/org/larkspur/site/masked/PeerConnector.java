@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
 import org.slf4j.Logger;
@@ -50,7 +51,7 @@ final class PeerConnector implements AutoCloseable {
         this.port = partners.containsKey(self) ? Optional.of(new ServerSocket()) : Optional.empty();
         if (port.isPresent()) {
             port.get().bind(resolved(partners.get(self)), MOST_RINGING);
-            Thread.ofPlatform().name("masked-port").daemon().start(() -> answerUntilClosed(port.get()));
+            FatalErrors.essential("masked-port").start(() -> answerUntilClosed(port.get()));
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.scan.CircularScan.Turn;
@@ -43,8 +44,7 @@ public final class SharedScan implements Scan {
         admission = new ScanAdmission(memory.work());
         cohorts = new CohortCache(memory.budget());
         threads = IntStream.range(0, threadCount)
-                .mapToObj(index ->
-                        Thread.ofPlatform().daemon().name("scan-" + index).unstarted(() -> work(index)))
+                .mapToObj(index -> FatalErrors.essential("scan-" + index).unstarted(() -> work(index)))
                 .toList();
         threads.forEach(Thread::start);
     }

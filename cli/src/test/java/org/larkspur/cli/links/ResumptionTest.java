@@ -1,0 +1,97 @@
+package org.larkspur.cli.links;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.larkspur.cli.links.Questions.LOANS;
+import static org.larkspur.cli.links.Questions.firstColumnOf;
+import static org.larkspur.cli.links.Questions.scalar;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.PinnedVersionLost;
+import org.larkspur.coordinator.federation.Resumption;
+
+/** A new leader carries an attempt on at its pinned versions, although the first lender has published since. */
+@Timeout(120)
+class ResumptionTest {
+    private static final Answer SUM = scalar(TestSite.sum(0, 0));
+    private static final AttemptId ATTEMPT = Questions.attempt("job");
+
+    private Simulation world;
+    private Federation first;
+    private Resumption stored;
+
+    @BeforeEach
+    void start(@TempDir Path root) throws Exception {
+        world = new Simulation(root).started();
+        first = world.open("job", LOANS);
+        world.ask(first, firstColumnOf(LOANS));
+        stored = new Resumption(1, Set.of(LOANS), first.versions(), first.traffic());
+        world.lender1.publish(LOANS, 1);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        world.close();
+    }
+
+    @Test
+    void stepsAndTrafficGoOnFromWhatTheSitesSawAndNoStampIsUsedTwice() throws Exception {
+        world.ask(first, firstColumnOf(LOANS));
+        world.kill(Simulation.FIRST);
+        world.hub(Simulation.SECOND).lead(2, List.of(ATTEMPT));
+        world.advance(10);
+        assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
+
+        Federation second = resume();
+
+        assertThat(world.ask(second, firstColumnOf(LOANS))).containsExactly(SUM, SUM);
+        assertThat(world.lender1.lines("partial"))
+                .map(line -> line.get("step") + "." + line.get("try"))
+                .containsExactly("1.1", "2.1", "3.100001");
+        assertThat(second.traffic().roundTrips()).isEqualTo(5);
+        assertThat(second.traffic().bytesFromSites())
+                .isGreaterThan(stored.traffic().bytesFromSites());
+    }
+
+    @Test
+    void theDeposedLeaderIsAnsweredNoMoreAndCannotCloseTheAttempt() throws Exception {
+        world.hub(Simulation.SECOND).lead(2, List.of(ATTEMPT));
+        Federation second = resume();
+
+        Future<List<Answer>> late = world.asking(first, firstColumnOf(LOANS));
+        world.advance(2);
+        first.close();
+        world.advance(1);
+
+        assertThat(late).isNotDone();
+        assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
+        assertThat(world.ask(second, firstColumnOf(LOANS))).containsExactly(SUM, SUM);
+    }
+
+    @Test
+    void anAttemptThatNoLeaderResumesLosesItsPinAndCannotBeResumedLater() {
+        world.kill(Simulation.FIRST);
+        world.hub(Simulation.SECOND).lead(2, List.of(ATTEMPT));
+        world.advance(220);
+
+        assertThat(world.lender1.versionsAfterUpkeep()).isOne();
+        assertThatThrownBy(this::resume).isInstanceOf(PinnedVersionLost.class);
+    }
+
+    private Federation resume() throws Exception {
+        return world.finish(
+                world.begin(() -> world.hub(Simulation.SECOND).resume(ATTEMPT, Questions.SUBMISSION, stored)));
+    }
+}

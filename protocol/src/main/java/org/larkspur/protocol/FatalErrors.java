@@ -1,0 +1,58 @@
+package org.larkspur.protocol;
+
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends the process when one of its threads dies. A node that has lost a thread still looks alive, and so is never
+ * started again, while a crash is a fault that every other node knows how to handle.
+ *
+ * <p>An {@link Error} that escapes any platform thread is fatal, a library's thread included. An exception is fatal if
+ * it ends an {@linkplain #essential essential} thread. Whatever else ends a thread is logged.
+ */
+public final class FatalErrors {
+    /** {@code EX_SOFTWARE}, in the convention of sysexits.h. */
+    public static final int EXIT_STATUS = 70;
+
+    private static final Logger LOG = LoggerFactory.getLogger(FatalErrors.class);
+
+    private static volatile boolean installed;
+
+    private FatalErrors() {}
+
+    /** For a node's {@code main}. Without it, as in a test, the death of a thread ends no process. */
+    public static void install() {
+        installed = true;
+        // A virtual thread serves one request, whose failure need not be the node's.
+        Thread.setDefaultUncaughtExceptionHandler(
+                (thread, cause) -> died(thread, cause, cause instanceof Error && !thread.isVirtual()));
+    }
+
+    /** For a thread that the node cannot work without, and that nothing would replace. */
+    public static Thread.Builder essential(String name) {
+        return Thread.ofPlatform()
+                .name(name)
+                .daemon()
+                .uncaughtExceptionHandler((thread, cause) -> died(thread, cause, true));
+    }
+
+    private static void died(Thread thread, Throwable cause, boolean fatal) {
+        try {
+            // An exception's message might quote a site's data.
+            LOG.error(
+                    "The thread {} died of {}{}, at {}",
+                    thread.getName(),
+                    cause instanceof VirtualMachineError || cause instanceof LinkageError
+                            ? cause.toString()
+                            : cause.getClass().getName(),
+                    fatal ? ", and the node cannot go on without it" : "",
+                    List.of(cause.getStackTrace()));
+        } finally {
+            if (fatal && installed) {
+                // No shutdown hook is run, since it might wait for the dead thread.
+                Runtime.getRuntime().halt(EXIT_STATUS);
+            }
+        }
+    }
+}
