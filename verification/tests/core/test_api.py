@@ -15,7 +15,7 @@ SUMS = "X = read($X)\nprint('columns: ' + ncol(X))\nwrite(colSums(X) * $factor, 
 ARGS = {"X": "points", "factor": 0.5, "B": "sums"}
 LONG = """
 X = read("points"); w = matrix(0.1, rows = 12, cols = 1)
-for (i in 1:50000) { w = 0.1 + 0.01 * t(X) %*% sin(X %*% w + i) / nrow(X) }
+for (i in 1:15000) { w = 0.1 + 0.01 * t(X) %*% sin(X %*% w + i) / nrow(X) }
 write(w, "w")
 """
 

@@ -28,6 +28,8 @@ def test_a_cluster_of_the_first_release_comes_up_with_its_jobs_data_and_logs(tmp
         shutil.rmtree(disk)
     with tarfile.open(Path(__file__).with_name("first_release.tar.xz")) as old:
         old.extractall(tmp_path / "run" / "nodes", filter="data")
+    for record in tmp_path.glob("run/nodes/*/marks/store/*.json"):
+        record.write_text(record.read_text().replace("$RUN", str(tmp_path / "run")))
 
     with running_cluster(tmp_path / "run", tmp_path / "data", **options) as cluster, cluster.analyst() as api:
         jobs = {job["request_id"]: api.wait(job["id"]) for job in api.request("GET", "/v1/jobs").body["jobs"]}

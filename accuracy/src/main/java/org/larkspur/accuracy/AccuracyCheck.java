@@ -13,6 +13,9 @@ import org.larkspur.planner.Reply;
 
 /** Runs one plan of a script against a source of replies. */
 public final class AccuracyCheck {
+    /** Of questions to the sites, in one run of a script. */
+    public static final int MOST_ROUNDS = 20_000;
+
     private final Function<Rounding, PlannedRun> start;
     private final ReplySource source;
 

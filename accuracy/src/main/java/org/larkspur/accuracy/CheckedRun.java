@@ -24,7 +24,6 @@ import org.larkspur.planner.kept.LiveValue;
 final class CheckedRun {
     private static final int AMPLIFIED_RUNS = 2;
     private static final int ROUNDS_OF_GRACE = 20;
-    private static final int MOST_ROUNDS = 20_000;
 
     sealed interface Outcome {}
 
@@ -63,10 +62,10 @@ final class CheckedRun {
     }
 
     static void requireFewRounds(int rounds) {
-        if (rounds > MOST_ROUNDS) {
+        if (rounds > AccuracyCheck.MOST_ROUNDS) {
             throw new LarkspurException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the script made more than " + MOST_ROUNDS + " round trips",
+                    "the script made more than " + AccuracyCheck.MOST_ROUNDS + " round trips",
                     "Check that its loops end.");
         }
     }

@@ -9,6 +9,7 @@ import org.larkspur.accuracy.ReplyLog;
 import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.Verdict;
 import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.coordinator.federation.Consortium;
@@ -43,8 +44,10 @@ public final class Driver implements Engine {
     @Override
     public Explanation explain(Submission submission, RunOptions options) {
         Script script = Script.compile(submission.script());
-        Planner planner = new Planner(script, submission.args(), consortium.catalog(), consortium);
+        Catalog catalog = consortium.catalog();
+        Planner planner = new Planner(script, submission.args(), catalog, consortium);
         Explanation explanation = planner.explain(Forcing.parse(options.force()));
+        LongLoops.check(script, submission.args(), catalog, explanation);
         rehearsed.keep(submission, planner);
         return explanation;
     }

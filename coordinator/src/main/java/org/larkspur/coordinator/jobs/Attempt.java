@@ -92,7 +92,7 @@ final class Attempt {
                 return;
             }
             JobResult result = context.engine().run(id, request.submission(), request.options(), log);
-            checkSize(result);
+
             AttemptReport report = progress().completed(result);
             JobDocuments.complete(context.leaderTerm(), id, report, result);
             LOG.info(
@@ -146,19 +146,6 @@ final class Attempt {
                     ErrorCode.LIMIT_EXCEEDED,
                     "the leader was lost %d times before this job could get on".formatted(most),
                     "The job may be the cause. Ask the operator before submitting it again.");
-        }
-    }
-
-    private void checkSize(JobResult result) {
-        long cells = result.outputs().stream()
-                .mapToLong(output -> output.value().values().length)
-                .sum();
-        if (cells > context.limits().outputCells()) {
-            throw new LarkspurException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the outputs have %d cells, and a job may write %d"
-                            .formatted(cells, context.limits().outputCells()),
-                    "Write less, or split the script.");
         }
     }
 }

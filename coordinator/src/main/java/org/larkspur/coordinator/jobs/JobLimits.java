@@ -9,16 +9,9 @@ import java.time.Duration;
  * @param unfinished submissions beyond this are turned away
  * @param attempts also the most leaders in a row under which it may get nowhere, since it may be what brings them down
  * @param runTime under one leader
- * @param outputCells in all of a job's outputs
  */
 public record JobLimits(
-        int running,
-        int runningPerAnalyst,
-        int unfinished,
-        int unfinishedPerAnalyst,
-        int attempts,
-        Duration runTime,
-        long outputCells) {
+        int running, int runningPerAnalyst, int unfinished, int unfinishedPerAnalyst, int attempts, Duration runTime) {
 
-    public static final JobLimits STANDARD = new JobLimits(1000, 250, 10_000, 1000, 20, Duration.ofHours(48), 1 << 23);
+    public static final JobLimits STANDARD = new JobLimits(1000, 250, 10_000, 1000, 20, Duration.ofHours(48));
 }

@@ -172,7 +172,7 @@ class OpenApiTest {
         }
         for (byte[] body : bodies) {
             Reply reply = ada.send("POST", "/v1/jobs", body);
-            assertThat(reply.status()).as(reply.body()).isIn(202, 400, 422);
+            assertThat(reply.status()).as(reply.body()).isIn(202, 400, 409, 422);
             description.check("POST /v1/jobs", reply);
         }
     }
@@ -203,7 +203,11 @@ class OpenApiTest {
                 .replace("{name}", "drawn")
                 .replace("{site}", "lender-01")
                 .replace("{file}", "main.js");
-        return analyst.send(parts[0], path, (parts[0].equals("POST") ? VALID : "").getBytes(StandardCharsets.UTF_8));
+        return analyst.send(
+                parts[0],
+                path,
+                (parts[0].equals("POST") ? VALID.replace("\"r\"", "\"unmangled\"") : "")
+                        .getBytes(StandardCharsets.UTF_8));
     }
 
     private static String pick(List<String> choices, Random random) {

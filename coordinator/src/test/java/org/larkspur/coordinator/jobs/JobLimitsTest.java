@@ -29,7 +29,7 @@ class JobLimitsTest {
 
     @Test
     void aFreedPlaceGoesToTheAnalystWithTheFewestRunning() throws IOException {
-        try (Coordinators cluster = start(new JobLimits(3, 2, 100, 100, 9, DAY, 1000))) {
+        try (Coordinators cluster = start(new JobLimits(3, 2, 100, 100, 9, DAY))) {
             Analyst ada = cluster.leader().ada();
             Analyst cy = cluster.leader().as("cy");
             List<String> adas = Stream.generate(() -> ada.submit(HOLD)).limit(4).toList();
@@ -53,7 +53,7 @@ class JobLimitsTest {
 
     @Test
     void aFullQueueTurnsAwayNewJobsButNotRetries() throws IOException {
-        try (Coordinators cluster = start(new JobLimits(1, 1, 3, 2, 9, DAY, 1000))) {
+        try (Coordinators cluster = start(new JobLimits(1, 1, 3, 2, 9, DAY))) {
             Analyst ada = cluster.leader().ada();
             Analyst bob = cluster.leader().as("bob");
             String first = ada.submit("{'script': 'hold', 'request_id': 'r'}");
@@ -68,7 +68,7 @@ class JobLimitsTest {
 
     @Test
     void aJobThatRunsTooLongFails() throws IOException {
-        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 9, Duration.ofSeconds(2), 1000))) {
+        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 9, Duration.ofSeconds(2)))) {
             Analyst ada = cluster.leader().ada();
             JsonNode endless = ada.awaitEnd(ada.submit(HOLD));
 
@@ -79,18 +79,8 @@ class JobLimitsTest {
     }
 
     @Test
-    void aJobThatWritesTooMuchFails() throws IOException {
-        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 9, DAY, 1000))) {
-            Analyst ada = cluster.leader().ada();
-            JsonNode huge = ada.awaitEnd(ada.submit("{'script': 'draw', 'args': {'rows': 500}}"));
-
-            assertThat(huge.get("error").toString()).contains("LIMIT_EXCEEDED", "1003 cells");
-        }
-    }
-
-    @Test
     void aJobThatOutlivesTooManyLeadersIsNotRunAgain() throws IOException {
-        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 2, DAY, 1000))) {
+        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 2, DAY))) {
             Node node = cluster.leader();
             String id = node.ada().submit(HOLD);
             for (int attempt : List.of(1, 2)) {

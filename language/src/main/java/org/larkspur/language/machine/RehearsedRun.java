@@ -4,14 +4,17 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.Demand;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rehearsal;
+import org.larkspur.language.Rehearsal.CentralOperator;
 import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.program.Instruction;
@@ -43,7 +46,8 @@ final class RehearsedRun extends Run implements Rehearsal {
             Catalog catalog,
             Speculation speculation,
             Scenario scenario,
-            Map<Lineage, Matrix> answers) {
+            Map<Lineage, Matrix> answers,
+            Limits limits) {
         Trace notes = new Trace(scenario.seed(), answers);
         super(
                 program,
@@ -51,7 +55,7 @@ final class RehearsedRun extends Run implements Rehearsal {
                 new Datasets.Federated(catalog),
                 scenario.rounding(),
                 speculation,
-                Limits.REHEARSAL,
+                limits,
                 Optional.of(notes));
         this.scenario = scenario;
         trace = notes;
@@ -66,6 +70,23 @@ final class RehearsedRun extends Run implements Rehearsal {
             graph.meter().release();
         }
         return progress;
+    }
+
+    /** See {@link Script#certainRounds}. */
+    int countCertainRounds(Predicate<Demand> counts, int enough) {
+        int rounds = 0;
+        try {
+            while (rounds < enough
+                    && advance() instanceof Progress.Waiting(List<Demand> demands)
+                    && !trace.hasGuessed()) {
+                rounds += demands.stream().anyMatch(counts) ? 1 : 0;
+                demands.forEach(demand -> demand.supply(Matrix.filled(
+                        demand.fragment().resultRows(), demand.fragment().resultCols(), 0)));
+            }
+            return rounds;
+        } finally {
+            graph.meter().release();
+        }
     }
 
     /** Once it has guessed, a failure may be the guess's fault. Only a release of rows is refused on any path. */

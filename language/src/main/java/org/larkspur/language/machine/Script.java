@@ -12,6 +12,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rehearsal;
@@ -20,6 +21,7 @@ import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.program.Program;
 import org.larkspur.language.value.Datasets;
+import org.larkspur.language.value.Limits;
 
 /** A compiled DML script. It is immutable, and may be shared between threads. */
 public final class Script {
@@ -52,13 +54,26 @@ public final class Script {
     }
 
     public Rehearsal rehearse(Map<String, Object> args, Catalog catalog, Speculation speculation, Scenario scenario) {
-        return new RehearsedRun(program, args, catalog, speculation, scenario, Map.of());
+        return new RehearsedRun(program, args, catalog, speculation, scenario, Map.of(), Limits.REHEARSAL);
     }
 
     /** Gets as far as a run has, from that run's answers, and demands only the aggregates that are still to come. */
     public Rehearsal rehearseRest(
             Map<String, Object> args, Catalog catalog, Speculation speculation, Map<Lineage, Matrix> answers) {
-        return new RehearsedRun(program, args, catalog, speculation, Scenario.TYPICAL, answers);
+        return new RehearsedRun(program, args, catalog, speculation, Scenario.TYPICAL, answers, Limits.REHEARSAL);
+    }
+
+    /**
+     * How often the script will wait for an aggregate that counts, whatever the data. It rehearses much further than a plan
+     * does, but only as far as the first branch that the data decide.
+     *
+     * @param enough it stops counting there
+     * @throws LarkspurException if the script is certain to fail on the way
+     */
+    public int certainRounds(Map<String, Object> args, Catalog catalog, Predicate<Demand> counts, int enough) {
+        return new RehearsedRun(
+                        program, args, catalog, Speculation.ON, Scenario.TYPICAL, Map.of(), Limits.LONG_REHEARSAL)
+                .countCertainRounds(counts, enough);
     }
 
     /** The catalog's datasets that the script might read. A name that the script computes might be any of them. */

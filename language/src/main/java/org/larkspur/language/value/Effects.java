@@ -1,6 +1,7 @@
 package org.larkspur.language.value;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ public final class Effects {
     private final List<Lazy<?>> nodes = new ArrayList<>();
     private final List<Lazy<String>> printed = new ArrayList<>();
     private final List<Written> written = new ArrayList<>();
+    private final long mostOutputCells;
     private int settled;
     private long draws;
 
@@ -25,6 +27,10 @@ public final class Effects {
 
     /** A moment in the run. */
     public record Mark(int nodes, int printed, int written, long draws) {}
+
+    Effects(long mostOutputCells) {
+        this.mostOutputCells = mostOutputCells;
+    }
 
     public void print(Text line) {
         if (printed.size() == MAX_LINES) {
@@ -37,6 +43,15 @@ public final class Effects {
     public void write(String name, Central value, int line) {
         if (written.size() == MAX_WRITES) {
             throw Errors.limit("the script wrote more than " + MAX_WRITES + " outputs", "Join them with cbind.");
+        }
+        Map<String, Long> cells = new HashMap<>();
+        written.forEach(earlier -> cells.put(earlier.name, (long) earlier.value.rows() * earlier.value.cols()));
+        cells.put(name, (long) value.rows() * value.cols());
+        long total = cells.values().stream().mapToLong(Long::longValue).sum();
+        if (total > mostOutputCells) {
+            throw Errors.limit(
+                    "the outputs have %d cells, and a job may write %d".formatted(total, mostOutputCells),
+                    "Write less, or split the script.");
         }
         written.add(new Written(name, value, line));
         check(value.cells());

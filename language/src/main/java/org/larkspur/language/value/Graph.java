@@ -30,7 +30,7 @@ public final class Graph {
     private final Rounding rounding;
     private final Meter meter;
     private final Optional<Trace> rehearsal;
-    private final Effects effects = new Effects();
+    private final Effects effects;
     private final Backlog backlog = new Backlog();
     private final Sizes sizes = new Sizes();
     private final Memo memo = new Memo();
@@ -47,6 +47,7 @@ public final class Graph {
         this.datasets = datasets;
         this.rounding = rounding;
         this.meter = meter;
+        this.effects = new Effects(meter.mostOutputCells());
         this.rehearsal = rehearsal;
     }
 

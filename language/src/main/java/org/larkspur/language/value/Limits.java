@@ -5,9 +5,17 @@ package org.larkspur.language.value;
  *
  * @param work in units of about a nanosecond of one core
  */
-public record Limits(long instructions, long work, long aggregates, long matrixCells, long liveCells) {
-    public static final Limits FEDERATED = new Limits(50_000_000, 50_000_000_000L, 200_000, 1 << 24, 1 << 25);
-    public static final Limits REHEARSAL = new Limits(400_000, 500_000_000, 10_000, 1 << 24, 1 << 25);
-    public static final Limits POOLED =
-            new Limits(FEDERATED.instructions, Long.MAX_VALUE, 0, Integer.MAX_VALUE - 8, Long.MAX_VALUE);
+public record Limits(
+        long instructions, long work, long aggregates, long matrixCells, long liveCells, long outputCells) {
+    public static final Limits FEDERATED = new Limits(50_000_000, 50_000_000_000L, 200_000, 1 << 24, 1 << 25, 1 << 23);
+    public static final Limits REHEARSAL = FEDERATED.withTime(400_000, 500_000_000, 10_000);
+    /** For finding out, in a few seconds at most, whether a long loop is too long. */
+    public static final Limits LONG_REHEARSAL = FEDERATED.withTime(5_000_000, 5_000_000_000L, FEDERATED.aggregates);
+
+    public static final Limits POOLED = new Limits(
+            FEDERATED.instructions, Long.MAX_VALUE, 0, Integer.MAX_VALUE - 8, Long.MAX_VALUE, Long.MAX_VALUE);
+
+    private Limits withTime(long mostInstructions, long mostWork, long mostAggregates) {
+        return new Limits(mostInstructions, mostWork, mostAggregates, matrixCells, liveCells, outputCells);
+    }
 }

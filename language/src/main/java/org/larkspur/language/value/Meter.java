@@ -115,8 +115,14 @@ public final class Meter {
         return instructions;
     }
 
-    /** Whether the run has used up its time, as opposed to its space. */
+    long mostOutputCells() {
+        return limits.outputCells();
+    }
+
+    /** Whether the run has used up an allowance of time that the real run has more of. */
     public boolean isSpent() {
-        return instructions > limits.instructions() || work > limits.work() || aggregates > limits.aggregates();
+        return instructions > limits.instructions()
+                || work > limits.work()
+                || (aggregates > limits.aggregates() && limits.aggregates() < Limits.FEDERATED.aggregates());
     }
 }

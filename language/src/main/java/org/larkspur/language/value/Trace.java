@@ -24,6 +24,9 @@ public final class Trace {
         long count;
     }
 
+    /** More than a plan needs. A longer rehearsal would otherwise hold every recipe that it had ever made. */
+    private static final int MOST_RECIPES = 50_000;
+
     private final Map<Origin, Uses> operators = new LinkedHashMap<>();
     private final Map<RowExpr, Integer> lines = new HashMap<>();
     private final Map<RowExpr, Origin> broadcasts = new HashMap<>();
@@ -65,6 +68,9 @@ public final class Trace {
     }
 
     void recipe(RowExpr expr, int line, Lazy<?>... inputs) {
+        if (lines.size() >= MOST_RECIPES) {
+            return;
+        }
         lines.putIfAbsent(expr, line);
         expr.inputs().forEach(input -> lines.putIfAbsent(input, line));
         for (Lazy<?> input : inputs) {
