@@ -1,6 +1,7 @@
 """python3 -m verification.faults.breaks [BREAK ...]
 
-A patch begins with what it breaks, the scenario to run, and the claim that the checker must find violated.
+A patch begins with what it breaks, the scenario to run, and the claim that the checker must find violated. One that
+the seeded schedules must catch too also says what they must complain of.
 """
 
 import argparse
@@ -33,14 +34,25 @@ def broken_copy(patch: Path, folder: Path) -> Path:
     return folder
 
 
+def fails_in_simulation(name: str, copy: Path, complaint: str) -> bool:
+    tests = "mvn -B -pl cli -am test -Dtest=SeededSchedulesTest#everyJob* -Dsurefire.failIfNoSpecifiedTests=false"
+    command = ["bash", "-c", f"set -f; source bin/jdk.sh; find_jdk; {tests}"]
+    output = subprocess.run(command, cwd=copy, stdout=subprocess.PIPE, text=True).stdout
+    seeds = set(re.findall(rf"seed (\d+): .*{re.escape(complaint)}", output))
+    print(f"{name}: {'caught' if seeds else 'MISSED'} by the simulator, in {len(seeds)} seeds", flush=True)
+    return bool(seeds)
+
+
 def is_caught(name: str, folder: Path) -> bool:
-    header = dict(re.findall(r"^(Scenario|Claim): (.*)$", PATCHES[name].read_text(), re.MULTILINE))
+    header = dict(re.findall(r"^(Scenario|Claim|Simulator): (.*)$", PATCHES[name].read_text(), re.MULTILINE))
     copy = broken_copy(PATCHES[name], folder / "breaks" / name)
     command = [sys.executable, "-m", "verification.faults", header["Scenario"], "--size", SIZE, "--seed", str(SEED)]
     run = subprocess.run([*command, "--data", folder / "data"], cwd=copy, stdout=subprocess.PIPE, text=True)
     caught = run.returncode == 1 and f"VIOLATED {header['Claim']} " in run.stdout
     evidence = re.findall(r"^  VIOLATED .*\n.*", run.stdout, re.MULTILINE) if caught else [run.stdout]
     print(f"{name}: {'caught' if caught else 'MISSED'} by {header['Scenario']}", *evidence, sep="\n", flush=True)
+    if "Simulator" in header:
+        caught &= fails_in_simulation(name, copy, header["Simulator"])
     if caught:
         shutil.rmtree(copy)
     return caught

@@ -3,16 +3,19 @@
 import math
 import os
 import socket
+import subprocess
 from types import SimpleNamespace
 
 import pytest
 
+from ...faults.breaks.__main__ import PATCHES
 from ...faults.checks import explanations, ledger, perimeter
 from ...faults.checks.findings import Findings
 from ...faults.record import Exchange, Fault, Order, Record
 from ...faults.sizes import SIZES
 from ...faults.watch import listening_ports, memory_cap
 from ...faults.work import Products
+from ...harness.command import ROOT
 
 AWAY = {"code": "SITE_UNREACHABLE", "message": "lender-05 has been silent", "hint": "Submit it again."}
 RUNNING = {"state": "RUNNING", "attempt": 1, "outputs": []}
@@ -76,6 +79,12 @@ def test_a_port_is_seen_for_as_long_as_it_is_open():
         port = server.getsockname()[1]
         assert port in listening_ports(os.getpid())
     assert port not in listening_ports(os.getpid())
+
+
+@pytest.mark.parametrize("patch", PATCHES.values(), ids=PATCHES)
+def test_every_deliberate_break_still_applies(patch):
+    check = subprocess.run(["git", "apply", "--check", patch], cwd=ROOT, capture_output=True, text=True)
+    assert check.returncode == 0, f"the code that {patch.name} breaks has changed, so make it anew: {check.stderr}"
 
 
 def test_a_jvm_is_capped_only_by_both_flags():
