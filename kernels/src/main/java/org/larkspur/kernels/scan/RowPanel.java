@@ -81,8 +81,12 @@ public final class RowPanel implements AutoCloseable {
     /** Fills the first {@code count} rows from row-major values. */
     public void copy(double[] values, int count) {
         for (int row = 0; row < count; row++) {
-            MemorySegment.copy(values, row * cols, cells, CELL, offsetOf(row), cols);
+            copyRow(values, row * cols, row);
         }
+    }
+
+    public void copyRow(double[] values, int from, int row) {
+        MemorySegment.copy(values, from, cells, CELL, offsetOf(row), cols);
     }
 
     public double get(int row, int col) {
@@ -122,11 +126,14 @@ public final class RowPanel implements AutoCloseable {
         return cells.asSlice(offsetOf(rows), PACKED_BYTES);
     }
 
-    void packWeights(int index, double[] values, int from, int to) {
+    /** Reads the vectors side by side, so that their cache misses overlap. */
+    void packWeights(double[][] vectors, int first, int count, int from, int to) {
         MemorySegment packed = packedWeights();
         for (int col = 0; col < to - from; col += Lanes.LANES) {
-            DoubleVector.fromArray(Lanes.SPECIES, values, from + col)
-                    .intoMemorySegment(packed, Lanes.packedOffset(col, index), ByteOrder.LITTLE_ENDIAN);
+            for (int k = 0; k < count; k++) {
+                DoubleVector.fromArray(Lanes.SPECIES, vectors[first + k], from + col)
+                        .intoMemorySegment(packed, Lanes.packedOffset(col, k), ByteOrder.LITTLE_ENDIAN);
+            }
         }
     }
 

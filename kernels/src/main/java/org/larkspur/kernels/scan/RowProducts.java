@@ -25,27 +25,20 @@ public final class RowProducts {
     public static void multiply(RowPanel panel, VectorStack stack) {
         int[] rows = stack.rows().list();
         int count = stack.rows().count();
-        for (int j = 0; j < stack.height() && count > 0; j += stack.blockAt(j)) {
-            int height = stack.blockAt(j);
-            int from = stack.from(j, j + height);
-            int to = stack.to(j, j + height);
-            boolean narrow = Lanes.FEW_REGISTERS && height > 2;
-            int last = j + height - 1;
-            for (int k = 0; k < (narrow ? VectorStack.TALLEST_BLOCK : height); k++) {
-                panel.packWeights(k, stack.weights[Math.min(j + k, last)], from, to);
-            }
-            if (narrow) {
-                for (int i = 0; i < count; i += 2) {
-                    twoByFour(panel, rows, i, from, to - from, stack.results, j, last);
-                }
-                continue;
-            }
+        for (int j = 0; j < stack.height() && count > 0; j += VectorStack.TALLEST_BLOCK) {
+            int end = Math.min(stack.height(), j + VectorStack.TALLEST_BLOCK);
+            int from = stack.from(j, end);
+            int to = stack.to(j, end);
+            boolean pair = end - j <= 2;
+            panel.packWeights(stack.weights, j, pair ? 2 : VectorStack.TALLEST_BLOCK, from, to);
             for (int i = 0; i < count; i += ROW_STEP) {
-                switch (height) {
-                    case 1 -> fourByOne(panel, rows, i, from, to - from, stack.results, j);
-                    case 2 -> fourByTwo(panel, rows, i, from, to - from, stack.results, j);
-                    case 3 -> fourByThree(panel, rows, i, from, to - from, stack.results, j);
-                    default -> fourByFour(panel, rows, i, from, to - from, stack.results, j);
+                if (pair) {
+                    fourByTwo(panel, rows, i, from, to - from, stack.results, j);
+                } else if (Lanes.FEW_REGISTERS) {
+                    twoByFour(panel, rows, i, from, to - from, stack.results, j);
+                    twoByFour(panel, rows, i + 2, from, to - from, stack.results, j);
+                } else {
+                    fourByFour(panel, rows, i, from, to - from, stack.results, j);
                 }
             }
         }
@@ -104,8 +97,7 @@ public final class RowProducts {
     }
 
     /** Fits sixteen registers. */
-    private static void twoByFour(
-            RowPanel panel, int[] rows, int i, int from, int width, double[][] out, int j, int last) {
+    private static void twoByFour(RowPanel panel, int[] rows, int i, int from, int width, double[][] out, int j) {
         MemorySegment row0 = panel.window(rows[i], from);
         MemorySegment row1 = panel.window(rows[i + 1], from);
         MemorySegment weights = panel.packedWeights();
@@ -135,53 +127,8 @@ public final class RowProducts {
         out[j + 1][i + 1] = b1.reduceLanes(ADD);
         out[j + 2][i] = c0.reduceLanes(ADD);
         out[j + 2][i + 1] = c1.reduceLanes(ADD);
-        out[last][i] = d0.reduceLanes(ADD);
-        out[last][i + 1] = d1.reduceLanes(ADD);
-    }
-
-    private static void fourByThree(RowPanel panel, int[] rows, int i, int from, int width, double[][] out, int j) {
-        MemorySegment row0 = panel.window(rows[i], from);
-        MemorySegment row1 = panel.window(rows[i + 1], from);
-        MemorySegment row2 = panel.window(rows[i + 2], from);
-        MemorySegment row3 = panel.window(rows[i + 3], from);
-        MemorySegment weights = panel.packedWeights();
-        DoubleVector zero = DoubleVector.zero(SPECIES);
-        DoubleVector a0 = zero, a1 = zero, a2 = zero, a3 = zero;
-        DoubleVector b0 = zero, b1 = zero, b2 = zero, b3 = zero;
-        DoubleVector c0 = zero, c1 = zero, c2 = zero, c3 = zero;
-        for (int col = 0; col != width; col += LANES) {
-            DoubleVector a = loadPacked(weights, col, 0);
-            DoubleVector b = loadPacked(weights, col, 1);
-            DoubleVector c = loadPacked(weights, col, 2);
-            DoubleVector x = load(row0, col);
-            a0 = x.fma(a, a0);
-            b0 = x.fma(b, b0);
-            c0 = x.fma(c, c0);
-            x = load(row1, col);
-            a1 = x.fma(a, a1);
-            b1 = x.fma(b, b1);
-            c1 = x.fma(c, c1);
-            x = load(row2, col);
-            a2 = x.fma(a, a2);
-            b2 = x.fma(b, b2);
-            c2 = x.fma(c, c2);
-            x = load(row3, col);
-            a3 = x.fma(a, a3);
-            b3 = x.fma(b, b3);
-            c3 = x.fma(c, c3);
-        }
-        out[j][i] = a0.reduceLanes(ADD);
-        out[j][i + 1] = a1.reduceLanes(ADD);
-        out[j][i + 2] = a2.reduceLanes(ADD);
-        out[j][i + 3] = a3.reduceLanes(ADD);
-        out[j + 1][i] = b0.reduceLanes(ADD);
-        out[j + 1][i + 1] = b1.reduceLanes(ADD);
-        out[j + 1][i + 2] = b2.reduceLanes(ADD);
-        out[j + 1][i + 3] = b3.reduceLanes(ADD);
-        out[j + 2][i] = c0.reduceLanes(ADD);
-        out[j + 2][i + 1] = c1.reduceLanes(ADD);
-        out[j + 2][i + 2] = c2.reduceLanes(ADD);
-        out[j + 2][i + 3] = c3.reduceLanes(ADD);
+        out[j + 3][i] = d0.reduceLanes(ADD);
+        out[j + 3][i + 1] = d1.reduceLanes(ADD);
     }
 
     private static void fourByTwo(RowPanel panel, int[] rows, int i, int from, int width, double[][] out, int j) {
@@ -214,27 +161,5 @@ public final class RowProducts {
         out[j + 1][i + 1] = b1.reduceLanes(ADD);
         out[j + 1][i + 2] = b2.reduceLanes(ADD);
         out[j + 1][i + 3] = b3.reduceLanes(ADD);
-    }
-
-    private static void fourByOne(RowPanel panel, int[] rows, int i, int from, int width, double[][] out, int j) {
-        MemorySegment row0 = panel.window(rows[i], from);
-        MemorySegment row1 = panel.window(rows[i + 1], from);
-        MemorySegment row2 = panel.window(rows[i + 2], from);
-        MemorySegment row3 = panel.window(rows[i + 3], from);
-        MemorySegment weights = panel.packedWeights();
-        DoubleVector zero = DoubleVector.zero(SPECIES);
-        DoubleVector a0 = zero, a1 = zero, a2 = zero, a3 = zero;
-        for (int col = 0; col != width; col += LANES) {
-            DoubleVector x0 = load(row0, col), x1 = load(row1, col), x2 = load(row2, col), x3 = load(row3, col);
-            DoubleVector w = loadPacked(weights, col, 0);
-            a0 = x0.fma(w, a0);
-            a1 = x1.fma(w, a1);
-            a2 = x2.fma(w, a2);
-            a3 = x3.fma(w, a3);
-        }
-        out[j][i] = a0.reduceLanes(ADD);
-        out[j][i + 1] = a1.reduceLanes(ADD);
-        out[j][i + 2] = a2.reduceLanes(ADD);
-        out[j][i + 3] = a3.reduceLanes(ADD);
     }
 }

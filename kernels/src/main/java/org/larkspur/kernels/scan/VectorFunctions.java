@@ -29,6 +29,33 @@ public final class VectorFunctions {
         }
     }
 
+    /** Whether {@link #map} gives the same bits as {@link #mapByDefinition}. */
+    public static boolean isExact(UnaryOp function) {
+        return switch (function) {
+            case EXP, LOG, SIN, COS, TANH, SIGMOID -> false;
+            default -> true;
+        };
+    }
+
+    /** Whether each of the first {@code count} magnitudes is zero, or from {@code least} to just under {@code greatest}. */
+    public static boolean allZeroOrWithin(double[] values, int count, double least, double greatest) {
+        DoubleVector low = DoubleVector.broadcast(SPECIES, least);
+        DoubleVector high = DoubleVector.broadcast(SPECIES, greatest);
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector outside = zero;
+        int whole = SPECIES.loopBound(count);
+        for (int i = 0; i < whole; i += LANES) {
+            DoubleVector size = at(values, i).abs();
+            outside =
+                    outside.add(size.blend(zero, size.blend(high, size.lt(low)).compare(VectorOperators.LT, high)));
+        }
+        boolean all = outside.reduceLanes(VectorOperators.ADD) == 0;
+        for (int i = whole; i < count; i++) {
+            all &= values[i] == 0 || (Math.abs(values[i]) >= least && Math.abs(values[i]) < greatest);
+        }
+        return all;
+    }
+
     /** Gives the same bits every time. The last bits of the vector functions change once they have been compiled. */
     public static void mapByDefinition(UnaryOp function, double[] in, double[] out, int count) {
         for (int i = 0; i < count; i++) {

@@ -12,6 +12,7 @@ public final class VectorStack {
     private int[] firstCols = new int[TALLEST_BLOCK];
     private int[] endCols = new int[TALLEST_BLOCK];
     private final PanelRows rows;
+    private double[] unread = new double[0];
     private int height;
     private int firstCol = Integer.MAX_VALUE;
     private int endCol;
@@ -29,7 +30,12 @@ public final class VectorStack {
             firstCols = Arrays.copyOf(firstCols, 2 * height);
             endCols = Arrays.copyOf(endCols, 2 * height);
         }
-        weights[height] = weight;
+        // Kernels take whole blocks, so the places after the last vector repeat it into results that nobody reads.
+        Arrays.fill(weights, height, Math.ceilDiv(height + 1, TALLEST_BLOCK) * TALLEST_BLOCK, weight);
+        if (unread.length < result.length) {
+            unread = new double[result.length];
+        }
+        Arrays.fill(results, height, Math.ceilDiv(height + 1, TALLEST_BLOCK) * TALLEST_BLOCK, unread);
         results[height] = result;
         firstCols[height] = firstCol;
         endCols[height++] = endCol;
@@ -60,12 +66,6 @@ public final class VectorStack {
 
     public int endCol() {
         return endCol;
-    }
-
-    /** The height of the block that starts at a vector. Short blocks wait for their rows, so 5 is 3 and 2, not 4 and 1. */
-    int blockAt(int j) {
-        int left = height - j;
-        return left == 5 || left == 6 ? 3 : Math.min(left, TALLEST_BLOCK);
     }
 
     /** The first column that some vectors need, rounded down to a whole vector. */

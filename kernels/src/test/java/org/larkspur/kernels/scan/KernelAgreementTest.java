@@ -75,7 +75,7 @@ class KernelAgreementTest {
         return new Job(on, weights, new double[ROWS], new double[weights.length], first, end);
     }
 
-    /** Wide panels are taken in shorter batches, and short stacks share their sweeps. */
+    /** Wide panels are taken in shorter batches. */
     @Test
     void stackedProductsOfEveryHeightAndWidthOnManyCohorts() {
         for (int trial = 0; trial < 200; trial++) {
@@ -95,13 +95,12 @@ class KernelAgreementTest {
                     back.getLast().push(job.scores, job.sums, job.first, job.end);
                 }
             }
-            List<MergedStack> pools = MergedStack.of(forward);
-            List<MergedStack> backPools = MergedStack.of(back);
+
             forward.get(1).rows().select(someRows(0.5).bits());
 
-            pools.forEach(pool -> pool.multiply(panel));
-            backPools.forEach(pool -> pool.accumulate(panel));
-            backPools.forEach(pool -> pool.accumulate(panel));
+            forward.forEach(stack -> RowProducts.multiply(panel, stack));
+            back.forEach(stack -> ColumnProducts.accumulate(panel, stack));
+            back.forEach(stack -> ColumnProducts.accumulate(panel, stack));
 
             jobs.forEach(this::assertProducts);
         }
@@ -213,6 +212,19 @@ class KernelAgreementTest {
                                 .filter(x -> Math.abs(x) < Lanes.FAINT)
                                 .count());
                 assertThat((long) pairs[col]).isEqualTo(ScalarTwins.unequalPairs(column, shifts[col], weights));
+            }
+        }
+    }
+
+    @Test
+    void oneValueOutOfRangeIsFoundWhereverItLies() {
+        for (int length = 1; length < 20; length++) {
+            for (double value : AWKWARD) {
+                double[] values = wholeNumbers(20);
+                values[random.nextInt(length)] = value;
+                values[length] = Double.NaN;
+                assertThat(VectorFunctions.allZeroOrWithin(values, length, 0.5, 800))
+                        .isEqualTo(value == 0 || (Math.abs(value) >= 0.5 && Math.abs(value) < 800));
             }
         }
     }

@@ -13,6 +13,9 @@ public final class StackedEvidence {
     /** Shorter batches bound the mass more tightly, and longer ones cost less. */
     private static final int BATCHES_PER_PASS = 128;
 
+    /** The bound grows with the root of this product, so a larger cohort needs fewer batches. */
+    private static final double AMPLE_ROWS_TIMES_BATCHES = 1e6;
+
     /** The most rows that are added up plainly, give or take a tile. */
     private static final int LONGEST_BATCH = 2048;
 
@@ -32,7 +35,8 @@ public final class StackedEvidence {
     public StackedEvidence(Rules rules, PanelColumns columns, long expectedRows) {
         this.rules = rules;
         this.columns = columns;
-        batchLength = Math.min(expectedRows / BATCHES_PER_PASS, LONGEST_BATCH);
+        double batches = Math.min(BATCHES_PER_PASS, AMPLE_ROWS_TIMES_BATCHES / (expectedRows + 1));
+        batchLength = (long) Math.min((double) expectedRows / batches, LONGEST_BATCH);
         sums = new RunningSums(columns.shifts(), columns.rawShifts());
         weights = new CellEvidence(rules.threshold());
         pairs = new double[columns.shifts().length];

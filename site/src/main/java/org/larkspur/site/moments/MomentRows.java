@@ -1,37 +1,38 @@
 package org.larkspur.site.moments;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.FilterTallies;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowProgram;
 import org.larkspur.site.scan.Tile;
-import org.larkspur.site.store.Table;
 
 /**
- * The operands of a table of moments, row by row, for one pass. A whole dataset is read straight from the store, and all
- * else is computed a tile at a time.
+ * The operands of a table of moments, row by row, for one pass. A wide operand that is a {@link DerivedTable} is computed
+ * as each row is read, and any other a tile at a time.
  */
 final class MomentRows {
-    private final Request request;
+    private final Map<RowExpr, DerivedTable> derived = new HashMap<>();
     private final Fragment.Moments moments;
     private final List<RowExpr> computed;
     private final List<RowExpr> judged;
     private final RowProgram program;
 
     MomentRows(Request request, Fragment.Moments moments) {
-        this.request = request;
+
         this.moments = moments;
+        moments.operands()
+                .forEach(operand -> DerivedTable.of(operand, request).ifPresent(table -> derived.put(operand, table)));
         this.computed = moments.operands().stream()
-                .filter(operand -> !(operand.op() instanceof RowOp.Source))
+                .filter(operand -> !derived.containsKey(operand))
                 .toList();
         // Written as a factor, the weight is judged as the filter that it may be.
         this.judged = List.of(moments.left(), moments.right(), RowExpr.ONE.zip(BinaryOp.MULTIPLY, moments.weight()));
@@ -44,12 +45,17 @@ final class MomentRows {
 
     /** The arithmetic of computing and packing a row. */
     long flopsPerRow() {
-        return program.flopsPerRow() + 4L * (moments.resultRows() + moments.resultCols());
+        return program.flopsPerRow()
+                + derived.values().stream().mapToLong(DerivedTable::flopsPerRow).sum()
+                + 4L * (moments.resultRows() + moments.resultCols());
     }
 
     /** A reader's memory, and that of a panel for each side. */
     long bytesPerLane() {
         return program.bytesPerFrame()
+                + derived.values().stream()
+                        .mapToLong(DerivedTable::bytesPerReader)
+                        .sum()
                 + (long) Double.BYTES * Panel.ROWS * (moments.resultRows() + moments.resultCols());
     }
 
@@ -77,9 +83,6 @@ final class MomentRows {
         void load(Tile next) {
             tile = next;
             frame.run(next);
-            left.load();
-            right.load();
-            weight.load();
         }
 
         double[] left(int row) {
@@ -100,34 +103,23 @@ final class MomentRows {
 
         private final class Operand {
             private final int cols;
-            private final int root;
-            private final Table stored;
+            private final DerivedTable.Reader reader;
+            private final double[] values;
             private final double[] cells;
-            private MemorySegment block;
-            private double[] values;
 
             Operand(RowExpr expr) {
                 cols = expr.cols();
-                root = computed.indexOf(expr);
-                stored = expr.op() instanceof RowOp.Source source ? request.table(source.dataset()) : null;
+                reader = derived.containsKey(expr) ? derived.get(expr).new Reader() : null;
+                values = reader == null ? frame.values(computed.indexOf(expr)) : null;
                 cells = new double[Panel.widthFor(cols + 1)];
                 cells[cols] = 1;
             }
 
-            void load() {
-                if (stored == null) {
-                    values = frame.values(root);
-                } else {
-                    block = tile.cells(stored);
-                }
-            }
-
             double[] read(int row) {
-                if (stored == null) {
+                if (reader == null) {
                     System.arraycopy(values, row * cols, cells, 0, cols);
                 } else {
-                    long offset = (long) tile.rows()[row] * cols * Double.BYTES;
-                    MemorySegment.copy(block, ValueLayout.JAVA_DOUBLE, offset, cells, 0, cols);
+                    System.arraycopy(reader.row(tile, row), 0, cells, 0, cols);
                 }
                 return cells;
             }

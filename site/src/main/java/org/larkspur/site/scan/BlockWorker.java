@@ -1,11 +1,12 @@
 package org.larkspur.site.scan;
 
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.larkspur.site.memory.CohortName;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.larkspur.site.store.Table;
 
 /**
@@ -13,18 +14,18 @@ import org.larkspur.site.store.Table;
  * their steps run, and then their sums are taken.
  */
 final class BlockWorker implements AutoCloseable {
-    /** Which cohorts share their products depends on their rows, and those may change along the table. */
-    private static final int BLOCKS_PER_ARRANGEMENT = 32;
 
     private final ScanMeter meter;
     private final TileCache cache = new TileCache();
     private final Tile allRows = new Tile(cache);
     private final List<Tile> tiles = new ArrayList<>();
-    private final List<Group> groups = new ArrayList<>();
-    private List<TableStacks> stacks = List.of();
+    private final List<Section> sections = new ArrayList<>();
     private List<ScanTask.Slot> arranged = List.of();
-    private int blocksSinceArranged;
+
     private boolean showsRate;
+
+    /** The consumers that have the same {@link ScanConsumer#derivedTable}, or none, by cohort. */
+    private record Section(List<Group> groups, List<TableStacks> stacks) {}
 
     BlockWorker(ScanMeter meter) {
         this.meter = meter;
@@ -36,7 +37,7 @@ final class BlockWorker implements AutoCloseable {
         List<ScanTask.Slot> active = open(slots);
         cache.startBlock(block);
         try {
-            if (++blocksSinceArranged == BLOCKS_PER_ARRANGEMENT || !active.equals(arranged)) {
+            if (!active.equals(arranged)) {
                 arrange(active);
             }
             long flops = sweepTiles((long) block * Table.BLOCK_ROWS, any.cohort.rows());
@@ -51,10 +52,8 @@ final class BlockWorker implements AutoCloseable {
 
     /** Lets go of the last consumers, whose memory is given back when their passes end. */
     void forgetConsumers() {
-        groups.clear();
-        stacks = List.of();
+        sections.clear();
         arranged = List.of();
-        blocksSinceArranged = 0;
     }
 
     @Override
@@ -80,45 +79,57 @@ final class BlockWorker implements AutoCloseable {
 
     private void arrange(List<ScanTask.Slot> slots) {
         forgetConsumers();
-        Map<CohortName, List<ScanTask.Slot>> byCohort = new LinkedHashMap<>();
-        for (ScanTask.Slot slot : slots) {
-            byCohort.computeIfAbsent(slot.task().cohort, _ -> new ArrayList<>()).add(slot);
-        }
-        Map<Table, TableStacks> byTable = new IdentityHashMap<>(4);
-        for (List<ScanTask.Slot> ofCohort : byCohort.values()) {
-            if (groups.size() == tiles.size()) {
-                tiles.add(new Tile(cache));
+        int tilesInUse = 0;
+        for (List<ScanTask.Slot> ofSection : groupedBy(slots, slot -> slot.task().derivedTable)) {
+            List<Group> groups = new ArrayList<>();
+            Map<PanelSource, TableStacks> stacks = new LinkedHashMap<>();
+            for (List<ScanTask.Slot> ofCohort : groupedBy(ofSection, slot -> slot.task().cohort)) {
+                if (tilesInUse == tiles.size()) {
+                    tiles.add(new Tile(cache));
+                }
+                groups.add(new Group(ofCohort, tiles.get(tilesInUse++), stacks));
             }
-            groups.add(new Group(ofCohort, tiles.get(groups.size()), byTable));
+            sections.add(new Section(groups, List.copyOf(stacks.values())));
         }
-        stacks = List.copyOf(byTable.values());
         arranged = slots;
         showsRate = slots.stream().anyMatch(slot -> slot.task().countsFlopsExactly);
+    }
+
+    private static Collection<List<ScanTask.Slot>> groupedBy(
+            List<ScanTask.Slot> slots, Function<ScanTask.Slot, ?> key) {
+        return slots.stream()
+                .collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()))
+                .values();
     }
 
     /** Returns the arithmetic that it took. */
     private long sweepTiles(long firstRow, long tableRows) {
         int rows = (int) Math.min(Table.BLOCK_ROWS, tableRows - firstRow);
-        groups.forEach(Group::startBlock);
+        sections.forEach(section -> section.groups.forEach(Group::startBlock));
         for (int first = 0; first < rows; first += Tile.ROWS) {
             cache.startTile(first, Math.min(Tile.ROWS, rows - first));
-            sweepTile((int) ((firstRow + first) / Long.SIZE));
+            for (Section section : sections) {
+                sweepTile(section, (int) ((firstRow + first) / Long.SIZE));
+            }
         }
-        return groups.stream().mapToLong(Group::flops).sum();
+        return sections.stream()
+                .flatMap(section -> section.groups.stream())
+                .mapToLong(Group::flops)
+                .sum();
     }
 
-    private void sweepTile(int firstWord) {
-        for (Group group : groups) {
+    private void sweepTile(Section section, int firstWord) {
+        for (Group group : section.groups) {
             group.findRows(allRows, firstWord, cache.length());
         }
-        for (TableStacks ofTable : stacks) {
+        for (TableStacks ofTable : section.stacks) {
             ofTable.multiply(cache);
         }
-        for (Group group : groups) {
+        for (Group group : section.groups) {
             group.runSteps();
         }
-        for (TableStacks ofTable : stacks) {
-            ofTable.accumulate();
+        for (TableStacks ofTable : section.stacks) {
+            ofTable.accumulate(cache);
         }
     }
 }

@@ -1,7 +1,5 @@
 package org.larkspur.site.scan;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.scan.CarefulSum;
 import org.larkspur.kernels.scan.VectorFunctions;
@@ -9,7 +7,8 @@ import org.larkspur.kernels.scan.VectorFunctions;
 /**
  * A {@link FoldedView} times one column of a factor: weights for the panel's raw cells, and an offset for the shifts.
  * A score from which the offset has cancelled more than three digits is computed again, shifting each cell first as the
- * script does. On standardized data that is a few rows in a thousand.
+ * script does. On standardized data that is a few rows in a thousand. So are all the scores of a computed tile with a
+ * cell that is missing or outside the safe range, which a weight of zero or a folded scale would treat otherwise.
  */
 final class FoldedProduct {
     private static final double MOST_CANCELLATION = 1 << 10;
@@ -18,6 +17,10 @@ final class FoldedProduct {
     private final double[] coefficients;
     private final double[] weights;
     private final double offset;
+
+    /** The source, if it is computed and the view changes it. No statistics then vouch for its cells. */
+    private final DerivedTable derived;
+
     private final double leastAccurateScore;
 
     /** @param factorRows the factor's row for each of the view's columns */
@@ -32,7 +35,7 @@ final class FoldedProduct {
         for (int column = 0; column < view.cols(); column++) {
             int col = view.columns()[column];
             double weight = view.scales()[column] * factor.get(factorRows[column], factorCol);
-            coefficients[column] = weight;
+            coefficients[column] = factor.get(factorRows[column], factorCol);
             if (col == ColumnView.CONSTANT) {
                 offsets.add(weight);
             } else {
@@ -44,6 +47,11 @@ final class FoldedProduct {
             }
         }
         offset = offsets.value();
+        derived = folded.source() instanceof DerivedTable table
+                        && folded.asWritten() instanceof Operand.Derived whole
+                        && !whole.table().equals(table)
+                ? table
+                : null;
         leastAccurateScore = largestShift / MOST_CANCELLATION;
     }
 
@@ -57,24 +65,11 @@ final class FoldedProduct {
         if (offset != 0) {
             VectorFunctions.shift(scores, offset, scores, tile.count());
         }
-        for (int i = 0; i < tile.count() && leastAccurateScore > 0; i++) {
-            if (Math.abs(scores[i]) < leastAccurateScore) {
-                scores[i] = shiftingFirst(tile.cells(folded.table()), tile.rows()[i]);
+        boolean unsafe = derived != null && !tile.inSafeRange(derived);
+        for (int i = 0; i < tile.count() && (unsafe || leastAccurateScore > 0); i++) {
+            if (unsafe || Math.abs(scores[i]) < leastAccurateScore) {
+                scores[i] = folded.asWritten().times(tile, i, coefficients);
             }
         }
-    }
-
-    private double shiftingFirst(MemorySegment block, int row) {
-        int[] columns = folded.view().columns();
-        double[] shifts = folded.view().shifts();
-        long first = (long) row * folded.table().cols();
-        double score = 0;
-        for (int column = 0; column < columns.length; column++) {
-            double cell = columns[column] == ColumnView.CONSTANT
-                    ? 1
-                    : block.getAtIndex(ValueLayout.JAVA_DOUBLE_UNALIGNED, first + columns[column]) - shifts[column];
-            score += cell * coefficients[column];
-        }
-        return score;
     }
 }

@@ -1,6 +1,12 @@
 package org.larkspur.site.scan;
 
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.gate.PanelColumns;
 import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Table;
@@ -12,18 +18,28 @@ import org.larkspur.site.store.Table;
  * what is left. The column's statistics only tell where that is likely to be harmless. What decides is the check of
  * each row's score ({@link FoldedProduct}) and of each sum ({@code Certificate}), which fall back on the script's own
  * order.
+ *
+ * @param asWritten the same columns, for that fallback
  */
-record FoldedView(Table table, ColumnView view, PanelColumns columns, int firstCol, int endCol) {
+record FoldedView(
+        PanelSource source, ColumnView view, PanelColumns columns, int firstCol, int endCol, Operand.Direct asWritten) {
     /** A shift that is so much larger than the typical values would fail most of those checks. */
     private static final double LARGEST_SHIFT = 100;
 
     /** A column with fewer cells than this share that are not zero is expected to have zeros in every cohort. */
     private static final double DENSE_SHARE = 0.9;
 
+    /** A base is not shared if it has more than so many times the columns that are wanted of it. */
+    private static final int MOST_COMPUTED_IN_VAIN = 4;
+
     /** The columns of a view that can be folded together, ascending. */
     static int[] foldableColumns(ColumnView view, Table table) {
         PanelLayout layout = PanelLayout.of(table);
-        int[] firstUse = new int[table.cols()];
+        return foldableColumns(view, table.cols(), (col, shift) -> accurate(layout, col, shift));
+    }
+
+    private static int[] foldableColumns(ColumnView view, int cols, BiPredicate<Integer, Double> accurate) {
+        int[] firstUse = new int[cols];
         Arrays.fill(firstUse, -1);
         int[] foldable = new int[view.cols()];
         int count = 0;
@@ -33,7 +49,7 @@ record FoldedView(Table table, ColumnView view, PanelColumns columns, int firstC
                 if (Double.isFinite(view.scales()[column])) {
                     foldable[count++] = column;
                 }
-            } else if (accurate(layout, col, view.shifts()[column])
+            } else if (accurate.test(col, view.shifts()[column])
                     && (firstUse[col] < 0 || view.shifts()[firstUse[col]] == view.shifts()[column])) {
                 firstUse[col] = column;
                 foldable[count++] = column;
@@ -51,29 +67,44 @@ record FoldedView(Table table, ColumnView view, PanelColumns columns, int firstC
     /** @param view all of whose columns are foldable */
     static FoldedView of(ColumnView view, Table table) {
         PanelLayout layout = PanelLayout.of(table);
-        double[] shifts = new double[layout.rawShifts().length];
-        int[] dense = new int[view.cols()];
-        int denseCount = 0;
-        int firstCol = table.cols() - 1;
+        IntPredicate dense = col -> (double) layout.statistics(col).nonZero() > DENSE_SHARE * (double) table.rows();
+        return of(new PanelSource.Stored(table), view, layout.rawShifts(), dense, new Operand.Gathered(table, view));
+    }
+
+    /** On the {@link DerivedTable} that the most other jobs are likely to share. Empty if the expression has none. */
+    static Optional<FoldedView> ofComputed(RowExpr expr, Request request) {
+        return DerivedTable.of(expr, request).map(whole -> {
+            ComputedView innermost = ComputedView.of(expr);
+            Optional<DerivedTable> base = DerivedTable.of(innermost.base(), request)
+                    .filter(table -> table.cols() <= MOST_COMPUTED_IN_VAIN * expr.cols())
+                    .filter(table ->
+                            foldableColumns(innermost.view(), table.cols(), (_, _) -> true).length == expr.cols());
+            DerivedTable source = base.orElse(whole);
+            ColumnView view = (base.isPresent() ? innermost : ComputedView.ofItself(expr)).view();
+            double[] noPivots = new double[RowPanel.strideFor(source.cols())];
+            return of(source, view, noPivots, _ -> true, new Operand.Derived(whole, Splitter.range(0, expr.cols())));
+        });
+    }
+
+    private static FoldedView of(
+            PanelSource source, ColumnView view, double[] rawShifts, IntPredicate isDense, Operand.Direct asWritten) {
+        double[] shifts = new double[rawShifts.length];
+        IntStream.Builder dense = IntStream.builder();
+        int firstCol = source.cols() - 1;
         int endCol = 0;
         for (int column = 0; column < view.cols(); column++) {
             int col = view.columns()[column];
             if (col != ColumnView.CONSTANT) {
                 firstCol = Math.min(firstCol, col);
                 endCol = Math.max(endCol, col + 1);
-                shifts[col] = view.shifts()[column] + layout.rawShifts()[col];
-                if (view.shifts()[column] != 0
-                        || (double) layout.statistics(col).nonZero() > DENSE_SHARE * (double) table.rows()) {
-                    dense[denseCount++] = col;
+                shifts[col] = view.shifts()[column] + rawShifts[col];
+                if (view.shifts()[column] != 0 || isDense.test(col)) {
+                    dense.add(col);
                 }
             }
         }
-        return new FoldedView(
-                table,
-                view,
-                new PanelColumns(
-                        view.columns(), view.scales(), shifts, layout.rawShifts(), Arrays.copyOf(dense, denseCount)),
-                firstCol,
-                Math.max(endCol, firstCol + 1));
+        PanelColumns columns = new PanelColumns(
+                view.columns(), view.scales(), shifts, rawShifts, dense.build().toArray());
+        return new FoldedView(source, view, columns, firstCol, Math.max(endCol, firstCol + 1), asWritten);
     }
 }

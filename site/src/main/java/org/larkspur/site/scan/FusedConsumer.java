@@ -2,7 +2,10 @@ package org.larkspur.site.scan;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 
@@ -11,6 +14,7 @@ final class FusedConsumer implements Divisible<FusedConsumer.Found> {
     private final RowProgram program;
     private final List<Summation> sums;
     private final Plan plan;
+    private final SequencedSet<DerivedTable> derived;
 
     record Found(List<Summation.Findings> sums, FilterTallies filters) {}
 
@@ -27,6 +31,8 @@ final class FusedConsumer implements Divisible<FusedConsumer.Found> {
         sums.forEach(sum -> roots.addAll(sum.roots()));
         this.program = RowProgram.compile(request, cohort, roots, operands);
         this.sums = sums;
+        this.derived = new LinkedHashSet<>(program.derivedTables());
+        sums.forEach(sum -> sum.derivedTable().ifPresent(derived::add));
         this.plan = new Plan(cohort, sums, operands);
     }
 
@@ -37,7 +43,13 @@ final class FusedConsumer implements Divisible<FusedConsumer.Found> {
     @Override
     public long flopsPerRow() {
         return program.flopsPerRow()
-                + sums.stream().mapToLong(Summation::flopsPerRow).sum();
+                + sums.stream().mapToLong(Summation::flopsPerRow).sum()
+                + derived.stream().mapToLong(DerivedTable::flopsPerRow).sum();
+    }
+
+    @Override
+    public Optional<DerivedTable> derivedTable() {
+        return derived.stream().findFirst();
     }
 
     @Override

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import org.larkspur.site.store.Table;
 
 /** The consumers of one cohort, on one thread. A consumer's failure ends its own task only. */
 final class Group {
@@ -21,7 +20,7 @@ final class Group {
     private final long flopsPerRow;
     private int rowsSoFar;
 
-    Group(List<ScanTask.Slot> slots, Tile tile, Map<Table, TableStacks> stacks) {
+    Group(List<ScanTask.Slot> slots, Tile tile, Map<PanelSource, TableStacks> stacks) {
         this.tile = tile;
         TileSchedule routine = new TileSchedule(tile, stacks);
         List<ScanTask> ownerOfStep = new ArrayList<>();

@@ -1,9 +1,13 @@
 package org.larkspur.site.scan;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.Table;
 
 /** Columns whose values a lane needs, on every tile, in an array. */
@@ -14,7 +18,19 @@ sealed interface Operand {
     List<RowExpr> roots();
 
     /** Gives one lane the values on a tile, row-major, once its frame has run. */
-    Function<Tile, double[]> bind(RowProgram.Frame frame);
+    default Function<Tile, double[]> bind(RowProgram.Frame frame) {
+        Columns columns = bindColumns(frame);
+        double[] values = new double[Tile.ROWS * cols()];
+        return tile -> {
+            for (int col = 0; col < cols(); col++) {
+                double[] column = columns.on(tile, col);
+                for (int i = 0; i < tile.count(); i++) {
+                    values[i * cols() + col] = column[i];
+                }
+            }
+            return values;
+        };
+    }
 
     /** Likewise, but a column at a time, which needs room for one column only. */
     Columns bindColumns(RowProgram.Frame frame);
@@ -26,6 +42,19 @@ sealed interface Operand {
 
     /** The dataset's own columns, if these are shifted copies of them. The gate looks through a shift. */
     Optional<Operand> raw();
+
+    /** One that needs nothing of the pass's program. */
+    sealed interface Direct extends Operand {
+        Direct select(int[] chosen);
+
+        /** The product of the tile's i-th row with the weights. */
+        double times(Tile tile, int i, double[] weights);
+
+        @Override
+        default List<RowExpr> roots() {
+            return List.of();
+        }
+    }
 
     static Operand of(RowExpr expr, ColumnView viewOrNull, Request request) {
         if (viewOrNull == null || viewOrNull.dataset().isEmpty()) {
@@ -69,15 +98,30 @@ sealed interface Operand {
         }
     }
 
-    record Gathered(Table table, ColumnView view) implements Operand {
+    record Gathered(Table table, ColumnView view) implements Direct {
         @Override
         public int cols() {
             return view.cols();
         }
 
         @Override
-        public List<RowExpr> roots() {
-            return List.of();
+        public Gathered select(int[] chosen) {
+            return new Gathered(table, view.select(chosen));
+        }
+
+        @Override
+        public double times(Tile tile, int i, double[] weights) {
+            MemorySegment block = tile.cells(table);
+            long first = (long) tile.rows()[i] * table.cols();
+            double score = 0;
+            for (int column = 0; column < weights.length; column++) {
+                int col = view.columns()[column];
+                double cell = col == ColumnView.CONSTANT
+                        ? 1
+                        : block.getAtIndex(ValueLayout.JAVA_DOUBLE_UNALIGNED, first + col) - view.shifts()[column];
+                score += cell * view.scales()[column] * weights[column];
+            }
+            return score;
         }
 
         @Override
@@ -102,6 +146,46 @@ sealed interface Operand {
         @Override
         public Optional<Operand> raw() {
             return view.shifted() ? Optional.of(new Gathered(table, view.unshifted())) : Optional.empty();
+        }
+    }
+
+    record Derived(DerivedTable table, int[] columns) implements Direct {
+        @Override
+        public int cols() {
+            return columns.length;
+        }
+
+        @Override
+        public Derived select(int[] chosen) {
+            return new Derived(
+                    table, Arrays.stream(chosen).map(column -> columns[column]).toArray());
+        }
+
+        @Override
+        public double times(Tile tile, int i, double[] weights) {
+            RowPanel panel = tile.panel(table);
+            double score = 0;
+            for (int column = 0; column < weights.length; column++) {
+                score += panel.get(tile.panelRows().list()[i], columns[column]) * weights[column];
+            }
+            return score;
+        }
+
+        @Override
+        public Columns bindColumns(RowProgram.Frame frame) {
+            double[] column = new double[Tile.ROWS];
+            return (tile, col) -> {
+                RowPanel panel = tile.panel(table);
+                for (int i = 0; i < tile.count(); i++) {
+                    column[i] = panel.get(tile.panelRows().list()[i], columns[col]);
+                }
+                return column;
+            };
+        }
+
+        @Override
+        public Optional<Operand> raw() {
+            return Optional.empty();
         }
     }
 }

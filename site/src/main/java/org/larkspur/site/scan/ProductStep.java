@@ -34,19 +34,21 @@ final class ProductStep implements Step {
 
     /** A stacked product is written before any step runs, so its register must be one that no earlier step uses. */
     private static boolean inPlace(Source source, Factor factor) {
-        return source instanceof Stacked && factor.weights.length == 1;
+        return source instanceof Stacked && factor.weights.length == 1 && !factor.adds;
     }
 
-    static long bytes(int inputCols, Matrix factor) {
-        return (long) factor.cols() * (RowPanel.strideFor(inputCols) + Tile.ROWS) * Double.BYTES;
+    /** For each lane. The step has paid for the factor, but not for the zeros that pad it to the panel's width. */
+    static long bytes(int panelCols, Matrix factor) {
+        int padding = Math.max(0, RowPanel.strideFor(panelCols) - 2 * factor.rows());
+        return (long) factor.cols() * (padding + Tile.ROWS) * Double.BYTES;
     }
 
-    static Step.Unbound stacked(FoldedView view, Matrix factor, int[] factorRows, int out) {
+    static Step.Unbound stacked(FoldedView view, Matrix factor, int[] factorRows, int out, boolean adds) {
         double[][] weights = new double[factor.cols()][];
         FoldedProduct[] products = new FoldedProduct[factor.cols()];
         Arrays.setAll(products, col -> new FoldedProduct(view, factor, factorRows, col));
         Arrays.setAll(weights, col -> products[col].weights());
-        Factor folded = new Factor(weights, false);
+        Factor folded = new Factor(weights, adds);
         return registers -> new ProductStep(new Stacked(view, products), folded, registers[out]);
     }
 
@@ -81,7 +83,7 @@ final class ProductStep implements Step {
                 for (int col = 0; col < columns.length; col++) {
                     alone.push(factor.weights[col], columns[col], view.firstCol(), view.endCol());
                 }
-                RowProducts.multiply(tile.panel(view.table(), view.firstCol(), view.endCol()), alone);
+                RowProducts.multiply(tile.panel(view), alone);
             }
             case Register(double[] values, int cols)
             when cols >= FEWEST_COLUMNS_FOR_PANEL ->

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.function.Function;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -40,6 +42,7 @@ final class RowCompiler {
     private final List<Step.Unbound> steps = new ArrayList<>();
     private final Map<Integer, Double> constants = new HashMap<>();
     private final Map<InnerFilter, List<FilterEvidence>> filters = new HashMap<>();
+    private final SequencedSet<DerivedTable> derived = new LinkedHashSet<>();
     private long flops;
     private long bufferBytes;
     private long scratchBytes;
@@ -59,7 +62,7 @@ final class RowCompiler {
         }
         int[] outputs = new int[roots.size()];
         Arrays.setAll(outputs, i -> registerOf.get(graph.of(roots.get(i))));
-        RowProgram.Code code = new RowProgram.Code(steps, registers, constants(), roots, outputs);
+        RowProgram.Code code = new RowProgram.Code(steps, registers, constants(), roots, outputs, derived);
         return new RowProgram(request.rules(), graph, code, filters, flops, bytes());
     }
 
@@ -73,7 +76,7 @@ final class RowCompiler {
         int cols = value.node.cols();
         boolean scalar = cols == 1 && value.view != null && value.view.columns()[0] == ColumnView.CONSTANT;
         boolean stacked =
-                cols == 1 && value.split != null && value.split.folded().isPresent();
+                cols == 1 && value.split != null && !value.split.folded().isEmpty();
         boolean inPlace = value.view == null && cellByCell(value);
         if (inPlace) {
             releaseInputs(value);
@@ -207,14 +210,21 @@ final class RowCompiler {
 
     private void multiply(Value value, Matrix factor, int out) {
         Split split = value.split;
-        split.folded().ifPresent(view -> {
-            chargeProduct(view.table().cols(), factor);
-            steps.add(ProductStep.stacked(view, factor, split.foldedAt(), out));
-        });
+        boolean adds = false;
+        for (Split.Folded part : split.folded()) {
+            PanelSource source = part.view().source();
+            chargeProduct(source.cols(), factor);
+            if (source instanceof DerivedTable table) {
+                derived.add(table);
+            }
+            steps.add(ProductStep.stacked(part.view(), factor, part.at(), out, adds));
+            adds = true;
+        }
         for (Split.Piece piece : split.rest()) {
             int cols = piece.operand().cols();
             int in = switch (piece.operand()) {
                 case Operand.Computed(RowExpr expr, Optional<Operand> _) -> registerOf.get(graph.of(expr));
+                case Operand.Derived _ -> throw new IllegalStateException("it is always folded");
                 case Operand.Gathered(Table table, ColumnView view) -> {
                     int borrowed = registers.take(cols);
                     steps.add(r -> CellSteps.gather(table, view, r[borrowed]));
@@ -224,8 +234,8 @@ final class RowCompiler {
             };
             chargeProduct(cols, factor);
             scratchBytes = Math.max(scratchBytes, (long) Tile.ROWS * cols * Double.BYTES);
-            steps.add(ProductStep.ofRegister(
-                    in, factor, piece.at(), out, split.folded().isPresent()));
+            steps.add(ProductStep.ofRegister(in, factor, piece.at(), out, adds));
+            adds = true;
         }
     }
 

@@ -22,6 +22,11 @@ final class RowGraph {
     private final Map<RowExpr, ColumnView> views;
     private final Map<RowExpr, ColumnView> literal;
     private final Request request;
+    private final Splitter splitter;
+    private final List<RowExpr> all;
+
+    /** Null until a wide filter needs it. */
+    private Set<RowExpr> continuous;
 
     /** One value. A node and the keeps and recalls of it are one value, since they have one lineage. */
     static final class Value {
@@ -47,12 +52,13 @@ final class RowGraph {
     /** @param alongside expressions whose values are not wanted, but whose keeps and filters are */
     RowGraph(Request request, List<RowExpr> roots, List<RowExpr> alongside) {
         this.request = request;
-        List<RowExpr> all = new ArrayList<>(roots);
+        all = new ArrayList<>(roots);
         all.addAll(alongside);
         List<RowExpr> nodes = RowExpr.inputsFirst(all);
         views = ViewFinder.among(nodes);
-        literal = LiteralViews.among(nodes, views, request);
-        nodes.forEach(node -> add(node, literal.get(node)));
+splitter = new Splitter(request, views);
+literal = LiteralViews.among(nodes, views, request);
+nodes.forEach(node -> add(node, literal.get(node)));
         roots.forEach(root -> of(root).root = true);
         for (Value value : order.reversed()) {
             if (value.needed()) {
@@ -69,8 +75,20 @@ final class RowGraph {
         }
         of(node).kept |= node.op() instanceof RowOp.Keep;
         for (InnerFilter filter : InnerFilter.of(node, views, request)) {
-            of(filter.vector()).filters.add(filter);
+            if (!isWideAndContinuous(filter.vector())) {
+                of(filter.vector()).filters.add(filter);
+            }
         }
+    }
+
+    /** Counting the rows of a clip by {@code ifelse} would cost more than the products, and the count would not be used. */
+    private boolean isWideAndContinuous(RowExpr filter) {
+        if (filter.cols() < RowFormula.FEWEST_COLUMNS) {
+            return false;
+        } else if (continuous == null) {
+            continuous = ContinuityAnalysis.in(all);
+        }
+        return continuous.contains(filter);
     }
 
     private void link(Value value) {
@@ -80,12 +98,8 @@ final class RowGraph {
         List<RowExpr> inputs = value.node.inputs();
         if (value.node.op() instanceof RowOp.Product(Matrix factor)) {
             RowExpr input = inputs.getFirst();
-            // A product that is not stacked has nothing to gain from a view that rounds otherwise than the script.
-            value.split = Optional.of(input)
-                    .filter(_ -> tame(factor))
-                    .map(wide -> Split.of(wide, views, request))
-                    .filter(split -> split.folded().isPresent())
-                    .orElseGet(() -> Split.whole(input, literal, request));
+// A product that is not stacked has nothing to gain from a view that rounds otherwise than the script.
+value.split = Optional.of(input).filter(_ -> tame(factor)).map(splitter::split).filter(split -> !split.folded().isEmpty()).orElseGet(() -> new Splitter(request, literal).whole(input));
             inputs = new ArrayList<>();
             for (Split.Piece piece : value.split.rest()) {
                 inputs.addAll(piece.operand().roots());

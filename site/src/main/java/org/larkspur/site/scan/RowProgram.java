@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
@@ -30,7 +31,8 @@ public final class RowProgram {
             Registers registers,
             Map<Integer, double[]> constants,
             List<RowExpr> roots,
-            int[] outputs) {}
+            int[] outputs,
+            SequencedSet<DerivedTable> derived) {}
 
     RowProgram(
             Rules rules,
@@ -68,6 +70,11 @@ public final class RowProgram {
 
     public long flopsPerRow() {
         return flopsPerRow;
+    }
+
+    /** Those that its products are taken on. Their arithmetic is not in {@link #flopsPerRow}. */
+    SequencedSet<DerivedTable> derivedTables() {
+        return code.derived();
     }
 
     public long bytesPerFrame() {

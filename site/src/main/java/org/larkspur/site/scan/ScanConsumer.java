@@ -1,5 +1,7 @@
 package org.larkspur.site.scan;
 
+import java.util.Optional;
+
 /** Something that looks once at every row of a cohort, on several threads and in no particular order. */
 public interface ScanConsumer {
     /** The arithmetic for each of the cohort's rows, by which cheap consumers board first. */
@@ -12,6 +14,11 @@ public interface ScanConsumer {
 
     /** The memory that one lane holds, by which consumers wait their turn. */
     long bytesPerLane();
+
+    /** Consumers that name the same table here are taken together on each tile, while its rows are in the cache. */
+    default Optional<DerivedTable> derivedTable() {
+        return Optional.empty();
+    }
 
     /** Called once by each thread that comes to work for this consumer. */
     Lane newLane();

@@ -40,9 +40,9 @@ final class ScanMeter {
         }
     }
 
-    synchronized void read(long blockBytes, long copiedBytes, long copyNanos) {
+    synchronized void read(long blockBytes, long copyNanos) {
         bytes += blockBytes;
-        copying.add((double) copiedBytes, (double) copyNanos);
+        copying.add((double) blockBytes, (double) copyNanos);
     }
 
     synchronized void swept(int blocksInPass, long flops, long nanos) {

@@ -4,8 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.BitSet;
 import java.util.Optional;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.AttemptId;
-import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.gate.Rules;
 import org.larkspur.site.gate.SideEvidence;
 import org.larkspur.site.memory.CohortName;
@@ -27,8 +27,8 @@ final class ScanStatistics {
             .executor(Runnable::run)
             .build();
 
-    /** A dataset's columns on a cohort's rows. */
-    record Side(CohortName cohort, DatasetName dataset, int cols, Rules rules) {}
+    /** A dataset's columns, or a {@link DerivedTable}'s, on a cohort's rows. */
+    record Side(CohortName cohort, Lineage columns, int cols, Rules rules) {}
 
     /** The products of one shape that an attempt asks for, iteration after iteration. */
     record Habit(AttemptId attempt, CohortName cohort, int wideCols, int narrowCols, boolean released) {}

@@ -14,6 +14,7 @@ final class ScanTask {
     final Membership membership;
     final long flopsPerRow;
     final boolean countsFlopsExactly;
+    final Optional<DerivedTable> derivedTable;
 
     /** The arithmetic that takes as long as reading a row. */
     final long readFlops;
@@ -75,6 +76,7 @@ final class ScanTask {
         flopsPerRow =
                 consumer.flopsPerRow() + filters.map(RowProgram::flopsPerRow).orElse(0L);
         countsFlopsExactly = consumer.countsFlopsExactly();
+        derivedTable = consumer.derivedTable();
         readFlops = (long) (flopsPerCellRead
                 * request.snapshot().tables().values().stream()
                         .filter(table -> table.holding().keys().equals(cohort.keys()))

@@ -18,12 +18,14 @@ import org.larkspur.site.gate.Rules;
 import org.larkspur.site.gate.SideEvidence;
 import org.larkspur.site.gate.StackedEvidence;
 import org.larkspur.site.memory.CohortName;
-import org.larkspur.site.store.Table;
 
 /** All the cells of {@code t(wide) %*% narrow}, at the speed of a matrix product, for the gate to clear by certificate. */
 final class StackedSum implements Summation {
-    /** A lane's batch, and the total's arrays as if each lane had its own. */
-    private static final int ARRAYS_PER_EVIDENCE = 8;
+    /** The arrays of a {@link StackedEvidence}, each as long as a row of the panel. */
+    private static final int ARRAYS_PER_EVIDENCE = 6;
+
+    /** A step has paid for so many numbers of evidence for each of its cells. */
+    private static final int PAID_PER_CELL = 8;
 
     /** A cohort of unknown size is taken to be one row in so many. */
     private static final int SMALL_COHORT = 8;
@@ -38,11 +40,10 @@ final class StackedSum implements Summation {
     private final Placement placement;
     private final ScanStatistics.Habit habit;
     private final transient BitSet watched;
-    private final transient Optional<ScanStatistics.Side> sideName;
-    private final transient Optional<SideEvidence> knownSide;
+    private final SideSurvey survey;
     private final boolean gathersSide;
     private final long expectedRows;
-    private SideEvidence gathered;
+
     private StackedEvidence[] totals;
 
     private record Found(Optional<SideEvidence> side, StackedEvidence[] stacks) implements Findings {}
@@ -52,6 +53,7 @@ final class StackedSum implements Summation {
             CohortName cohort,
             ScanStatistics statistics,
             WideSide wide,
+            SideSurvey survey,
             Operand narrow,
             Placement placement) {
         this.rules = request.rules();
@@ -61,17 +63,12 @@ final class StackedSum implements Summation {
         this.placement = placement;
         habit = new ScanStatistics.Habit(request.attempt(), cohort, wideCols(), narrow.cols(), placement.released());
         watched = statistics.watched(habit);
-        sideName = wide instanceof WideSide.Folded(FoldedView view)
-                ? view.view()
-                        .dataset()
-                        .map(dataset -> new ScanStatistics.Side(cohort, dataset, wide.panelCols(), rules))
-                : Optional.empty();
-        knownSide = sideName.flatMap(statistics::evidence);
-        gathersSide = knownSide.isEmpty();
-        expectedRows = knownSide.map(SideEvidence::rows).orElse(cohort.rows() / SMALL_COHORT);
+        this.survey = survey;
+        gathersSide = survey.claim();
+        expectedRows = survey.knownRows().orElse(cohort.rows() / SMALL_COHORT);
     }
 
-    /** This, and the exact sums that must ride with it. */
+    /** This, and the exact sums that must share its pass. */
     List<Summation> withWatch() {
         List<Summation> all = new ArrayList<>(List.of(this));
         all.addAll(exactly(watched));
@@ -108,7 +105,16 @@ final class StackedSum implements Summation {
     public long bytesPerLane() {
         long stride = wide.columns().shifts().length;
         long copied = wide instanceof WideSide.Copied ? 2 * stride * Tile.ROWS : 0;
-        return (copied + (ARRAYS_PER_EVIDENCE * stride + 2L * Tile.ROWS) * narrow.cols()) * Double.BYTES;
+        long unpaid = Math.max(0, ARRAYS_PER_EVIDENCE * stride - (long) PAID_PER_CELL * wideCols());
+        long side = gathersSide ? SideSurvey.BYTES_PER_COLUMN * stride : 0;
+        return side + (copied + (stride + unpaid + Tile.ROWS) * narrow.cols()) * Double.BYTES;
+    }
+
+    @Override
+    public Optional<DerivedTable> derivedTable() {
+        return wide instanceof WideSide.Folded(FoldedView view) && view.source() instanceof DerivedTable table
+                ? Optional.of(table)
+                : Optional.empty();
     }
 
     @Override
@@ -120,14 +126,14 @@ final class StackedSum implements Summation {
     @Override
     public Findings findings() {
         start();
-        return new Found(Optional.ofNullable(gathered), totals);
+        return new Found(gathersSide ? Optional.of(survey.gathered()) : Optional.empty(), totals);
     }
 
     @Override
     public void absorb(Findings findings) {
         start();
         Found found = (Found) findings;
-        found.side().ifPresent(side -> gathered.merge(side));
+        found.side().ifPresent(side -> survey.gathered().merge(side));
         for (int k = 0; k < totals.length; k++) {
             totals[k].merge(found.stacks()[k]);
         }
@@ -136,10 +142,7 @@ final class StackedSum implements Summation {
     @Override
     public List<Summation> present(ReleaseGate gate) {
         start();
-        SideEvidence side = knownSide.orElse(gathered);
-        if (gathersSide) {
-            sideName.ifPresent(name -> statistics.remember(name, side));
-        }
+        SideEvidence side = survey.conclude();
         for (int col : wide.columns().positions()) {
             if (col != ColumnView.CONSTANT) {
                 gate.operand(side.variety(col));
@@ -168,10 +171,10 @@ final class StackedSum implements Summation {
                 : gate.implied(certificate, column);
     }
 
-    /** Nothing is allocated until the consumer has boarded, and so has been granted the memory. */
+    /** Nothing is allocated until the consumer has been granted its memory. */
     private synchronized void start() {
         if (totals == null) {
-            gathered = gathersSide ? new SideEvidence(rules, wide.panelCols()) : null;
+
             totals = new StackedEvidence[narrow.cols()];
             Arrays.setAll(totals, _ -> new StackedEvidence(rules, wide.columns(), expectedRows));
         }
@@ -180,7 +183,7 @@ final class StackedSum implements Summation {
     private final class Lane implements ScanConsumer.Lane {
         private final Function<Tile, double[]> narrowValues;
         private final Function<Tile, double[]> wideValues;
-        private final SideEvidence seen = gathersSide ? new SideEvidence(rules, wide.panelCols()) : null;
+        private final SideEvidence seen = gathersSide ? survey.newShare() : null;
         private final StackedEvidence.Share[] shares = new StackedEvidence.Share[narrow.cols()];
         private final double[][] weights = new double[narrow.cols()][];
         private final double[][] batches = new double[narrow.cols()][];
@@ -209,11 +212,11 @@ final class StackedSum implements Summation {
         }
 
         private void joinStack(TileSchedule routine, FoldedView view) {
-            Table table = view.table();
+            PanelSource source = view.source();
             if (seen != null) {
-                // The side's evidence will serve other jobs, so it is of all the table's columns.
-                routine.add(tile -> seen.add(
-                        tile.panel(table, 0, table.cols()), tile.panelRows().list(), tile.count(), tile.ranges(table)));
+                // The side's evidence will serve other jobs, so it is of all the source's columns.
+                routine.add(tile ->
+                        seen.add(tile.panel(source), tile.panelRows().list(), tile.count(), tile.ranges(source)));
             }
             for (int k = 0; k < shares.length; k++) {
                 StackedEvidence total = totals[k];
@@ -221,7 +224,7 @@ final class StackedSum implements Summation {
                 double[] own = weights[k];
                 routine.add(tile -> {
                     if (share.seeksPairs()) {
-                        total.pair(tile.panel(table, view.firstCol(), view.endCol()), tile.panelRows(), own);
+                        total.pair(tile.panel(view), tile.panelRows(), own);
                     }
                     share.expect(own, tile.count());
                 });
@@ -254,7 +257,7 @@ final class StackedSum implements Summation {
         @Override
         public void finish() {
             if (seen != null) {
-                gathered.merge(seen);
+                survey.gathered().merge(seen);
             }
             for (StackedEvidence.Share share : shares) {
                 share.finish();

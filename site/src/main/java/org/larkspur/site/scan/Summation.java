@@ -1,6 +1,7 @@
 package org.larkspur.site.scan;
 
 import java.util.List;
+import java.util.Optional;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.gate.ReleaseGate;
 
@@ -13,10 +14,15 @@ interface Summation {
 
     long bytesPerLane();
 
+    /** The one that its sums are taken on, if any. Its arithmetic is not in {@link #flopsPerRow}. */
+    default Optional<DerivedTable> derivedTable() {
+        return Optional.empty();
+    }
+
     /** The lane's steps run after the frame's. */
     ScanConsumer.Lane newLane(RowProgram.Frame frame);
 
-    /** A copy of a summation may ride elsewhere, as {@link Divisible} says. This is what it found there. */
+    /** A copy of a summation may take the pass elsewhere, as {@link Divisible} says. This is what it found there. */
     Findings findings();
 
     /** Adds what a copy found on other rows. */

@@ -1,10 +1,13 @@
 package org.larkspur.site.scan;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.memory.CohortName;
@@ -19,6 +22,8 @@ final class SummationPlanner {
     private final CohortName cohort;
     private final ScanStatistics statistics;
     private final Map<RowExpr, ColumnView> views;
+    private final Splitter splitter;
+    private final Map<PanelSource, SideSurvey> surveys = new HashMap<>();
 
     /** @param views the views among the fragments' nodes */
     SummationPlanner(Request request, CohortName cohort, ScanStatistics statistics, Map<RowExpr, ColumnView> views) {
@@ -26,6 +31,7 @@ final class SummationPlanner {
         this.cohort = cohort;
         this.statistics = statistics;
         this.views = views;
+        this.splitter = new Splitter(request, views);
     }
 
     List<Summation> plan(Fragment fragment) {
@@ -48,13 +54,14 @@ final class SummationPlanner {
         Function<int[], Placement> placing =
                 at -> leftIsWide ? new Placement(at, right.cols(), 1, true) : new Placement(at, 1, right.cols(), true);
         Operand narrow = Operand.of(narrowExpr, views.get(narrowExpr), request);
-        Split split = Split.of(wideExpr, views, request);
+        Split split = splitter.split(wideExpr);
         List<Summation> sums = new ArrayList<>();
-        split.folded()
-                .ifPresent(view -> withRawNarrow(
-                        narrow,
-                        placing.apply(split.foldedAt()),
-                        (side, placement) -> sums.addAll(stacked(new WideSide.Folded(view), side, placement))));
+        for (Split.Folded part : split.folded()) {
+            withRawNarrow(
+                    narrow,
+                    placing.apply(part.at()),
+                    (side, placement) -> sums.addAll(stacked(new WideSide.Folded(part.view()), side, placement)));
+        }
         for (Split.Piece piece : split.rest()) {
             withRaw(
                     piece.operand(),
@@ -88,11 +95,27 @@ final class SummationPlanner {
     private List<Summation> unfolded(Operand wide, Operand narrow, Placement placement) {
         int cells = wide.cols() * narrow.cols();
         return cells <= MOST_EXACT_CELLS
-                ? List.of(new ExactSum(request.rules(), wide, narrow, placement, Split.range(0, cells)))
+                ? List.of(new ExactSum(request.rules(), wide, narrow, placement, Splitter.range(0, cells)))
                 : stacked(new WideSide.Copied(wide), narrow, placement);
     }
 
     private List<Summation> stacked(WideSide wide, Operand narrow, Placement placement) {
-        return new StackedSum(request, cohort, statistics, wide, narrow, placement).withWatch();
+        SideSurvey survey = wide instanceof WideSide.Folded(FoldedView view)
+                ? surveys.computeIfAbsent(
+                        view.source(),
+                        source -> new SideSurvey(request.rules(), source.cols(), statistics, nameOf(source)))
+                : new SideSurvey(request.rules(), wide.panelCols(), statistics, Optional.empty());
+        return new StackedSum(request, cohort, statistics, wide, survey, narrow, placement).withWatch();
+    }
+
+    private Optional<ScanStatistics.Side> nameOf(PanelSource source) {
+        Optional<Lineage> columns = switch (source) {
+            case PanelSource.Stored(Table table) ->
+                Optional.of(
+                        RowExpr.source(table.holding().dataset(), table.cols()).lineage());
+            case DerivedTable table ->
+                Optional.of(table.formula()).filter(RowFormula::isRepeatable).map(RowFormula::lineage);
+        };
+        return columns.map(lineage -> new ScanStatistics.Side(cohort, lineage, source.cols(), request.rules()));
     }
 }

@@ -4,26 +4,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import org.larkspur.kernels.scan.MergedStack;
+import org.larkspur.kernels.scan.ColumnProducts;
 import org.larkspur.kernels.scan.RowPanel;
+import org.larkspur.kernels.scan.RowProducts;
 import org.larkspur.kernels.scan.VectorStack;
-import org.larkspur.site.store.Table;
 
 /** The products and sums that the consumers on one thread want of one table: a stack of each for each cohort. */
 final class TableStacks {
-    private final Table table;
+    private final PanelSource source;
     private final List<VectorStack> products = new ArrayList<>();
     private final List<VectorStack> sums = new ArrayList<>();
     private final long[] wanted = new long[Tile.WORDS];
-    private List<MergedStack> productPools;
-    private List<MergedStack> sumPools;
+
     private VectorStack[] all;
     private int firstCol;
     private int endCol;
-    private RowPanel panel;
 
-    TableStacks(Table table) {
-        this.table = table;
+    TableStacks(PanelSource source) {
+        this.source = source;
     }
 
     VectorStack products(Tile tile) {
@@ -51,26 +49,26 @@ final class TableStacks {
         for (VectorStack stack : all) {
             stack.rows().addTo(wanted);
         }
-        panel = cache.panel(table, wanted, firstCol, endCol);
-        for (MergedStack pool : productPools) {
-            pool.multiply(panel);
+        RowPanel panel = cache.panel(source, wanted, firstCol, endCol);
+        for (VectorStack stack : products) {
+            RowProducts.multiply(panel, stack);
         }
     }
 
-    void accumulate() {
-        for (MergedStack pool : sumPools) {
-            pool.accumulate(panel);
+    void accumulate(TileCache cache) {
+        RowPanel panel = cache.panel(source, wanted, firstCol, endCol);
+        for (VectorStack stack : sums) {
+            ColumnProducts.accumulate(panel, stack);
         }
     }
 
     private void arrange() {
-        productPools = MergedStack.of(products);
-        sumPools = MergedStack.of(sums);
+
         all = Stream.concat(products.stream(), sums.stream()).toArray(VectorStack[]::new);
-        firstCol = table.cols();
+        firstCol = source.cols();
         for (VectorStack stack : all) {
             firstCol = Math.min(firstCol, stack.firstCol());
-            endCol = Math.max(endCol, Math.min(stack.endCol(), table.cols()));
+            endCol = Math.max(endCol, Math.min(stack.endCol(), source.cols()));
         }
     }
 }

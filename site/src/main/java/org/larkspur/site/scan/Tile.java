@@ -25,7 +25,7 @@ public final class Tile {
     private int count;
     private int earlier;
     private boolean listed;
-    private Table ranged;
+    private PanelSource ranged;
     private ColumnRanges ranges;
     private MemorySegment columnBlock;
     private int columnIndex;
@@ -99,16 +99,28 @@ public final class Tile {
         return earlier;
     }
 
-    /** Some columns of the table's rows, as {@link PanelLayout} has them, at {@link #panelRows}. */
-    RowPanel panel(Table table, int firstCol, int endCol) {
-        return cache.panel(table, members.bits(), firstCol, endCol);
+    /** All the source's columns, a stored table's as {@link PanelLayout} has them, at {@link #panelRows}. */
+    RowPanel panel(PanelSource source) {
+        return cache.panel(source, members.bits(), 0, source.cols());
     }
 
-    /** The ranges of all the table's columns on these rows, found once for the consumers that all start together. */
-    ColumnRanges ranges(Table table) {
-        if (ranged != table) {
-            ranges = ColumnRanges.of(panel(table, 0, table.cols()), members.list(), count);
-            ranged = table;
+    /** Likewise, but with only the columns that the view needs. */
+    RowPanel panel(FoldedView view) {
+        return cache.panel(view.source(), members.bits(), view.firstCol(), view.endCol());
+    }
+
+    /** True only if all the table's cells on these rows are in the safe range. */
+    boolean inSafeRange(DerivedTable table) {
+        DerivedPanel derived = cache.derived(table);
+        derived.panel(cache, members.bits());
+        return derived.inSafeRange();
+    }
+
+    /** The ranges of all the source's columns on these rows, found once for the consumers that all start together. */
+    ColumnRanges ranges(PanelSource source) {
+        if (!source.equals(ranged)) {
+            ranges = ColumnRanges.of(panel(source), members.list(), count);
+            ranged = source;
         }
         return ranges;
     }

@@ -18,6 +18,10 @@ final class TileCache implements AutoCloseable {
     private static final int COLUMN_STEP = 40;
 
     private final List<Slot> slots = new ArrayList<>();
+    /** The most recently used first. A job and its perturbed run may each have a table, and the third is for a fallback. */
+    private final List<DerivedPanel> derived =
+            new ArrayList<>(List.of(new DerivedPanel(), new DerivedPanel(), new DerivedPanel()));
+
     private final RowPanel scratch = new RowPanel(Tile.ROWS);
     private final int[] missing = new int[Tile.ROWS];
     private final PanelRows firstRows = new PanelRows(Tile.ROWS);
@@ -25,7 +29,7 @@ final class TileCache implements AutoCloseable {
     private int block;
     private int first;
     private int length;
-    private long copiedBytes;
+
     private long copyNanos;
 
     private static final class Slot {
@@ -49,6 +53,7 @@ final class TileCache implements AutoCloseable {
     void startTile(int firstRow, int rows) {
         first = firstRow;
         length = rows;
+        derived.forEach(DerivedPanel::clear);
         for (int i = 0; i < inUse; i++) {
             Arrays.fill(slots.get(i).loaded, 0);
         }
@@ -63,12 +68,13 @@ final class TileCache implements AutoCloseable {
             slot.cells = null;
             slot.layout = null;
         }
-        meter.read(bytes, copiedBytes, copyNanos);
+        derived.forEach(DerivedPanel::letGo);
+        meter.read(bytes, copyNanos);
         if (scratch.bytes() > SCRATCH_BYTES_KEPT) {
             scratch.close();
         }
         inUse = 0;
-        copiedBytes = 0;
+
         copyNanos = 0;
     }
 
@@ -103,8 +109,41 @@ final class TileCache implements AutoCloseable {
         return slotOf(table).cells;
     }
 
-    /** The table's panel, with at least some columns of the rows whose bits are set. Its other cells are finite. */
-    RowPanel panel(Table table, long[] members, int firstCol, int endCol) {
+    /** With at least some columns of the rows whose bits are set. It lasts until another source is asked for. */
+    RowPanel panel(PanelSource source, long[] members, int firstCol, int endCol) {
+        return switch (source) {
+            case PanelSource.Stored(Table table) -> panel(table, members, firstCol, endCol);
+            case DerivedTable table -> derived(table).panel(this, members);
+        };
+    }
+
+    DerivedPanel derived(DerivedTable table) {
+        int index = 0;
+        while (index < derived.size() - 1 && !derived.get(index).holds(table)) {
+            index++;
+        }
+        DerivedPanel panel = derived.remove(index);
+        derived.addFirst(panel);
+        if (!panel.holds(table)) {
+            panel.hold(table);
+        }
+        return panel;
+    }
+
+    /** Lists the members that are not yet loaded, marks them as loaded, and returns how many they are. */
+    static int claim(long[] members, long[] loaded, int[] missing) {
+        int count = 0;
+        for (int word = 0; word < Tile.WORDS; word++) {
+            for (long rest = members[word] & ~loaded[word]; rest != 0; rest &= rest - 1) {
+                missing[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+            }
+            loaded[word] |= members[word];
+        }
+        return count;
+    }
+
+    /** The cells of the columns that are not asked for are finite. */
+    private RowPanel panel(Table table, long[] members, int firstCol, int endCol) {
         Slot slot = slotOf(table);
         if (slot.layout == null) {
             slot.layout = PanelLayout.of(table);
@@ -116,10 +155,9 @@ final class TileCache implements AutoCloseable {
                     Math.max(slot.endCol, Math.min(table.cols(), Math.ceilDiv(endCol, COLUMN_STEP) * COLUMN_STEP));
             Arrays.fill(slot.loaded, 0);
         }
-        for (int word = 0; word < Tile.WORDS; word++) {
-            if ((members[word] & ~slot.loaded[word]) != 0) {
-                load(slot, members);
-            }
+        int count = claim(members, slot.loaded, missing);
+        if (count > 0) {
+            load(slot, count);
         }
         return slot.panel;
     }
@@ -128,23 +166,16 @@ final class TileCache implements AutoCloseable {
     public void close() {
         slots.forEach(slot -> slot.panel.close());
         slots.forEach(slot -> slot.buffer.close());
+        derived.forEach(DerivedPanel::close);
         scratch.close();
     }
 
-    private void load(Slot slot, long[] members) {
+    private void load(Slot slot, int count) {
         long start = System.nanoTime();
-        int count = 0;
-        for (int word = 0; word < Tile.WORDS; word++) {
-            long wanted = members[word] & ~slot.loaded[word];
-            slot.loaded[word] |= wanted;
-            for (long rest = wanted; rest != 0; rest &= rest - 1) {
-                missing[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
-            }
-        }
         MemorySegment source = slot.cells.asSlice((long) first * slot.table.cols() * Double.BYTES);
         slot.panel.copy(source, missing, count, slot.firstCol, slot.endCol);
         slot.layout.apply(slot.panel, missing, count, slot.firstCol, slot.endCol);
-        copiedBytes += (long) count * (slot.endCol - slot.firstCol) * Double.BYTES;
+
         copyNanos += System.nanoTime() - start;
     }
 
@@ -158,7 +189,9 @@ final class TileCache implements AutoCloseable {
             slots.add(new Slot());
         }
         Slot slot = slots.get(inUse);
+        long start = System.nanoTime();
         slot.cells = table.read(block, slot.buffer);
+        copyNanos += System.nanoTime() - start;
         slot.table = table;
         slot.firstCol = table.cols();
         slot.endCol = 0;

@@ -3,7 +3,6 @@ package org.larkspur.site.scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.larkspur.site.store.Table;
 
 /**
  * What one thread does on each tile for the consumers of one cohort: their products, then their steps, then their sums.
@@ -12,11 +11,11 @@ import org.larkspur.site.store.Table;
  */
 public final class TileSchedule {
     private final Tile tile;
-    private final Map<Table, TableStacks> stacks;
+    private final Map<PanelSource, TableStacks> stacks;
     private final List<Step> steps = new ArrayList<>();
 
     /** @param stacks shared with the other cohorts on the thread */
-    TileSchedule(Tile tile, Map<Table, TableStacks> stacks) {
+    TileSchedule(Tile tile, Map<PanelSource, TableStacks> stacks) {
         this.tile = tile;
         this.stacks = stacks;
     }
@@ -41,6 +40,6 @@ public final class TileSchedule {
     }
 
     private TableStacks stacksOn(FoldedView view) {
-        return stacks.computeIfAbsent(view.table(), TableStacks::new);
+        return stacks.computeIfAbsent(view.source(), TableStacks::new);
     }
 }

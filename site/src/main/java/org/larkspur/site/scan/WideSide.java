@@ -26,7 +26,7 @@ sealed interface WideSide {
 
         @Override
         public int panelCols() {
-            return view.table().cols();
+            return view.source().cols();
         }
 
         @Override
@@ -43,7 +43,7 @@ sealed interface WideSide {
             int[] among = Arrays.stream(cells)
                     .map(cell -> Arrays.binarySearch(chosen, cell / width) * width + cell % width)
                     .toArray();
-            Operand wide = new Operand.Gathered(view.table(), view.view().select(chosen));
+            Operand wide = view.asWritten().select(chosen);
             Placement place = placement.select(chosen);
             List<Summation> sums = new ArrayList<>(List.of(new ExactSum(rules, wide, narrow, place, among)));
             wide.raw().ifPresent(raw -> sums.add(new ExactSum(rules, raw, narrow, place.implied(), among)));
