@@ -19,7 +19,8 @@ final class SyntheticJob {
     private final RowExpr x;
     private final RowExpr y;
     private final Cohort cohort;
-    private final RowExpr design;
+    private final RowExpr features;
+private final RowExpr design;
     private final SplittableRandom random;
 
     SyntheticJob(int number, RowExpr x, RowExpr y) {
@@ -29,14 +30,15 @@ final class SyntheticJob {
         this.random = new SplittableRandom(number);
         // As in life, a few cohorts have most of the jobs.
         this.cohort = cohort(Integer.numberOfTrailingZeros(number + 1) % COHORTS);
-        this.design = design();
+        this.features = number % 8 == 4 || number % 8 == 1 ? cleaned(x) : x;
+this.design = design();
     }
 
     /** What a fit asks before its loop: the tables of moments, or else the count, the sums and the squares. */
     List<Fragment> opening() {
         if (number % 3 != 0) {
             return List.of(
-                    new Fragment.Moments(cohort, x, x, RowExpr.ONE), new Fragment.Moments(cohort, x, y, RowExpr.ONE));
+                    new Fragment.Moments(cohort, features, features, RowExpr.ONE), new Fragment.Moments(cohort, features, y, RowExpr.ONE));
         }
         return List.of(
                 new Fragment.Sums(cohort, RowExpr.ONE),
@@ -44,14 +46,14 @@ final class SyntheticJob {
                 new Fragment.Sums(cohort, design.zip(BinaryOp.POWER, RowExpr.constant(2))));
     }
 
-    /** A gradient, for some jobs with the loss or with a twin's gradient. */
+    /** A gradient, for some jobs with the loss or with the gradients at other points. */
     List<Fragment> iteration() {
         RowExpr score = score();
         List<Fragment> fragments = new ArrayList<>(List.of(gradient(score)));
         if (number % 5 == 0) {
             fragments.add(new Fragment.Sums(cohort, loss(score)));
         }
-        if (number % 7 == 0) {
+        for (int more = number % 7 == 0 ? 4 : 0; more > 0; more--) {
             fragments.add(gradient(score()));
         }
         return fragments;
@@ -72,10 +74,15 @@ final class SyntheticJob {
                 });
     }
 
-    private RowExpr design() {
+    private static RowExpr cleaned(RowExpr x) {
+RowExpr filled = x.map(UnaryOp.IS_NAN).choose(RowExpr.ONE, x);
+return filled.zip(BinaryOp.MAX, RowExpr.constant(-0.9)).zip(BinaryOp.MIN, RowExpr.constant(100.5));
+}
+
+private RowExpr design() {
         List<RowExpr> ranges = new ArrayList<>();
         for (int first = 0; first < x.cols(); first += SyntheticRows.RUN) {
-            ranges.add(x.select(IntStream.range(first + number % 6, first + SyntheticRows.RUN - 4)
+            ranges.add(features.select(IntStream.range(first + number % 6, first + SyntheticRows.RUN - 4)
                     .toArray()));
         }
         RowExpr design = RowExpr.concat(ranges);
