@@ -61,6 +61,17 @@ class SiteTotalTest {
     }
 
     @Test
+    void gradientsOnImputedColumnsAgree() {
+        RowExpr columns = RowExpr.concat(
+                List.of(ordinary(), column(Loans.SOME_MISSING), ordinary().map(UnaryOp.ABS)));
+        RowExpr design =
+                columns.map(UnaryOp.IS_NAN).choose(RowExpr.ONE, columns).zip(BinaryOp.SUBTRACT, RowExpr.constant(0.1));
+        RowExpr chance = design.times(Matrix.filled(design.cols(), 1, 0.1)).map(UnaryOp.SIGMOID);
+
+        assertThat(yard.agreed(new Fragment.Cross(ALL, design, chance))).isInstanceOf(Cells.class);
+    }
+
+    @Test
     void stackedGradientsAgreeFromOneIterationToTheNext() {
         RowExpr design = RowExpr.concat(List.of(ordinary().zip(BinaryOp.SUBTRACT, RowExpr.constant(0.1)), RowExpr.ONE));
         Cohort cohort = ALL.and(List.of(column(1).zip(BinaryOp.GREATER, RowExpr.constant(-0.5))));

@@ -1,7 +1,9 @@
 package org.larkspur.spark.gateway;
 
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,7 @@ import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.scan.ScanGauges;
+import org.larkspur.site.scan.ServiceClass;
 import org.larkspur.site.scan.WorkerGauges;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.spark.wire.CancellableWait;
@@ -36,10 +39,12 @@ public final class DividedScan implements Scan {
     private static final Logger LOG = LoggerFactory.getLogger(DividedScan.class);
     private static final int MOST_JOBS_PER_BATCH = 3;
 
-    private static final long LIGHT_FLOPS_PER_ROW = 1 << 14;
     private static final int MOST_CONSUMERS_IN_BATCH = 512;
     private static final Duration FIRST_GAP = Duration.ofMillis(3);
     private static final long BYTES_PER_SHARD = 32L << 20;
+
+    /** The evidence that a shard sends back for a stacked sum is about three times its lane. */
+    private static final long STACKED_BYTES_PER_SHARD = BYTES_PER_SHARD / 4;
 
     private final Scan own;
     private final WorkerRegistry registry;
@@ -48,11 +53,9 @@ public final class DividedScan implements Scan {
     private final BlockServer blockServer;
     private final Cluster cluster;
 
-    /** A job ends with its last consumer. So one that may wait to board, or may leave early, has a job to itself. */
-    private final BatchDispatcher together =
-            new BatchDispatcher(MOST_CONSUMERS_IN_BATCH, FIRST_GAP, BYTES_PER_SHARD, this::travel);
+    /** A Spark job ends with its last consumer, so only consumers of one class share one. */
+    private final Map<ServiceClass, BatchDispatcher> dispatchers = new EnumMap<>(ServiceClass.class);
 
-    private final BatchDispatcher alone = new BatchDispatcher(1, Duration.ZERO, BYTES_PER_SHARD, this::travel);
     private final AtomicLong passesAtWorkers = new AtomicLong();
     private final AtomicLong passesInGateway = new AtomicLong();
     private volatile boolean closed;
@@ -71,6 +74,14 @@ public final class DividedScan implements Scan {
         this.registry = new WorkerRegistry(workers, nanos);
         this.balance = new Balance(workers.size(), nanos, guests::keepOnlyIn);
         this.blockServer = new BlockServer(store, registry, guests);
+        for (ServiceClass service : ServiceClass.values()) {
+            dispatchers.put(
+                    service,
+                    service == ServiceClass.HEAVY
+                            ? new BatchDispatcher(1, Duration.ZERO, BYTES_PER_SHARD, this::travel)
+                            : new BatchDispatcher(
+                                    MOST_CONSUMERS_IN_BATCH, FIRST_GAP, STACKED_BYTES_PER_SHARD, this::travel));
+        }
         this.cluster = cluster.apply(blockServer);
     }
 
@@ -81,9 +92,11 @@ public final class DividedScan implements Scan {
         }
         CompletableFuture<PassResult> done = new CompletableFuture<>();
         try {
-            boolean light = !divisible.brief() && consumer.flopsPerRow() <= LIGHT_FLOPS_PER_ROW;
+            // A heavy consumer has a Spark job to itself, since it may wait for memory. So has one that may leave
+            // early.
+            ServiceClass service = divisible.brief() ? ServiceClass.HEAVY : ServiceClass.of(request, cohort, consumer);
             RemoteAttempts.Guest guest = guests.admit(request.kept(), balance.cut());
-            (light ? together : alone).add(new WaitingConsumer<>(guest, request, cohort, divisible, done));
+            dispatchers.get(service).add(new WaitingConsumer<>(guest, request, cohort, divisible, done));
         } catch (RuntimeException e) {
             done.completeExceptionally(e);
         }
@@ -97,7 +110,11 @@ public final class DividedScan implements Scan {
 
     @Override
     public ScanGauges including(ScanGauges gauges) {
-        return registry.including(gauges, together.consumers() + alone.consumers());
+        return registry.including(
+                gauges,
+                dispatchers.values().stream()
+                        .mapToInt(BatchDispatcher::consumers)
+                        .sum());
     }
 
     @Override
@@ -207,8 +224,7 @@ public final class DividedScan implements Scan {
     @Override
     public void close() {
         closed = true;
-        together.close();
-        alone.close();
+        dispatchers.values().forEach(BatchDispatcher::close);
         cluster.close();
         own.close();
     }

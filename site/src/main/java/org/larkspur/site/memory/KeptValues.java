@@ -59,6 +59,11 @@ public final class KeptValues {
         }
     }
 
+    /** How many of the attempt's steps have ended. */
+    public synchronized long steps() {
+        return steps;
+    }
+
     public boolean closed() {
         return closed;
     }

@@ -92,7 +92,7 @@ final class CircularScan {
         tasks.forEach(task -> task.fail(new CancellationException()));
     }
 
-    /** @param absentFlops see {@link RecentPasses#expectedFlops} */
+    /** @param absentFlops see {@link ExpectedWork#flopsPerRow} */
     Turn nextTurn(int thread, long absentFlops) {
         ScanTask oldest = tasks.getFirst();
         List<ScanTask.Slot> slots = new ArrayList<>(tasks.size());

@@ -57,8 +57,7 @@ record ComputedView(RowExpr base, ColumnView view) {
             case RowOp.Binary(BinaryOp function) ->
                 switch (function) {
                     case ADD, SUBTRACT, MULTIPLY ->
-                        !node.input(0).variesByRow()
-                                || !node.input(1).variesByRow();
+                        !node.input(0).variesByRow() || !node.input(1).variesByRow();
                     case DIVIDE -> !node.input(1).variesByRow();
                     default -> false;
                 };

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -55,6 +56,16 @@ public record Request(
             throw Declined.because(Refusal.MALFORMED);
         }
         return table;
+    }
+
+    /** The columns of the widest table that has the cohort's keys. */
+    int widestRow(Cohort cohort) {
+        KeyDigest keys = table(cohort.base()).holding().keys();
+        return snapshot.tables().values().stream()
+                .filter(table -> table.holding().keys().equals(keys))
+                .mapToInt(Table::cols)
+                .max()
+                .orElseThrow();
     }
 
     SiteId site() {

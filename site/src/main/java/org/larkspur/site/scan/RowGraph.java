@@ -56,9 +56,9 @@ final class RowGraph {
         all.addAll(alongside);
         List<RowExpr> nodes = RowExpr.inputsFirst(all);
         views = ViewFinder.among(nodes);
-splitter = new Splitter(request, views);
-literal = LiteralViews.among(nodes, views, request);
-nodes.forEach(node -> add(node, literal.get(node)));
+        splitter = new Splitter(request, views);
+        literal = LiteralViews.among(nodes, views, request);
+        nodes.forEach(node -> add(node, literal.get(node)));
         roots.forEach(root -> of(root).root = true);
         for (Value value : order.reversed()) {
             if (value.needed()) {
@@ -98,8 +98,12 @@ nodes.forEach(node -> add(node, literal.get(node)));
         List<RowExpr> inputs = value.node.inputs();
         if (value.node.op() instanceof RowOp.Product(Matrix factor)) {
             RowExpr input = inputs.getFirst();
-// A product that is not stacked has nothing to gain from a view that rounds otherwise than the script.
-value.split = Optional.of(input).filter(_ -> tame(factor)).map(splitter::split).filter(split -> !split.folded().isEmpty()).orElseGet(() -> new Splitter(request, literal).whole(input));
+            // A product that is not stacked has nothing to gain from a view that rounds otherwise than the script.
+            value.split = Optional.of(input)
+                    .filter(_ -> tame(factor))
+                    .map(splitter::split)
+                    .filter(split -> !split.folded().isEmpty())
+                    .orElseGet(() -> new Splitter(request, literal).whole(input));
             inputs = new ArrayList<>();
             for (Split.Piece piece : value.split.rest()) {
                 inputs.addAll(piece.operand().roots());

@@ -62,7 +62,9 @@ final class ScanAdmission {
     }
 
     private Queue queueOf(ScanTask task) {
-        return task.service != ServiceClass.HEAVY && task.bytes() <= WorkMemory.LARGEST_LIGHT_CONSUMER ? light : heavy;
+        return task.circle.service() != ServiceClass.HEAVY && task.bytes() <= WorkMemory.LARGEST_LIGHT_CONSUMER
+                ? light
+                : heavy;
     }
 
     private record Ticket(ScanTask task, long turn) {}

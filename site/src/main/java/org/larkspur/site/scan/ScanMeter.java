@@ -7,9 +7,6 @@ final class ScanMeter {
     /** Lighter work waits for memory and not for the multiplier, and would make the next X'X look twice as dear. */
     private static final long FLOPS_OF_A_DENSE_BLOCK = (1L << 13) * Table.BLOCK_ROWS;
 
-    /** What reading a cell from memory costs, on the usual processors. */
-    private static final int FLOPS_PER_CELL_IN_MEMORY = 80;
-
     private final Rate copying = new Rate(8e9, 64e6);
     private final Rate arithmetic = new Rate(30e9, 1e8);
     private long bytes;
@@ -66,7 +63,7 @@ final class ScanMeter {
 
     /** The arithmetic that takes as long as reading a cell. The measured rates count only if they are far from memory's. */
     synchronized double flopsPerCellRead() {
-        return Math.max(FLOPS_PER_CELL_IN_MEMORY, Double.BYTES * flopsPerSecond() / bytesPerSecond() / 2);
+        return Math.max(ServiceClass.FLOPS_PER_CELL_IN_MEMORY, Double.BYTES * flopsPerSecond() / bytesPerSecond() / 2);
     }
 
     synchronized double flopsPerSecond() {

@@ -5,12 +5,12 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.site.memory.CohortName;
-import org.larkspur.site.store.Table;
 
 /** One consumer's pass. The counts of blocks and the slots' occupancy are guarded by the scan's lock. */
 final class ScanTask {
     final Request request;
     final CohortName cohort;
+    final CircularScan.Name circle;
     final Membership membership;
     final long flopsPerRow;
     final boolean countsFlopsExactly;
@@ -20,9 +20,6 @@ final class ScanTask {
     final long readFlops;
 
     final CompletableFuture<PassResult> done = new CompletableFuture<>();
-
-    /** Set as it enters the scan. */
-    ServiceClass service;
 
     private final ScanConsumer consumer;
     private final Slot[] slots;
@@ -67,7 +64,7 @@ final class ScanTask {
             Membership membership,
             ScanConsumer consumer,
             int threads,
-            double flopsPerCellRead) {
+            long readFlops) {
         this.request = request;
         this.cohort = cohort;
         this.membership = membership;
@@ -77,22 +74,16 @@ final class ScanTask {
                 consumer.flopsPerRow() + filters.map(RowProgram::flopsPerRow).orElse(0L);
         countsFlopsExactly = consumer.countsFlopsExactly();
         derivedTable = consumer.derivedTable();
-        readFlops = (long) (flopsPerCellRead
-                * request.snapshot().tables().values().stream()
-                        .filter(table -> table.holding().keys().equals(cohort.keys()))
-                        .mapToInt(Table::cols)
-                        .max()
-                        .orElseThrow());
+        this.readFlops = readFlops;
+        circle = new CircularScan.Name(
+                cohort.unfiltered(),
+                ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()));
         bytesPerLane =
                 consumer.bytesPerLane() + filters.map(RowProgram::bytesPerFrame).orElse(0L);
         ScanAdmission.checkLimits(flopsPerRow, bytesPerLane);
         slots = new Slot[ScanAdmission.lanesFor(bytesPerLane, threads)];
         Arrays.setAll(slots, _ -> new Slot());
         blocksToGo = blocks();
-    }
-
-    CircularScan.Name circle() {
-        return new CircularScan.Name(cohort.unfiltered(), service);
     }
 
     int blocks() {

@@ -1,11 +1,13 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.algebra.rows.Cohort;
+
 /**
  * Consumers that share their passes. Each class has a circular scan of its own and an equal share of the threads' time,
  * so a consumer never waits for a pass that far costlier ones have slowed down ({@code journal/0240}).
  */
-enum ServiceClass {
-    /** A few vectors, for a job that has not yet made many passes. */
+public enum ServiceClass {
+    /** A few vectors, for a job that has not yet made many round trips. */
     SHORT,
     /** A few vectors, for a job that goes on asking. */
     ITERATING,
@@ -14,19 +16,28 @@ enum ServiceClass {
     /** As much as a table of moments. */
     HEAVY;
 
-    private static final int PASSES_OF_A_SHORT_JOB = 20;
+    /** The arithmetic that takes as long as reading a cell from memory, on the usual processors. */
+    static final int FLOPS_PER_CELL_IN_MEMORY = 80;
+
+    private static final int STEPS_OF_A_SHORT_JOB = 20;
+
+    /** Where the rows are taken to be in memory. */
+    public static ServiceClass of(Request request, Cohort cohort, ScanConsumer consumer) {
+        long readFlops = (long) FLOPS_PER_CELL_IN_MEMORY * request.widestRow(cohort);
+        return of(consumer.flopsPerRow(), readFlops, request.kept().steps());
+    }
 
     /**
      * Costs count relative to reading. Where the disk sets the pace, nearly all work is cheap and shares one pass.
      *
      * @param readFlops the arithmetic that takes as long as reading a row
      */
-    static ServiceClass of(long flopsPerRow, long readFlops, int earlierPasses) {
+    static ServiceClass of(long flopsPerRow, long readFlops, long earlierSteps) {
         if (flopsPerRow > 3 * readFlops) {
             return HEAVY;
         } else if (flopsPerRow > readFlops / 4) {
             return WIDE;
         }
-        return earlierPasses < PASSES_OF_A_SHORT_JOB ? SHORT : ITERATING;
+        return earlierSteps < STEPS_OF_A_SHORT_JOB ? SHORT : ITERATING;
     }
 }

@@ -30,7 +30,7 @@ public final class SharedScan implements Scan {
     private final ScanAdmission admission;
     private final Map<CircularScan.Name, CircularScan> circles = new LinkedHashMap<>();
     private final Deque<ScanTask> ended = new ArrayDeque<>();
-    private final RecentPasses recent = new RecentPasses();
+    private final ExpectedWork expected = new ExpectedWork();
     private final ScanMeter meter = new ScanMeter();
     private final CohortCache cohorts;
     private final List<Thread> threads;
@@ -55,7 +55,8 @@ public final class SharedScan implements Scan {
         try {
             CohortName name = request.nameOf(cohort);
             membership = Membership.of(request, cohort, name, cohorts);
-            ScanTask task = new ScanTask(request, name, membership, consumer, threads.size(), meter.flopsPerCellRead());
+            long readFlops = (long) (meter.flopsPerCellRead() * request.widestRow(cohort));
+            ScanTask task = new ScanTask(request, name, membership, consumer, threads.size(), readFlops);
             boolean pointless = membership
                     .known()
                     .filter(pass -> pass.rows() == 0 || pass.refusal().isPresent())
@@ -113,8 +114,7 @@ public final class SharedScan implements Scan {
             if (closed) {
                 throw new CancellationException();
             }
-            int earlierPasses = recent.begin(task.request.kept(), System.nanoTime());
-            task.service = ServiceClass.of(task.flopsPerRow, task.readFlops, earlierPasses);
+            expected.arrive(task.request.kept());
             admission.enqueue(task);
             changed.signalAll();
         } finally {
@@ -181,9 +181,9 @@ public final class SharedScan implements Scan {
     }
 
     private void join(ScanTask task) {
-        CircularScan circle = circles.get(task.circle());
+        CircularScan circle = circles.get(task.circle);
         if (circle == null) {
-            circle = new CircularScan(task.circle(), threads.size(), virtualTime, System.nanoTime());
+            circle = new CircularScan(task.circle, threads.size(), virtualTime, System.nanoTime());
             circles.put(circle.name(), circle);
         }
         circle.add(task);
@@ -194,7 +194,7 @@ public final class SharedScan implements Scan {
             circle.cancel();
         }
         virtualTime = circle.catchUp(virtualTime);
-        Turn turn = circle.nextTurn(thread, recent.expectedFlops(circle.name(), now));
+        Turn turn = circle.nextTurn(thread, expected.flopsPerRow(circle.name(), now));
         if (circle.isEmpty()) {
             circles.remove(circle.name());
         }
@@ -215,7 +215,7 @@ public final class SharedScan implements Scan {
                 ScanTask task = slot.task();
                 if (task.release(slot)) {
                     admission.leave(task);
-                    recent.end(task.request.kept(), task.circle(), task.flopsPerRow, now);
+                    expected.leave(task.request.kept(), task.circle, task.flopsPerRow, now);
                     ended.add(task);
                     changed.signal();
                 }

@@ -20,7 +20,7 @@ final class SyntheticJob {
     private final RowExpr y;
     private final Cohort cohort;
     private final RowExpr features;
-private final RowExpr design;
+    private final RowExpr design;
     private final SplittableRandom random;
 
     SyntheticJob(int number, RowExpr x, RowExpr y) {
@@ -31,14 +31,15 @@ private final RowExpr design;
         // As in life, a few cohorts have most of the jobs.
         this.cohort = cohort(Integer.numberOfTrailingZeros(number + 1) % COHORTS);
         this.features = number % 8 == 4 || number % 8 == 1 ? cleaned(x) : x;
-this.design = design();
+        this.design = design();
     }
 
     /** What a fit asks before its loop: the tables of moments, or else the count, the sums and the squares. */
     List<Fragment> opening() {
         if (number % 3 != 0) {
             return List.of(
-                    new Fragment.Moments(cohort, features, features, RowExpr.ONE), new Fragment.Moments(cohort, features, y, RowExpr.ONE));
+                    new Fragment.Moments(cohort, features, features, RowExpr.ONE),
+                    new Fragment.Moments(cohort, features, y, RowExpr.ONE));
         }
         return List.of(
                 new Fragment.Sums(cohort, RowExpr.ONE),
@@ -75,11 +76,11 @@ this.design = design();
     }
 
     private static RowExpr cleaned(RowExpr x) {
-RowExpr filled = x.map(UnaryOp.IS_NAN).choose(RowExpr.ONE, x);
-return filled.zip(BinaryOp.MAX, RowExpr.constant(-0.9)).zip(BinaryOp.MIN, RowExpr.constant(100.5));
-}
+        RowExpr filled = x.map(UnaryOp.IS_NAN).choose(RowExpr.ONE, x);
+        return filled.zip(BinaryOp.MAX, RowExpr.constant(-0.9)).zip(BinaryOp.MIN, RowExpr.constant(100.5));
+    }
 
-private RowExpr design() {
+    private RowExpr design() {
         List<RowExpr> ranges = new ArrayList<>();
         for (int first = 0; first < x.cols(); first += SyntheticRows.RUN) {
             ranges.add(features.select(IntStream.range(first + number % 6, first + SyntheticRows.RUN - 4)

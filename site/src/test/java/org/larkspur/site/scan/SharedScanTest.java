@@ -164,23 +164,22 @@ class SharedScanTest {
 
     @Test
     void anAttemptIsExpectedBackUntilItComesOrEndsOrStaysAway() {
-        RecentPasses recent = new RecentPasses();
+        ExpectedWork expected = new ExpectedWork();
         Request request = request("anyone");
         KeptValues attempt = request.kept();
         var wide = new CircularScan.Name(request.nameOf(EVERYONE), ServiceClass.WIDE);
 
-        assertThat(recent.begin(attempt, 0)).isZero();
-        recent.end(attempt, wide, 700, 10);
-        assertThat(recent.expectedFlops(wide, 20)).isEqualTo(700);
-        assertThat(recent.expectedFlops(new CircularScan.Name(wide.rows(), ServiceClass.SHORT), 20))
+        expected.leave(attempt, wide, 700, 0);
+        assertThat(expected.flopsPerRow(wide, 1)).isEqualTo(700);
+        assertThat(expected.flopsPerRow(new CircularScan.Name(wide.rows(), ServiceClass.SHORT), 1))
                 .isZero();
-        assertThat(recent.expectedFlops(wide, 10 + RecentPasses.EXPECTED_BACK_WITHIN))
-                .isZero();
-        assertThat(recent.begin(attempt, 30)).isOne();
-        assertThat(recent.expectedFlops(wide, 40)).isZero();
-        recent.end(attempt, wide, 700, 50);
+        assertThat(expected.flopsPerRow(wide, ExpectedWork.BACK_WITHIN)).isZero();
+        expected.leave(attempt, wide, 700, 0);
+        expected.arrive(attempt);
+        assertThat(expected.flopsPerRow(wide, 1)).isZero();
+        expected.leave(attempt, wide, 700, 0);
         attempt.close();
-        assertThat(recent.expectedFlops(wide, 60)).isZero();
+        assertThat(expected.flopsPerRow(wide, 1)).isZero();
     }
 
     @Test
