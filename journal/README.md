@@ -174,6 +174,13 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0173](0173-systemds-at-its-best.md) SystemDS at its best setting
 - [0174](0174-two-more-mixes.md) The unshared and staggered mixes on the stand-in
 
+## Real files, names and folds
+
+- [0250](0250-schemas-that-leak-no-level.md) Schemas that leak no rare level
+- [0251](0251-naming-a-refused-column.md) Naming a refused column by asking again
+- [0252](0252-random-folds.md) Random folds that address no rows
+- [0253](0253-a-label-across-sites.md) A label across sites
+
 ## Tools, and the code itself
 
 - [0043](0043-limits-at-the-api.md) Limits at the API

@@ -253,3 +253,37 @@ def test_one_sites_refusal_to_opt_in_stops_even_a_stored_product(joined):
         assert part in outcome.error["message"]
     expect.matches(statistics, s=np.hstack([X, Z]).std(axis=0, ddof=1, keepdims=True))
     assert len(masked_lines(joined)) == sent
+
+
+def logit_on_bureau(rows="", loss="log(1 + exp(s)) - y * s") -> str:
+    return f"""{READ}y = y > 0; {rows}
+        A = cbind(scale(Z), matrix(1, rows = nrow(Z), cols = 1))
+        b = matrix(0, rows = 5, cols = 1)
+        for (i in 1:8) {{
+          s = A %*% b; p = 1 / (1 + exp(-s))
+          loss = mean({loss})
+          b = b + solve(t(A) %*% (A * (p * (1 - p))), t(A) %*% (y - p))
+        }}
+        write(b, "beta"); write(loss, "loss")"""
+
+
+@pytest.mark.parametrize("chosen", ["", "abs(Z[, 1]) < 1.5"])
+def test_a_logit_on_a_partners_columns_needs_one_masked_product(joined, chosen):
+    filters = f'k = {chosen}; Z = removeEmpty(target=Z, margin="rows", select=k); y = removeEmpty(target=y, margin="rows", select=k)'
+    script = logit_on_bureau(filters if chosen else "")
+    rows = np.abs(Z[:, 0]) < (1.5 if chosen else np.inf)
+    a, y = references.with_ones(references.standardize(Z[rows])), (Y[rows] > 0).astype(float)
+    beta, _ = references.newton(a, y, 0)
+    outcome = joined.run(script, {})
+    expect.matches(outcome, beta=beta, loss=np.array([[np.mean(np.log1p(np.exp(a @ beta)) - y * (a @ beta))]]))
+    blocks = [line for line in masked_lines(joined, outcome.job["id"]) if line["what"] == "block"]
+    assert sum(line["bytes"] for line in blocks) <= ROWS * (5 + 2) * 16
+
+
+def test_a_logit_across_sites_is_refused_with_what_would_help(joined):
+    with opted_out(joined, "south") as announced:
+        announced()
+        assert "It would run if south opted in" in joined.run(logit_on_bureau(), {}).error["message"]
+    outcome = joined.run(logit_on_bureau(loss="-y * log(p) - (1 - y) * log(1 - p)"), {})
+    expect.fails(outcome, "CROSS_SITE_ROWS")
+    assert "log(1 + exp(s)) - y * s" in outcome.error["hint"]

@@ -130,7 +130,7 @@ public final class PlannedRun {
             case Progress.Finished end -> finished = end;
             case Progress.Waiting(List<Demand> demands) -> {
                 replanner.sizesKnown(execution.linesSizedByData().size());
-                for (Demand demand : demands) {
+                for (Demand demand : lowering.separated(demands, replanner.stages())) {
                     CallSite origin = CallSite.of(demand.line(), demand.fragment());
                     Aggregate aggregate = lowering.lower(origin, bias.fragmentOf(demand), replanner.stages());
                     executor.start(demand, replanner.route(aggregate)).ifPresent(open::add);

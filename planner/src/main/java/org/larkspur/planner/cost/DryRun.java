@@ -53,7 +53,7 @@ public final class DryRun {
                 && asks < MOST_ASKS
                 && rehearsal.advance() instanceof Progress.Waiting(List<Demand> demands)) {
             List<Aggregate> legal =
-                    demands.stream().flatMap(demand -> lower(demand).stream()).toList();
+                    lowering.separated(demands, stages).stream().flatMap(demand -> lower(demand).stream()).toList();
             rounds.add(legal.stream().map(this::ask).toList());
             passes.add(new PassTrials.Round(legal, rehearsal.liveRows()));
             demands.forEach(demand -> demand.supply(Matrix.filled(

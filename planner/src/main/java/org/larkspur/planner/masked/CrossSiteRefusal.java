@@ -19,9 +19,11 @@ import org.larkspur.planner.rewrite.SiteGroups;
 /** Words the refusal of an aggregate that needs two sites' values in one row, with the price of allowing it. */
 public final class CrossSiteRefusal {
     private static final String WHAT_RUNS =
-            "Column statistics of joined data do run, and so does any model on one side's columns alone.";
+            "Column statistics of joined data do run, and so does any model whose columns and label are all on one side.";
 
-    private CrossSiteRefusal() {}
+    private static final String LABEL = "A logit or a Poisson model on one side's columns can use the other side's label if that only multiplies the score s or the columns, as in log(1 + exp(s)) - y * s, and if weights and filters are on the columns' side.";
+
+private CrossSiteRefusal() {}
 
     /** @param products all that the script would need, as far as that is known */
     public static LarkspurException forWantOfOptIn(
@@ -55,7 +57,7 @@ public final class CrossSiteRefusal {
                                 new ByteSize(bytes),
                                 time(bytes / SiteRates.ASSUMED.linkBytesPerSecond())),
                 WHAT_RUNS
-                        + " Where the sites opt in to masked exchange, linear regression and PCA run on the joined columns.");
+                        + " Where the sites opt in to masked exchange, linear regression and PCA run on the joined columns. " + LABEL);
     }
 
     /** For what is linear, but is no product of two sites' operands. */
@@ -64,7 +66,7 @@ public final class CrossSiteRefusal {
                 fragment,
                 groups,
                 "Opting in to masked exchange would not help. A masked product joins one partner with one other holder, under weights and filters that do not depend on the model, and has a limit on its width",
-                WHAT_RUNS + " With a weight or a filter, join only one partner, of at most 62 columns.");
+                WHAT_RUNS + " With a weight or a filter, join only one partner, of at most 62 columns. " + LABEL);
     }
 
     private static LarkspurException refusal(Fragment fragment, SiteGroups groups, String price, String hint) {

@@ -1,5 +1,8 @@
 package org.larkspur.planner.physical;
 
+import org.larkspur.language.Demand;
+import org.larkspur.planner.masked.SplitTerms;
+import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,7 +45,18 @@ public final class Lowering {
         this.separateSites = new SeparateSites(groups);
     }
 
-    public Aggregate lower(CallSite origin, Fragment written, Set<Stage> stages) {
+    /** The demands, with {@link SplitTerms} in place of each that spans sites and has no legal plan as a whole. */
+public List<Demand> separated(List<Demand> demands, Set<Stage> stages) {
+ return demands.stream().flatMap(demand -> {
+  Fragment written = demand.fragment();
+  List<Demand> terms = groups.together(RowExpr.datasetsOf(written.operands())) ? List.of() : SplitTerms.of(demand, groups);
+  if (terms.isEmpty()) { return Stream.of(demand); }
+  Aggregate whole = lower(CallSite.of(demand.line(), written), written, stages);
+  return whole.isLegal() || lacksOnlyOptIn(whole) ? Stream.of(demand) : terms.stream();
+ }).toList();
+}
+
+public Aggregate lower(CallSite origin, Fragment written, Set<Stage> stages) {
         Set<Bound> premises = new LinkedHashSet<>();
         Fragment fragment =
                 stages.contains(Stage.LOGICAL) ? rules.apply(Stage.LOGICAL, written, premises::add) : written;
