@@ -52,8 +52,9 @@ public final class DryRun {
         while (rounds.size() < MOST_ROUNDS
                 && asks < MOST_ASKS
                 && rehearsal.advance() instanceof Progress.Waiting(List<Demand> demands)) {
-            List<Aggregate> legal =
-                    lowering.separated(demands, stages).stream().flatMap(demand -> lower(demand).stream()).toList();
+            List<Aggregate> legal = lowering.separated(demands, stages).stream()
+                    .flatMap(demand -> lower(demand).stream())
+                    .toList();
             rounds.add(legal.stream().map(this::ask).toList());
             passes.add(new PassTrials.Round(legal, rehearsal.liveRows()));
             demands.forEach(demand -> demand.supply(Matrix.filled(

@@ -21,9 +21,10 @@ public final class CrossSiteRefusal {
     private static final String WHAT_RUNS =
             "Column statistics of joined data do run, and so does any model whose columns and label are all on one side.";
 
-    private static final String LABEL = "A logit or a Poisson model on one side's columns can use the other side's label if that only multiplies the score s or the columns, as in log(1 + exp(s)) - y * s, and if weights and filters are on the columns' side.";
+    private static final String LABEL =
+            "A logit or a Poisson model on one side's columns can use the other side's label if that only multiplies the score s or the columns, as in log(1 + exp(s)) - y * s, and if weights and filters are on the columns' side.";
 
-private CrossSiteRefusal() {}
+    private CrossSiteRefusal() {}
 
     /** @param products all that the script would need, as far as that is known */
     public static LarkspurException forWantOfOptIn(
@@ -57,7 +58,8 @@ private CrossSiteRefusal() {}
                                 new ByteSize(bytes),
                                 time(bytes / SiteRates.ASSUMED.linkBytesPerSecond())),
                 WHAT_RUNS
-                        + " Where the sites opt in to masked exchange, linear regression and PCA run on the joined columns. " + LABEL);
+                        + " Where the sites opt in to masked exchange, linear regression and PCA run on the joined columns. "
+                        + LABEL);
     }
 
     /** For what is linear, but is no product of two sites' operands. */

@@ -1,22 +1,23 @@
 package org.larkspur.planner.masked;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.CompensatedSum;
 import org.larkspur.language.Demand;
-import org.larkspur.algebra.ErrorCode;
-import org.larkspur.algebra.fragment.Fragment;
-import java.util.function.Function;
-import org.larkspur.algebra.LarkspurException;
-import java.util.List;
-import org.larkspur.algebra.Matrix;
-import java.util.Optional;
-import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.planner.rewrite.SiteGroups;
-import java.util.stream.Stream;
-import org.larkspur.algebra.UnaryOp;
+
 /**
  * Takes an aggregate of a sum whose terms lie at different sites, as in {@code t(Z) %*% (sigmoid(Z %*% w) - y)}, and asks
  * for each term by itself. There {@code t(Z) %*% sigmoid(Z %*% w)} is the partner's alone, and {@code t(Z) %*% y} is one
@@ -63,13 +64,18 @@ public final class SplitTerms {
         Function<Integer, List<Term>> input = at -> termsOf(value.input(at), groups, depth - 1);
         List<Term> terms = switch (value.op()) {
             case RowOp.Unary(UnaryOp function) when function == UnaryOp.NEGATE -> negated(input.apply(0));
-            case RowOp.Binary(BinaryOp function) -> switch (function) {
-                case ADD -> Stream.concat(input.apply(0).stream(), input.apply(1).stream()).toList();
-                case SUBTRACT -> Stream.concat(input.apply(0).stream(), negated(input.apply(1)).stream()).toList();
-                case MULTIPLY -> pairs(function, input.apply(0), input.apply(1));
-                case DIVIDE -> pairs(function, input.apply(0), List.of(new Term(value.input(1), 1)));
-                default -> unsplit;
-            };
+            case RowOp.Binary(BinaryOp function) ->
+                switch (function) {
+                    case ADD ->
+                        Stream.concat(input.apply(0).stream(), input.apply(1).stream())
+                                .toList();
+                    case SUBTRACT ->
+                        Stream.concat(input.apply(0).stream(), negated(input.apply(1)).stream())
+                                .toList();
+                    case MULTIPLY -> pairs(function, input.apply(0), input.apply(1));
+                    case DIVIDE -> pairs(function, input.apply(0), List.of(new Term(value.input(1), 1)));
+                    default -> unsplit;
+                };
             default -> unsplit;
         };
         return terms.size() <= MOST_TERMS ? terms : unsplit;
@@ -81,7 +87,8 @@ public final class SplitTerms {
 
     private static List<Term> pairs(BinaryOp function, List<Term> lefts, List<Term> rights) {
         return lefts.stream()
-                .flatMap(left -> rights.stream().map(right -> new Term(left.value.zip(function, right.value), left.sign * right.sign)))
+                .flatMap(left -> rights.stream()
+                        .map(right -> new Term(left.value.zip(function, right.value), left.sign * right.sign)))
                 .toList();
     }
 
@@ -89,7 +96,10 @@ public final class SplitTerms {
     private void addUp() {
         int rows = whole.fragment().resultRows();
         int cols = whole.fragment().resultCols();
-        List<double[]> values = parts.stream().map(part -> Cellwise.repeat(part.value.orElseThrow(), rows, cols).values()).toList();
+        List<double[]> values = parts.stream()
+                .map(part ->
+                        Cellwise.repeat(part.value.orElseThrow(), rows, cols).values())
+                .toList();
         double[] cells = new double[rows * cols];
         for (int cell = 0; cell < cells.length; cell++) {
             CompensatedSum sum = new CompensatedSum();
@@ -100,7 +110,10 @@ public final class SplitTerms {
             }
             // Infinities do not distribute: (1 - 2) * Inf is not Inf - Inf.
             if (notFinite > 1) {
-                whole.refuse(new LarkspurException(ErrorCode.NUMERICALLY_UNSTABLE, "several terms of this aggregate over different sites' columns are not finite", "Replace missing values, and take smaller steps."));
+                whole.refuse(new LarkspurException(
+                        ErrorCode.NUMERICALLY_UNSTABLE,
+                        "several terms of this aggregate over different sites' columns are not finite",
+                        "Replace missing values, and take smaller steps."));
                 return;
             }
             cells[cell] = sum.value();
@@ -119,13 +132,19 @@ public final class SplitTerms {
         }
 
         @Override
-        public Fragment fragment() { return fragment; }
+        public Fragment fragment() {
+            return fragment;
+        }
 
         @Override
-        public int line() { return whole.line(); }
+        public int line() {
+            return whole.line();
+        }
 
         @Override
-        public boolean speculative() { return whole.speculative(); }
+        public boolean speculative() {
+            return whole.speculative();
+        }
 
         @Override
         public void supply(Matrix answer) {
@@ -136,6 +155,8 @@ public final class SplitTerms {
         }
 
         @Override
-        public void refuse(LarkspurException reason) { whole.refuse(reason); }
+        public void refuse(LarkspurException reason) {
+            whole.refuse(reason);
+        }
     }
 }

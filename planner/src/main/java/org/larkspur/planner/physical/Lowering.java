@@ -1,8 +1,5 @@
 package org.larkspur.planner.physical;
 
-import org.larkspur.language.Demand;
-import org.larkspur.planner.masked.SplitTerms;
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,10 +7,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.Demand;
 import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.kept.Materialization;
 import org.larkspur.planner.linear.Bilinear;
@@ -23,6 +22,7 @@ import org.larkspur.planner.linear.TableKey;
 import org.larkspur.planner.masked.CrossSiteRefusal;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.masked.SplitFactors;
+import org.larkspur.planner.masked.SplitTerms;
 import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
 import org.larkspur.planner.rewrite.Rules;
@@ -46,17 +46,23 @@ public final class Lowering {
     }
 
     /** The demands, with {@link SplitTerms} in place of each that spans sites and has no legal plan as a whole. */
-public List<Demand> separated(List<Demand> demands, Set<Stage> stages) {
- return demands.stream().flatMap(demand -> {
-  Fragment written = demand.fragment();
-  List<Demand> terms = groups.together(RowExpr.datasetsOf(written.operands())) ? List.of() : SplitTerms.of(demand, groups);
-  if (terms.isEmpty()) { return Stream.of(demand); }
-  Aggregate whole = lower(CallSite.of(demand.line(), written), written, stages);
-  return whole.isLegal() || lacksOnlyOptIn(whole) ? Stream.of(demand) : terms.stream();
- }).toList();
-}
+    public List<Demand> separated(List<Demand> demands, Set<Stage> stages) {
+        return demands.stream()
+                .flatMap(demand -> {
+                    Fragment written = demand.fragment();
+                    List<Demand> terms = groups.together(RowExpr.datasetsOf(written.operands()))
+                            ? List.of()
+                            : SplitTerms.of(demand, groups);
+                    if (terms.isEmpty()) {
+                        return Stream.of(demand);
+                    }
+                    Aggregate whole = lower(CallSite.of(demand.line(), written), written, stages);
+                    return whole.isLegal() || lacksOnlyOptIn(whole) ? Stream.of(demand) : terms.stream();
+                })
+                .toList();
+    }
 
-public Aggregate lower(CallSite origin, Fragment written, Set<Stage> stages) {
+    public Aggregate lower(CallSite origin, Fragment written, Set<Stage> stages) {
         Set<Bound> premises = new LinkedHashSet<>();
         Fragment fragment =
                 stages.contains(Stage.LOGICAL) ? rules.apply(Stage.LOGICAL, written, premises::add) : written;

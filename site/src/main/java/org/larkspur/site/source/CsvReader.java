@@ -28,6 +28,9 @@ final class CsvReader extends FormatReader {
                     throw new ImportException("it is empty");
                 }
             } while (isBlank(header));
+            if (header.size() == 1 && header.getFirst().matches(".*[;\\t|].*")) {
+                throw new ImportException("its columns are not separated by commas");
+            }
         } catch (JsonProcessingException | CharConversionException e) {
             throw new ImportException("its first line is not CSV in UTF-8");
         }

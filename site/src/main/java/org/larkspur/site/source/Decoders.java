@@ -12,8 +12,10 @@ import org.larkspur.algebra.catalog.Dates;
 /** From the text of a cell to the number that a script sees. */
 final class Decoders {
     /** The ways in which spreadsheets, databases, R and pandas write a missing cell, in lower case. */
-    private static final Set<String> MISSING =
-            Set.of("", "na", "n/a", "#n/a", "<na>", "nan", "-nan", "nat", "null", "\\n", "?", ".");
+    private static final Set<String> MISSING = Set.of("", "na", "n/a", "#n/a", "<na>", "nan", "-nan", "nat", "null");
+
+    /** These may be levels, but among numbers and dates they too are missing cells. */
+    private static final Set<String> MISSING_NUMBER = Set.of("?", ".", "\\N", "None");
 
     private static final Pattern INFINITY = Pattern.compile("[+-]?inf(inity)?", Pattern.CASE_INSENSITIVE);
 
@@ -27,14 +29,16 @@ final class Decoders {
             case DATE -> text -> checked(Dates.parse(text), text, "a date such as 2024-01-31");
             case TEXT -> {
                 Map<String, Double> codes = new HashMap<>();
-                column.levels().forEach(level -> codes.put(level, codes.size() + 1.0));
+                column.levels().forEach(level -> codes.put(level.strip(), codes.size() + 1.0));
                 double other = codes.getOrDefault(SchemaFile.OTHER, Double.NaN);
                 rare.forEach(value -> codes.putIfAbsent(value, other));
                 double unlisted = rare.contains(SchemaFile.ANY) ? other : Double.NaN;
-                yield text -> checked(
-                        codes.getOrDefault(text, Double.isNaN(unlisted) || isMissing(text) ? Double.NaN : unlisted),
-                        text,
-                        "one of the schema's levels");
+                yield text -> {
+                    double code = codes.getOrDefault(text, Double.NaN);
+                    return !Double.isNaN(code) || isMissing(text, Column.Kind.TEXT)
+                            ? code
+                            : required(unlisted, "one of the schema's levels");
+                };
             }
         };
     }
@@ -49,12 +53,18 @@ final class Decoders {
         return Double.isNaN(Dates.parse(text)) ? Column.Kind.TEXT : Column.Kind.DATE;
     }
 
-    static boolean isMissing(String text) {
-        return text.length() <= 4 && MISSING.contains(text.toLowerCase(Locale.ROOT));
+    static boolean isMissing(String text, Column.Kind kind) {
+        return text.length() <= 4
+                && (MISSING.contains(text.toLowerCase(Locale.ROOT))
+                        || (kind != Column.Kind.TEXT && MISSING_NUMBER.contains(text)));
     }
 
     private static double checked(double value, String text, String expected) throws ImportException {
-        if (Double.isNaN(value) && !isMissing(text)) {
+        return Double.isNaN(value) && isMissing(text, Column.Kind.NUMBER) ? value : required(value, expected);
+    }
+
+    private static double required(double value, String expected) throws ImportException {
+        if (Double.isNaN(value)) {
             throw new ImportException(expected);
         }
         return value;

@@ -27,7 +27,7 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader {
         FormatReader reader = file.toString().endsWith(SourceFiles.CSV) ? new CsvReader(file) : new ParquetReader(file);
         Set<String> seen = new HashSet<>();
         for (String name : reader.header()) {
-            if (name.isBlank()) {
+            if (name.isBlank() && !seen.isEmpty()) {
                 throw new ImportException("column " + (seen.size() + 1) + " has no name");
             } else if (!seen.add(name)) {
                 throw new ImportException("column '" + name + "' appears twice");
@@ -49,9 +49,11 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader {
     /** Sends rows that are made of these fields, in this order. */
     abstract void read(List<Field> fields, RowSource.Sink sink) throws IOException, ImportException;
 
-    /** Without the key. */
+    /** Without the key, and without the row numbers that R and pandas write in a first column with no name. */
     List<String> columns() {
-        return header().stream().filter(name -> !name.equals(RowSource.KEY)).toList();
+        return header().stream()
+                .filter(name -> !name.equals(RowSource.KEY) && !name.isBlank())
+                .toList();
     }
 
     boolean hasKeys() {
@@ -61,7 +63,7 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader {
     /** @param unit what the place counts: lines or rows */
     static double decode(Field field, String text, String unit, long place) throws ImportException {
         try {
-            return field.decoder.decode(text);
+            return field.decoder.decode(text.strip());
         } catch (ImportException e) {
             String advice =
                     field.kind == Column.Kind.NUMBER ? ". Text and dates need a schema: see 'larkspur schema'" : "";

@@ -86,10 +86,13 @@ public final class SchemaDraft {
         for (String name : reader.columns()) {
             long[] counts = kinds.computeIfAbsent(name, _ -> new long[KINDS]);
             if (reader.storedKind(name) == Column.Kind.TEXT) {
-                untyped.add(observing(name, text -> counts[Decoders.kindOf(text).ordinal()]++));
+                untyped.add(observing(
+                        name,
+                        Column.Kind.NUMBER,
+                        text -> counts[Decoders.kindOf(text).ordinal()]++));
             } else {
                 // Its cells are not read. A column that was empty is stored as a number, so it has little weight.
-                counts[reader.storedKind(name).ordinal()]++;
+                counts[reader.storedKind(name).ordinal()] += reader.storedKind(name) == Column.Kind.NUMBER ? 1 : 2;
             }
         }
         scan(reader, untyped);
@@ -119,6 +122,7 @@ public final class SchemaDraft {
                             Map<String, Long> tally = tallies.computeIfAbsent(name, _ -> new HashMap<>());
                             return observing(
                                     name,
+                                    Column.Kind.TEXT,
                                     text -> tally.merge(
                                             tally.size() < MAX_VALUES_COUNTED || tally.containsKey(text)
                                                     ? text
@@ -145,9 +149,9 @@ public final class SchemaDraft {
         return rare;
     }
 
-    private static FormatReader.Field observing(String name, Consumer<String> observer) {
+    private static FormatReader.Field observing(String name, Column.Kind kind, Consumer<String> observer) {
         return new FormatReader.Field(name, Column.Kind.TEXT, text -> {
-            if (!Decoders.isMissing(text)) {
+            if (!Decoders.isMissing(text, kind)) {
                 observer.accept(text);
             }
             return 0;

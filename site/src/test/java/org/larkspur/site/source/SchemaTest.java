@@ -71,6 +71,14 @@ class SchemaTest {
     }
 
     @Test
+    void rowNumbersAndPaddingAreDropped() throws Exception {
+        Path file = write("loans.csv", "\"\",home,opened,paid,income\n\"1\",\" own \",?,None,.\n");
+        assertThat(read(file, schema(SCHEMA))).containsExactly(List.of(1.0, NAN, NAN, NAN));
+        assertThatThrownBy(() -> read(write("loans.csv", "a;b\n1;2\n"), SchemaFile.NONE))
+                .hasMessageContaining("commas");
+    }
+
+    @Test
     void aBadSchemaIsRefusedByFile() {
         assertThatThrownBy(() -> schema(SCHEMA.replace("own", "rent, shared")))
                 .hasMessageContaining("loans.schema.json: column 'home' has a level twice");
