@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.LarkspurException;
@@ -72,7 +71,8 @@ final class OperatorListing {
         plan.roots().forEach(root -> list(root, null, 0));
         // The specimen of an early iteration may not show a value that later ones keep.
         rows.keySet().stream().filter(key -> key.place == Placement.KEEP_REMOTE).forEach(key -> kept.remove(key.line));
-        kept.forEach((line, node) -> row(line, "kept value", "n x " + node.cols(), node.placement(), node.map(), 1));
+        kept.forEach(
+                (line, node) -> row(line, nameOf(node.op()), "n x " + node.cols(), node.placement(), node.map(), 1));
         for (Rehearsal.CentralOperator central : rehearsal.centralOperators()) {
             Rehearsal.Origin origin = central.origin();
             Row row = row(
@@ -153,7 +153,7 @@ final class OperatorListing {
                 List<Row> made = add(
                         combine,
                         line,
-                        "partials of " + nameOf(fragment),
+                        nameOf(fragment),
                         shapeOf(fragment),
                         inputsOf(combine, aggregate, line),
                         timesOf(fragment, aggregate));
@@ -220,15 +220,11 @@ final class OperatorListing {
                 roots,
                 step -> step.op() instanceof RowOp.Constant
                         || (values.containsKey(step) && values.get(step).times >= times));
-        // Of a statement's operators only the last has a name in the script, so only that can be kept.
-        Set<RowExpr> unnamed = steps.stream()
-                .flatMap(user -> user.inputs().stream()
-                        .filter(input -> lineOf(user, 0) == lineOf(input, usedAt)
-                                && !user.op().equals(input.op())))
-                .collect(Collectors.toSet());
         for (RowExpr step : steps) {
             int line = lineOf(step, usedAt);
-            boolean isKept = kept.containsKey(line) && !unnamed.contains(step);
+            boolean isKept = kept.containsKey(line)
+                    && kept.get(line).cols() == step.cols()
+                    && nameOf(kept.get(line).op()).equals(nameOf(step.op()));
             Row row = row(
                     line,
                     nameOf(step.op()),

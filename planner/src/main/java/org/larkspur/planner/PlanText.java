@@ -1,12 +1,14 @@
 package org.larkspur.planner;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.ByteSize;
@@ -41,7 +43,9 @@ final class PlanText {
                     new ByteSize(plan.estimate().mostCountBytes()),
                     plan.estimate().mostCountSeconds()));
         }
-        for (Explanation.Choice choice : plan.choices()) {
+        for (Explanation.Choice choice : plan.choices().stream()
+                .filter(any -> any.alternatives().size() > 1)
+                .toList()) {
             text.append("%nchoice '%s', line %d: %s%n".formatted(choice.name(), choice.line(), choice.subject()));
             choice.alternatives()
                     .forEach(alternative -> text.append(price(
@@ -61,11 +65,11 @@ final class PlanText {
         return text.toString();
     }
 
-    /** One row for each line and place, or if that is still too long, for each stretch of lines that repeat or do not. */
+    /** One row for each line and place, or if that is still too long, for each loop and each stretch between loops. */
     private static String listing(List<Explanation.Operator> operators) {
         Collection<List<Explanation.Operator>> rows = folded(operators, line -> line);
         if (rows.size() > MOST_ROWS) {
-            rows = folded(operators, stretches(operators)::get);
+            rows = folded(operators, stretches(operators)::floor);
         }
         StringBuilder text = new StringBuilder(
                         ROW.formatted("line", "place", "operators", "shape", "times", "seconds", "sites"))
@@ -86,21 +90,18 @@ final class PlanText {
                 .values();
     }
 
-    /** For each line, the first line of its stretch. */
-    private static Map<Integer, Integer> stretches(List<Explanation.Operator> operators) {
-        Map<Integer, Boolean> repeats = new TreeMap<>();
-        // A value from before a loop is computed in each of its passes, so only central operators and combines tell.
-        operators.forEach(operator -> repeats.merge(
-                operator.line(), operator.times() > 1 && !operator.shape().startsWith("n x"), Boolean::logicalOr));
-        Map<Integer, Integer> firsts = new HashMap<>();
-        int first = operators.getFirst().line();
-        for (Map.Entry<Integer, Boolean> line : repeats.entrySet()) {
-            boolean hasOnlyRows = operators.stream()
-                    .allMatch(operator ->
-                            operator.line() != line.getKey() || operator.shape().startsWith("n x"));
-            first = hasOnlyRows || line.getValue().equals(repeats.get(first)) ? first : line.getKey();
-            firsts.put(line.getKey(), first);
-        }
+    /** The first lines of the script, of each loop, and of what follows each loop. */
+    private static NavigableSet<Integer> stretches(List<Explanation.Operator> operators) {
+        NavigableMap<Integer, Long> times = new TreeMap<>();
+        operators.forEach(operator -> times.merge(operator.line(), operator.times(), Math::max));
+        NavigableSet<Integer> firsts = new TreeSet<>(Set.of(0));
+        operators.stream().filter(PlanText::isLoop).forEach(loop -> {
+            firsts.add(loop.line());
+            times.tailMap(loop.line(), false).keySet().stream()
+                    .filter(line -> times.get(line) <= 1)
+                    .findFirst()
+                    .ifPresent(firsts::add);
+        });
         return firsts;
     }
 
@@ -114,7 +115,8 @@ final class PlanText {
         String names =
                 operators.stream().map(Explanation.Operator::name).distinct().collect(Collectors.joining(", "));
         if (names.length() > WIDTH_OF_NAMES) {
-            names = "%d operators, up to %s".formatted(operators.size(), last.name());
+            String all = "... (%d operators)".formatted(operators.size());
+            names = names.substring(0, names.lastIndexOf(' ', WIDTH_OF_NAMES - all.length() - 1) + 1) + all;
         }
         double seconds = operators.stream()
                 .mapToDouble(operator -> operator.estimate().seconds())

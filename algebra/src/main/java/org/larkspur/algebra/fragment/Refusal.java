@@ -73,7 +73,7 @@ public enum Refusal implements Answer {
     NOT_ADMITTED(
             ErrorCode.POLICY_DENIED,
             "the site's policy does not admit this analyst, dataset or script",
-            "Ask the site's owner for access."),
+            "Ask the site's owner for access. If the script was approved before an upgrade, the owner can renew that by running 'larkspur approve' on it again."),
     VERSION_GONE(
             ErrorCode.VERSION_UNAVAILABLE,
             "the site no longer holds the data version that the job pinned",

@@ -108,11 +108,13 @@ public record GramFamily(List<CallSite> members, List<GramPlace> options, GramDe
 
         GramFamily family() {
             GramDecision template = new GramDecision(GramPlace.CENTRE, columns, sumsFromSquare);
-            String subject = "%d linear aggregate%s over %d columns of %s"
+            int width = columns.get(first.left()).cardinality();
+            String subject = "%d linear aggregate%s over %d column%s of %s"
                     .formatted(
                             asks,
                             asks == 1 ? "" : "s",
-                            columns.get(first.left()).cardinality(),
+                            width,
+                            width == 1 ? "" : "s",
                             new TreeSet<>(first.left().datasets()));
             return new GramFamily(List.copyOf(members), List.copyOf(options), template, subject);
         }

@@ -136,7 +136,8 @@ public final class PassTrials {
             }
             keeping.keptLast()
                     .forEach((value, line) -> kept.putIfAbsent(
-                            line, new PlanNode.Materialize(line, value.cols(), groups.mapOf(value.datasets()))));
+                            line,
+                            new PlanNode.Materialize(line, value.op(), value.cols(), groups.mapOf(value.datasets()))));
             // A carried value is let go only once its successor is whole, and the perturbed run has both too.
             int added =
                     keeping.keptLast().keySet().stream().mapToInt(RowExpr::cols).sum();

@@ -13,6 +13,7 @@ import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.GramTable;
@@ -72,7 +73,7 @@ public sealed interface PlanNode {
     }
 
     /** The row-length value of a line, which the scans write to the sites' memory and read back in later round trips. */
-    record Materialize(int line, int cols, List<FederationMap> map) implements PlanNode {
+    record Materialize(int line, RowOp op, int cols, List<FederationMap> map) implements PlanNode {
         @Override
         public Placement placement() {
             return Placement.KEEP_REMOTE;
