@@ -7,6 +7,7 @@ python3 -m verification.differential replay FILE...
 
 import argparse
 import os
+import signal
 import sys
 from pathlib import Path
 
@@ -61,6 +62,7 @@ def search(engine: Engine, family: str, seeds: range, shrinks: int, folder: Path
 
 def main() -> int:
     arguments = parsed_arguments()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the cluster is taken down
     engine = Engine(arguments.checkout.resolve(), dict(each.split("=") for each in arguments.force), arguments.at_once)
     shard, shards = map(int, arguments.shard.split("/"))
     seeds = range(*(arguments.first + arguments.count * part // shards for part in (shard, shard + 1)))

@@ -4,6 +4,8 @@ from functools import reduce
 
 import numpy as np
 
+_DEAR_TO_SHUFFLE = 60_000  # cells. Larger factors are only cut in parts.
+
 
 class Double:
     """NumPy's own arithmetic: the centralized computation that a result is held to."""
@@ -62,7 +64,10 @@ class Reordered(Double):
 
     def product(self, left, right):
         parts = self._parts(len(right))
-        return reduce(np.add, (Double.product(self, left.take(part, 1), right.take(part, 0)) for part in parts))
+        if left.size + right.size > _DEAR_TO_SHUFFLE:
+            ends = np.cumsum([0, *map(len, parts)])
+            parts = [slice(*span) for span in zip(ends, ends[1:])]
+        return reduce(np.add, (Double.product(self, left[:, part], right[part]) for part in parts))
 
     def library(self, result):
         """Equal results stay equal, and whole numbers, such as exp(0), stay exact."""

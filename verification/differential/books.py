@@ -12,7 +12,7 @@ from ..harness.data import write_split
 SEGMENT, GRADE, REGION, IN_SEGMENT, COIN, RARE = range(1, 7)
 # Columns of the table `labels`.
 BINARY, COUNT, POSITIVE, REAL, WEIGHT = range(1, 6)
-MIXED = ("mixedA", "mixedB", "mixedC", "mixedD", "mixedE", "mixedF")
+MIXED = ("mixedA", "mixedB", "mixedC", "mixedD", "mixedE", "mixedF", "uneven")
 FEATURES = ("features", "unruly", "gappy")
 
 _SENTINELS = (-1.0, -999.0, -9999.0, 99999999.0, -1e30, 9.99e307, 0.0)
@@ -58,6 +58,7 @@ class Book:
                 name: self._mixed(hostility) for name, hostility in zip(MIXED, (0, 0.1, 0.2, 0.3, 0.5, 0.8))
             }
             self.tables |= self._model()
+            self.tables["uneven"] = self._uneven()
 
     def dataset(self, table: str) -> str:
         return f"{table}_{self.number}"
@@ -90,6 +91,15 @@ class Book:
             while self._random.random() < hostility * 0.8:
                 column = self._spoiled(column)
             columns.append(column)
+        return np.column_stack(columns)
+
+    def _uneven(self) -> np.ndarray:
+        """A wide table, in some of whose columns the flagged segment has an origin or a unit of its own."""
+        random, flagged = self._random, self.tables["codes"][:, IN_SEGMENT - 1] == 1
+        columns = [self._plain() for _ in range(random.choice([8, 12, 20]))]
+        for at in random.choice(len(columns), random.integers(1, 4), replace=False):
+            apart = columns[at] * random.choice([1, 1, 1e-9, 1e9]) + random.choice([0, *_OFFSETS])
+            columns[at] = np.where(flagged, apart, columns[at] * random.choice([1, apart.mean()]))
         return np.column_stack(columns)
 
     def _plain(self) -> np.ndarray:

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import re
+import signal
 import subprocess
 import tempfile
 from collections import Counter
@@ -106,7 +107,9 @@ def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Tri
         used = map(books.book, {seed // per_book for seed in part})
         tables = ("codes", "labels", *books.FEATURES, *(books.MIXED if family == "scripts" else ()))
         with engine.serving({book.dataset(table) for book in used for table in tables}) as session:
-            with multiprocessing.get_context("fork").Pool(engine.at_once) as pool:
+            with multiprocessing.get_context("fork").Pool(
+                engine.at_once, signal.signal, (signal.SIGTERM, signal.SIG_DFL)
+            ) as pool:
                 found, shrinking = Counter(), []
                 for trial in pool.imap_unordered(_try, [(session, family, seed) for seed in part]):
                     found[trial.verdict.kind] += 1

@@ -42,7 +42,7 @@ class Expressions(ABC):
 
     def __init__(self, draft: Draft):
         self.draft, self.random, self.pick = draft, draft.random, draft.random.choice
-        self.tables = self.random.sample([*books.MIXED, *books.MIXED, *books.FEATURES], self.pick([1, 1, 2]))
+        self.tables = self.random.sample([*books.MIXED, *books.MIXED, *books.FEATURES, "uneven"], self.pick([1, 1, 2]))
         self.cohorts = [draft.everyone]
 
     def of(self, shape: Shape, depth: int) -> str:
@@ -108,9 +108,9 @@ class Expressions(ABC):
         return f"({self.draft.table('codes', shape.rows)}[, {books.COIN}] == 1)"
 
     def any_test(self, shape: Shape, depth: int) -> str:
-        if shape.is_at_sites and self.chance(0.45):
+        if shape.is_at_sites and self.chance(0.55):
             codes = self.draft.table("codes", shape.rows)
-            flag = f"{codes}[, {self.pick([books.IN_SEGMENT, books.COIN, books.RARE])}]"
+            flag = f"{codes}[, {self.pick([books.IN_SEGMENT] * 4 + [books.COIN] * 2 + [books.RARE])}]"
             return self.pick(
                 [flag, f"({codes}[, {books.SEGMENT}] {self.pick(['==', '==', '!='])} {self.random.randint(1, 3)})"]
             )
@@ -240,7 +240,8 @@ class Expressions(ABC):
     def product(self, shape: Shape, depth: int) -> str:
         inner = self.width()
         weights = self.of(Shape(inner, shape.cols), self.pick([0, 0, 0, depth]))
-        return f"({self.of(Shape(shape.rows, inner), depth)} %*% {weights})"
+        operand = self.pick([self.of, self.of, self.rescaled])(Shape(shape.rows, inner), depth)
+        return f"({operand} %*% {weights})"
 
     def rearranged(self, shape: Shape, depth: int) -> str:
         part = lambda cols: self.of(Shape(shape.rows, cols), depth)
@@ -266,7 +267,7 @@ class Expressions(ABC):
         """Often that of a whole table or of a variable, which the planner treats differently."""
         whole = self.draft.book.tables[self.pick(self.tables)].shape[1]
         known = [shape.cols for shape in self.draft.scope.values() if shape.is_at_sites]
-        return self.pick([1, 2, 3, min(whole, 12), min(whole, 12), *known[-2:]])
+        return self.pick([1, 2, 3, min(whole, 20), min(whole, 20), *known[-2:]])
 
     def central_shape(self) -> Shape:
         width = self.width()

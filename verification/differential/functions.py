@@ -74,7 +74,9 @@ class Functions:
             return (base * base if scalar(exponent) == 2 else base) + np.zeros_like(exponent) * -1
         # As in Java, where C says 1.
         undefined = (np.abs(base) == 1) & ~np.isfinite(exponent)
-        return self._arithmetic.library(self._cast(np.where(undefined, np.nan, np.power(base, exponent))))
+        # NumPy takes a square root for a power of 0.5, and so gives NaN for minus infinity.
+        powers = np.power(np.where((base == -np.inf) & (exponent == 0.5), np.inf, base), exponent)
+        return self._arithmetic.library(self._cast(np.where(undefined, np.nan, powers)))
 
     # Cells
 
@@ -163,6 +165,8 @@ class Functions:
 
     def cov(self, x, y, w=None):
         w = np.ones_like(x) if w is None else w
+        if not x.shape == y.shape == w.shape == (len(x), 1):
+            raise Undefined("cov takes columns")
         total = self.sum(w)
         return self.sum(w * (x - self.sum(w * x) / total) * (y - self.sum(w * y) / total)) / (total - 1)
 

@@ -1,14 +1,17 @@
 """Random fitting loops. A design, a model, an optimizer and a way to stop are drawn apart, and put together."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
 
 import numpy as np
 
 from . import books
+from .arithmetic import Reordered
 from .draft import Draft, literal
 from .functions import Undefined
 from .syntax import braced
+from .verdict import Reference, distance
 
 LOGISTIC = ["1 / (1 + exp(-{0}))", "sigmoid({0})", "exp({0}) / (1 + exp({0}))", "0.5 + 0.5 * tanh({0} / 2)"]
 LOGISTIC += ["ifelse({0} >= 0, 1 / (1 + exp(-{0})), exp({0}) / (1 + exp({0})))"]
@@ -25,7 +28,7 @@ class Model:
 
 
 _LOG_LOSS = "log(1 + exp({0})) - y * {0}"
-MODELS = 5 * [Model(books.BINARY, [f"({link}) - y" for link in LOGISTIC], _LOG_LOSS, 0.25)] + [
+MODELS = 8 * [Model(books.BINARY, [f"({link}) - y" for link in LOGISTIC], _LOG_LOSS, 0.25)] + [
     Model(books.BINARY, ["(1 - 2 * y) / (1 + exp((2 * y - 1) * {0}))"], "log(1 + exp((1 - 2 * y) * {0}))", 0.25),
     Model(books.BINARY, ["min(max(sigmoid({0}), 0.05), 0.9) - y"], _LOG_LOSS, 0.25),
     Model(books.BINARY, ["1 - exp(-exp({0})) - y"], "(1 - exp(-exp({0})) - y) ^ 2", 0.37),
@@ -44,6 +47,12 @@ MODELS = 5 * [Model(books.BINARY, [f"({link}) - y" for link in LOGISTIC], _LOG_L
     Model(books.REAL, ["({0} > y) - 0.3", "sign({0} - y)"], "abs({0} - y)", 0.5),
     Model(books.REAL, ["max({0}, 0) + 0.1 * {0} - y", "{0} + 0.3 * sin(5 * {0}) - y"], "({0} - y) ^ 2", 1.2),
 ]
+
+
+# Ranges of the step, in units of the longest that is stable at the start.
+EDGE = (0.5, 60)
+STEPS = [(0.01, 0.1), (0.05, 0.5), (0.05, 0.5), (0.3, 1), (0.8, 3), (2, 30), EDGE, EDGE]
+BISECTIONS = 7
 
 
 def random_loop(seed: int, book: books.Book) -> str:
@@ -69,15 +78,23 @@ class Fit:
 
     def script(self) -> str:
         self.design()
-        optimizers = [self.descent] * 5 + [self.momentum, self.nesterov, self.carried_scores] * 2
+        optimizers = [self.descent] * 9 + [self.momentum, self.nesterov, self.carried_scores] * 2
         optimizers += [self.adam, self.line_search, self.proximal, self.newton, self.secant, self.averaged]
         optimizers += [self.conjugate, self.multinomial, self.alternating]
-        loop = self.repeated(self.pick(optimizers)(self.step()))
+        low, high = self.pick(STEPS)
+        if high > 3:
+            self.iterations = self.pick([150, 300, 300])  # for a rounding error to grow
+        loop = self.repeated(self.pick(optimizers)())
         results = self.results + self.random.sample(
             [f"as.matrix({self.loss('beta')})", "colSds(X %*% beta)"], self.pick([0, 0, 1])
         )
         writes = [f'out{at} = {result}\nwrite(out{at}, "out{at}")' for at, result in enumerate(results, 1)]
-        return self.draft.text() + "\n".join([*self.setup, loop, *writes]) + "\n"
+        head, tail = self.draft.text(), "\n".join([*self.setup, loop, *writes])
+        unit = self.longest_stable_step()
+        with_step = lambda size: f"{head}step = {literal(size * unit, 4)}\n{tail}\n"
+        if (low, high) == EDGE:
+            return self.at_the_edge(with_step, low, high)
+        return with_step(low * (high / low) ** self.random.random())
 
     def design(self) -> None:
         draft, cohort = self.draft, self.draft.everyone
@@ -112,14 +129,22 @@ class Fit:
             draft.emit(f"offset = log({labels}[, {books.WEIGHT}])")
         draft.emit(self.pick(3 * ["beta = matrix(0, rows=ncol(X), cols=1)"] + ["beta = sin(seq(1, ncol(X))) / 10"]))
 
-    def step(self) -> str:
-        """In units of the longest step that is stable at the start: well inside it, about it, or far beyond."""
+    def longest_stable_step(self) -> float:
+        """At the start, and roughly."""
         design = self.draft.value("X")
-        limit = 2 / (self.model.curvature * np.linalg.eigvalsh(design.T @ design / len(design))[-1] + self.ridge)
-        low, high = self.pick([(0.01, 0.1), (0.05, 0.5), (0.05, 0.5), (0.3, 1), (0.8, 3), (1, 10), (2, 30)])
-        if low >= 1:
-            self.iterations = self.pick([150, 300, 300])  # for a rounding error to grow
-        return literal(limit * low * (high / low) ** self.random.random(), 4)
+        return 2 / (self.model.curvature * np.linalg.eigvalsh(design.T @ design / len(design))[-1] + self.ridge)
+
+    def at_the_edge(self, with_step: Callable[[float], str], low: float, high: float) -> str:
+        """Bisects for a step at which rounding grows to about the tolerance, where the check is hardest."""
+        aim = 10 ** self.random.uniform(-10, -4)
+        for _ in range(BISECTIONS):
+            middle = (low * high) ** 0.5
+            reference = Reference(with_step(middle))
+            drift = distance(reference.answer(Reordered(0)), reference.double)
+            if aim / 10 < drift < aim * 100:
+                return with_step(middle)
+            low, high = (middle, high) if drift < aim else (low, middle)
+        return with_step(high)
 
     def gradient(self, at: str, score: str | None = None) -> list[str]:
         lines = [f"score = {score or f'X %*% {at}'}{self.offset}", f"r = {self.slope.format('score')}"]
@@ -142,73 +167,73 @@ class Fit:
 
     # Optimizers: each gives the body of the loop, which leaves the gradient in `g`.
 
-    def descent(self, step: str) -> list[str]:
+    def descent(self) -> list[str]:
         schedule = self.pick(
             [""] * 5 + [" / sqrt(i)", " / (1 + 0.02 * i)", " * min(i / 20, 1)", " / max(1, sqrt(sum(g ^ 2)) * 5)"]
         )
-        return [*self.gradient("beta"), f"beta = beta - {step}{schedule} * g"]
+        return [*self.gradient("beta"), f"beta = beta - step{schedule} * g"]
 
-    def momentum(self, step: str) -> list[str]:
+    def momentum(self) -> list[str]:
         self.setup.append("velocity = beta * 0")
         return [
             *self.gradient("beta"),
-            f"velocity = {self.inertia()} * velocity - {step} * g",
+            f"velocity = {self.inertia()} * velocity - step * g",
             "beta = beta + velocity",
         ]
 
-    def nesterov(self, step: str) -> list[str]:
+    def nesterov(self) -> list[str]:
         self.setup.append("previous = beta")
         ahead = f"ahead = beta + {self.pick([self.inertia(), '(i - 1) / (i + 2)'])} * (beta - previous)"
-        return [ahead, *self.gradient("ahead"), "previous = beta", f"beta = ahead - {step} * g"]
+        return [ahead, *self.gradient("ahead"), "previous = beta", "beta = ahead - step * g"]
 
-    def carried_scores(self, step: str) -> list[str]:
+    def carried_scores(self) -> list[str]:
         self.setup.append("carried = X %*% beta")
-        update = self.pick([f"carried - {step} * (X %*% g)", f"carried + X %*% (-{step} * g)", "X %*% beta"])
-        return [*self.gradient("beta", "carried"), f"beta = beta - {step} * g", f"carried = {update}"]
+        update = self.pick(["carried - step * (X %*% g)", "carried + X %*% (-step * g)", "X %*% beta"])
+        return [*self.gradient("beta", "carried"), "beta = beta - step * g", f"carried = {update}"]
 
-    def adam(self, _: str) -> list[str]:
+    def adam(self) -> list[str]:
         self.setup += ["first = beta * 0", "second = beta * 0"]
         rate, floor = self.pick([0.002, 0.01, 0.05, 0.3]), self.pick(["1e-8", "1e-3"])
         moments = ["first = 0.9 * first + 0.1 * g", "second = 0.999 * second + 0.001 * g ^ 2"]
         move = f"first / (1 - 0.9 ^ i) / (sqrt(second / (1 - 0.999 ^ i)) + {floor})"
         return [*self.gradient("beta"), *moments, f"beta = beta - {rate} * {move}"]
 
-    def line_search(self, step: str) -> list[str]:
+    def line_search(self) -> list[str]:
         self.iterations = self.pick([5, 10, 25])
         trial = ["trial = beta - stride * g", f"after = {self.loss('trial')}"]
         shorter = braced("\n".join(["stride = stride / 2", *trial]))
-        search = f"while (after > before - 0.3 * stride * sum(g ^ 2) & stride > {step} / 100) {shorter}"
+        search = f"while (after > before - 0.3 * stride * sum(g ^ 2) & stride > step / 100) {shorter}"
         return [
             *self.gradient("beta"),
             f"before = {self.loss('beta')}",
-            f"stride = 2 * {step}",
+            "stride = 2 * step",
             *trial,
             search,
             "beta = trial",
         ]
 
-    def proximal(self, step: str) -> list[str]:
+    def proximal(self) -> list[str]:
         projections = [
-            f"sign(moved) * max(abs(moved) - {step} * 0.02, 0)",
+            "sign(moved) * max(abs(moved) - step * 0.02, 0)",
             "max(moved, 0)",
             "min(max(moved, -0.3), 0.3)",
         ]
-        return [*self.gradient("beta"), f"moved = beta - {step} * g", f"beta = {self.pick(projections)}"]
+        return [*self.gradient("beta"), "moved = beta - step * g", f"beta = {self.pick(projections)}"]
 
-    def newton(self, _: str) -> list[str]:
+    def newton(self) -> list[str]:
         self.iterations = self.pick([4, 8, 15])
         bend = f"{4 * self.model.curvature} * sigmoid(X %*% beta) * sigmoid(-(X %*% beta))"
         hessian = f"t(X) %*% (X * ({bend})) / n + diag(matrix({self.ridge + 0.001}, rows=ncol(X), cols=1))"
         return [*self.gradient("beta"), f"beta = beta - {self.pick([1, 1, 0.5])} * solve({hessian}, g)"]
 
-    def secant(self, step: str) -> list[str]:
+    def secant(self) -> list[str]:
         """Barzilai and Borwein's step, which feeds on differences of gradients."""
         self.iterations = self.pick([8, 15, 40])
-        self.setup += [f"stride = {step} / 4", "move = beta * 0", "last = beta * 0"]
+        self.setup += ["stride = step / 4", "move = beta * 0", "last = beta * 0"]
         adapt = "if (i > 1) { stride = sum(move ^ 2) / abs(sum(move * (g - last))) }"
         return [*self.gradient("beta"), adapt, "last = g", "move = -stride * g", "beta = beta + move"]
 
-    def conjugate(self, step: str) -> list[str]:
+    def conjugate(self) -> list[str]:
         """Fletcher and Reeves's directions, with the step that is exact for least squares."""
         self.iterations = self.pick([4, 8, 20])
         self.setup += ["direction = beta * 0", "size = 1"]
@@ -220,24 +245,24 @@ class Fit:
             f"beta = beta + size / ({bend} + {self.ridge} * sum(direction ^ 2)) * direction",
         ]
 
-    def multinomial(self, step: str) -> list[str]:
+    def multinomial(self) -> list[str]:
         self.setup += ["classes = toOneHot(1 + (y > 0.5) + (X[, 1] > 0), 3)", "B = cbind(beta, beta, beta)"]
         self.results = ["B"]
         shares = self.pick(["softmax(X %*% B)", "exp(X %*% B) / rowSums(exp(X %*% B))"])
         gradient = f"g = t(X) %*% ({shares} - classes) / nrow(X) + {self.ridge} * B"
-        return [gradient, f"B = B - {step} * {self.model.curvature * 2} * g", "beta = B[, 1]"]
+        return [gradient, f"B = B - step * {self.model.curvature * 2} * g", "beta = B[, 1]"]
 
-    def alternating(self, step: str) -> list[str]:
+    def alternating(self) -> list[str]:
         """Two aggregates in turn, the second of which depends on the first."""
         self.setup.append("spread = 1")
         self.results.append("as.matrix(spread)")
         rescale = f"spread = sqrt(0.5 + mean(({self.slope.format('(X %*% beta)')}) ^ 2))"
-        return [*self.gradient("beta", "X %*% beta / spread"), f"beta = beta - {step} * g", rescale]
+        return [*self.gradient("beta", "X %*% beta / spread"), "beta = beta - step * g", rescale]
 
-    def averaged(self, step: str) -> list[str]:
+    def averaged(self) -> list[str]:
         self.setup.append("average = beta")
         self.results = ["average"]
-        return [*self.descent(step), "average = average + (beta - average) / i"]
+        return [*self.descent(), "average = average + (beta - average) / i"]
 
     def inertia(self) -> float:
         return self.pick([0.5, 0.8, 0.9, 0.9, 0.97])

@@ -43,7 +43,8 @@ class Grammar(Expressions):
             shape = self.pick([SCALAR, SCALAR, self.central_shape(), self.central_shape()])
             production = self.pick([self.aggregate] * 6 + [self.central] * 3 + [self.iterated])
             result = self.draft.bind(self.finite(production(shape, self.pick([1, 2, 2, 3, 3, 4])), shape), shape)
-            self.draft.emit(f'write({result if shape.cols else f"as.matrix({result})"}, "out{number + 1}")')
+            matrix = result if shape.cols else self.draft.bind(f"as.matrix({result})")
+            self.draft.emit(f'write({matrix}, "out{number + 1}")')
         return show(without_dead_code(parse(self.draft.text()))) + "\n"
 
     def productions(self, shape: Shape) -> list:

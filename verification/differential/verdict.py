@@ -37,15 +37,15 @@ class Reference:
 
     @cached_property
     def double(self) -> dict | None:
-        return self._answer(Double())
+        return self.answer(Double())
 
     @cached_property
     def extended(self) -> dict | None:
-        return self._answer(Extended())
+        return self.answer(Extended())
 
     @cached_property
     def reordered(self) -> list[dict | None]:
-        return [self._answer(Reordered(seed)) for seed in range(REORDERINGS)]
+        return [self.answer(Reordered(seed)) for seed in range(REORDERINGS)]
 
     @cached_property
     def noise(self) -> float:
@@ -61,7 +61,7 @@ class Reference:
     def is_stable(self) -> bool:
         return distance(self.extended, self.double) <= STABLE and self.noise <= STABLE
 
-    def _answer(self, arithmetic: Double) -> dict | None:
+    def answer(self, arithmetic: Double) -> dict | None:
         interpreter = Interpreter(books.read, arithmetic)
         try:
             interpreter.run(self._program)
