@@ -1,9 +1,7 @@
 package org.larkspur.accuracy;
 
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rounding;
@@ -35,15 +33,12 @@ public final class AccuracyCheck {
 
     /** Runs the script beside at least so many perturbed runs. A failure that is not rounding's is thrown. */
     public Verdict run(double tolerance, int perturbedRuns) throws InterruptedException {
-        Set<Escalation> escalations = EnumSet.noneOf(Escalation.class);
-        while (true) {
-            switch (new CheckedRun(start, source, perturbedRuns, escalations).outcome(tolerance)) {
-                case CheckedRun.Decided(Verdict verdict) -> {
-                    return verdict;
-                }
-                case CheckedRun.Undecided(Escalation needed) -> escalations.add(needed);
-            }
-        }
+        Optional<Verdict> verdict = new CheckedRun(start, source, perturbedRuns, false).verdict(tolerance);
+        return verdict.isPresent()
+                ? verdict.get()
+                : new CheckedRun(start, source, perturbedRuns, true)
+                        .verdict(tolerance)
+                        .orElseThrow();
     }
 
     /** Runs the script alone. Nothing vouches for the result, and there is none if a premise of the plan fails. */

@@ -2,13 +2,12 @@ package org.larkspur.accuracy;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Rounding;
@@ -22,42 +21,29 @@ import org.larkspur.planner.kept.LiveValue;
  * they end from the script's own result is how far any other correct computation might.
  */
 final class CheckedRun {
-    private static final int AMPLIFIED_RUNS = 2;
+    private static final int MIRRORED_PAIR = 2;
     private static final int ROUNDS_OF_GRACE = 20;
 
-    sealed interface Outcome {}
-
-    record Decided(Verdict verdict) implements Outcome {}
-
-    record Undecided(Escalation needed) implements Outcome {}
-
-    private final Function<Rounding, PlannedRun> start;
     private final ReplySource source;
-    private final PerturbationSettings settings = new PerturbationSettings(Rounding.NONE, 0);
-    private final DiscontinuityProbe probe;
+    private final boolean thorough;
+    private final CentralRounding centre = new CentralRounding(Rounding.NONE, 0);
+    private final RowProbe probe = new RowProbe();
     private final PlannedRun own;
-    private final List<PerturbedRun> perturbed = new ArrayList<>();
-    private final List<CancellationProbe> doubts = new ArrayList<>();
+    private final List<PerturbedRun> plain;
+    private final List<PerturbedRun> perturbed;
     private int roundsOfOwn;
 
-    CheckedRun(Function<Rounding, PlannedRun> start, ReplySource source, int runs, Set<Escalation> escalations) {
-        this.start = start;
+    /** @param thorough whether to add a pair of amplified runs, which settle ties and zeros */
+    CheckedRun(Function<Rounding, PlannedRun> start, ReplySource source, int runs, boolean thorough) {
         this.source = source;
-        this.own = start.apply(settings);
-        this.probe = new DiscontinuityProbe(escalations);
-        boolean biased = escalations.contains(Escalation.BIASED_ROWS);
-        boolean amplified = escalations.contains(Escalation.AMPLIFIED);
-        int count = biased ? Math.max(2, runs) : runs;
-        for (int number = 0; number < count; number++) {
-            Noise noise = Noise.soft(number);
-            CancellationProbe doubt = new CancellationProbe(noise);
-            doubts.add(doubt);
-            int bias = biased ? 1 - 2 * (number % 2) : 0;
-            perturbed.add(new PerturbedRun(start, noise, new PerturbationSettings(amplified ? noise : doubt, bias)));
-        }
-        for (int number = 0; amplified && number < AMPLIFIED_RUNS; number++) {
-            Noise noise = Noise.loud(AMPLIFIED_RUNS + number);
-            perturbed.add(new PerturbedRun(start, noise, new PerturbationSettings(noise, 0)));
+        this.thorough = thorough;
+        this.own = start.apply(centre);
+        this.plain = IntStream.range(0, thorough ? Math.max(runs, MIRRORED_PAIR) : runs)
+                .mapToObj(draw -> new PerturbedRun(start, new Noise(draw, false), thorough))
+                .toList();
+        this.perturbed = new ArrayList<>(plain);
+        for (int draw = 0; thorough && draw < MIRRORED_PAIR; draw++) {
+            perturbed.add(new PerturbedRun(start, new Noise(MIRRORED_PAIR + draw, true), true));
         }
     }
 
@@ -70,60 +56,60 @@ final class CheckedRun {
         }
     }
 
-    Outcome outcome(double tolerance) throws InterruptedException {
+    /** Empty if only the thorough check can tell. */
+    Optional<Verdict> verdict(double tolerance) throws InterruptedException {
         try {
-            Outcome first = finish(tolerance);
-            if (!(first instanceof Decided(Verdict.Vouched vouched))) {
-                return first;
-            }
-            double used =
-                    vouched.estimatedErrors().isEmpty() ? 0 : Collections.max(vouched.estimatedErrors()) / tolerance;
-            List<PerturbedRun> plain = List.copyOf(perturbed.subList(0, doubts.size()));
-            Map<Rounding.Test, RoundingRange> closeCalls = settings.comparisons()
-                    .closeCalls(plain.stream().map(PerturbedRun::comparisons).toList(), used);
-            if (closeCalls.isEmpty()) {
-                return first;
-            }
-            perturbed.add(plain.getFirst().deciding(start, closeCalls, -1));
-            perturbed.add(plain.getLast().deciding(start, closeCalls, 1));
-            return finish(tolerance);
+            Optional<Verdict> first = finish(tolerance, ROUNDS_OF_GRACE);
+            return first.orElse(null) instanceof Verdict.Vouched vouched
+                            && addRunsForCloseCalls(vouched.largestError() / tolerance)
+                    ? finish(tolerance, roundsOfOwn + ROUNDS_OF_GRACE)
+                    : first;
         } catch (LarkspurException failure) {
             if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE) {
                 throw failure;
             }
-            return new Decided(new Verdict.Unstable(failure, own.reordered()));
+            return Optional.of(new Verdict.Unstable(failure, own.reordered()));
         }
     }
 
-    private Outcome finish(double tolerance) throws InterruptedException {
+    /** @param used the share of the tolerance that the runs so far have used up */
+    private boolean addRunsForCloseCalls(double used) {
+        Map<Rounding.Test, RoundingRange> closeCalls = centre.comparisons()
+                .closeCalls(
+                        plain.stream().map(run -> run.centre().comparisons()).toList(), used);
+        return !closeCalls.isEmpty()
+                && perturbed.addAll(List.of(
+                        plain.getFirst().deciding(closeCalls, -1),
+                        plain.getLast().deciding(closeCalls, 1)));
+    }
+
+    /** @param grace for how many rounds after the script's end a run that doubted a zero may go on */
+    private Optional<Verdict> finish(double tolerance, int grace) throws InterruptedException {
         int roundsAlone = 0;
         for (int rounds = 1; ; rounds++) {
             requireFewRounds(rounds);
             List<Question> questions = own.questions();
             if (questions.isEmpty()) {
                 Drift.requireFinite(own.result());
-                if (roundsAlone++ > ROUNDS_OF_GRACE + roundsOfOwn * (perturbed.size() - doubts.size()) && hasDoubts()) {
-                    return new Undecided(Escalation.AMPLIFIED);
+                // It may be waiting for a change of exactly zero.
+                if (roundsAlone++ > grace && doubtedAZero()) {
+                    return Optional.empty();
                 }
             } else {
                 roundsOfOwn++;
             }
-            if (probe.expectsTies(own.aggregates())) {
-                return new Undecided(Escalation.BIASED_ROWS);
-            }
             List<Round.Request> requests = requests(questions);
             if (requests.isEmpty()) {
-                return verdict(tolerance);
+                return compareResults(tolerance);
             }
             Map<Question, Combined> replies = ask(requests);
-            Optional<Escalation> needed = probe.finding(replies::get);
-            if (needed.isPresent()) {
-                return new Undecided(needed.get());
+            if (probe.hasFound(replies::get)) {
+                return Optional.empty();
             }
             Optional<Forcing> restart = own.answer(
                     questions.stream().map(replies::get).map(Combined::reply).toList());
             if (restart.isPresent()) {
-                return new Decided(new Verdict.Replan(restart.get()));
+                return Optional.of(new Verdict.Replan(restart.get()));
             }
             perturbed.forEach(run -> run.answer(replies::get));
         }
@@ -132,14 +118,18 @@ final class CheckedRun {
     private List<Round.Request> requests(List<Question> questions) {
         List<Round.Request> requests = new ArrayList<>();
         questions.forEach(question -> requests.add(new Round.Request(question, Asker.OWN)));
-        List<List<Question>> theirs =
-                perturbed.stream().map(PerturbedRun::questions).toList();
-        for (int number = 0; number < theirs.size(); number++) {
-            Asker asker = new Asker.Perturbed(number);
-            theirs.get(number).forEach(question -> requests.add(new Round.Request(question, asker)));
+        List<List<Round.Request>> theirs = IntStream.range(0, perturbed.size())
+                .mapToObj(number -> perturbed.get(number).requests(new Asker.Perturbed(number)))
+                .toList();
+        theirs.forEach(requests::addAll);
+        if (!thorough) {
+            probe.questions(
+                            own.aggregates(),
+                            theirs.getFirst().stream()
+                                    .map(Round.Request::unperturbed)
+                                    .toList())
+                    .forEach(question -> requests.add(new Round.Request(question, Asker.PROBE)));
         }
-        probe.questions(own.aggregates(), theirs.getFirst())
-                .forEach(question -> requests.add(new Round.Request(question, Asker.PROBE)));
         return requests;
     }
 
@@ -152,21 +142,23 @@ final class CheckedRun {
         return replies;
     }
 
-    private Outcome verdict(double tolerance) {
+    private Optional<Verdict> compareResults(double tolerance) {
         try {
-            return new Decided(Drift.vouchFor(
-                    own.result(), perturbed.stream().map(PerturbedRun::result).toList(), tolerance));
+            Verdict.Vouched vouched = Drift.vouchFor(
+                    own.result(), perturbed.stream().map(PerturbedRun::result).toList(), tolerance);
+            boolean byChance = !thorough
+                    && centre.margins().areNarrow(plain.getFirst().centre().margins());
+            return byChance ? Optional.empty() : Optional.of(vouched);
         } catch (LarkspurException failure) {
-            if (failure.code() == ErrorCode.NUMERICALLY_UNSTABLE && hasDoubts()) {
-                return new Undecided(Escalation.AMPLIFIED);
+            if (failure.code() == ErrorCode.NUMERICALLY_UNSTABLE && doubtedAZero()) {
+                return Optional.empty();
             }
             throw failure;
         }
     }
 
-    /** A run that doubted a zero may have strayed for that alone, or be waiting for a change of exactly zero. */
-    private boolean hasDoubts() {
-        return doubts.stream().anyMatch(CancellationProbe::raised);
+    private boolean doubtedAZero() {
+        return perturbed.stream().anyMatch(run -> run.centre().doubtedAZero());
     }
 
     private Collection<LiveValue> liveRows() {

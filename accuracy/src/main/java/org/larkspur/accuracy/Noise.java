@@ -1,30 +1,32 @@
 package org.larkspur.accuracy;
 
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.language.Rounding;
 
 /**
- * A twin's rounding errors: one to two units in the last place of what was summed. Like real rounding they are a function
- * of the value, so a sum that is taken twice comes out the same, and a symmetric matrix stays symmetric. They never
- * vanish, and an even twin's go the other way from an odd twin's, so that one of a pair breaks a tie on each side.
+ * A perturbed run's errors in sums over rows and at the centre: one to two units in the last place of what was summed.
+ * Like real rounding they are a function of the value, so a sum that is taken twice comes out the same, and a symmetric
+ * matrix stays symmetric. They never vanish, and an odd draw's go the other way from the even draw's before it, so that
+ * one of a pair breaks a tie on each side.
  *
- * @param loudness how many times larger they are than that
- * @param salt tells the aggregates of a loud twin apart
+ * @param salt tells the aggregates of an amplified run apart
  */
-record Noise(int twin, double loudness, long salt) implements Rounding {
-    /** Two different computations then end on the same double once in hundreds of times, and not once in five. */
-    private static final double LOUD = 256;
-
+record Noise(int draw, boolean amplified, long salt) implements Rounding {
     private static final double PLACE = Math.ulp(1.0);
     private static final int LAST_BITS = 10;
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
-    static Noise soft(int twin) {
-        return new Noise(twin, 1, 0);
+    Noise(int draw, boolean amplified) {
+        this(draw, amplified, 0);
     }
 
-    static Noise loud(int twin) {
-        return new Noise(twin, LOUD, 0);
+    double amplification() {
+        return amplified ? Perturbation.AMPLIFICATION : 1;
+    }
+
+    int side() {
+        return draw % 2 == 0 ? 1 : -1;
     }
 
     @Override
@@ -33,18 +35,18 @@ record Noise(int twin, double loudness, long salt) implements Rounding {
             return value;
         }
         long bits = Double.doubleToRawLongBits(value);
-        double size = 1 + Math.abs(mix(bits + salt + (twin + 1) * GOLDEN_RATIO) * 0x1p-63);
+        double size = 1 + Math.abs(mix(bits + salt + (draw + 1) * GOLDEN_RATIO) * 0x1p-63);
         // The last bits have no say in the direction, so that a value that is disturbed again does not go back.
-        boolean up = mix((bits >>> LAST_BITS) + salt + (twin / 2 + 1) * GOLDEN_RATIO) < 0;
-        return value + magnitude * PLACE * loudness * (up == (twin % 2 == 0) ? size : -size);
+        boolean up = mix((bits >>> LAST_BITS) + salt + (draw / 2 + 1) * GOLDEN_RATIO) < 0;
+        return value + magnitude * PLACE * amplification() * side() * (up ? size : -size);
     }
 
-    /** Twins' copies of a table are kept for each noise, so a table is salted only in what is read from it. */
+    /** The noise of one aggregate. Copies of a table are kept for each noise, so a table gets no salt. */
     @Override
     public Rounding of(Fragment aggregate) {
-        return loudness == 1 || aggregate instanceof Fragment.Moments
+        return !amplified || aggregate instanceof Fragment.Moments
                 ? this
-                : new Noise(twin, loudness, aggregate.lineage().a());
+                : new Noise(draw, true, aggregate.lineage().a());
     }
 
     private static long mix(long seed) {

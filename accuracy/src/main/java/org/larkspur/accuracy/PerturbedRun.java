@@ -1,52 +1,65 @@
 package org.larkspur.accuracy;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
-import org.larkspur.planner.Reply;
 import org.larkspur.planner.kept.LiveValue;
 
-/** A run of the script in which every reply, and the arithmetic at the centre, is disturbed in its last bits. */
+/** A run of the script that rounds otherwise: within rows, in the sums over rows, and at the centre. */
 final class PerturbedRun {
-    private final PlannedRun run;
+    private final Function<Rounding, PlannedRun> start;
     private final Noise noise;
-    private final PerturbationSettings settings;
+    private final boolean thorough;
+    private final CentralRounding centre;
+    private final RowPerturbation rows;
+    private final PlannedRun run;
     private final double amplification;
-    private List<Question> asked = List.of();
+    private List<Round.Request> asked = List.of();
     private LarkspurException failure;
 
-    PerturbedRun(Function<Rounding, PlannedRun> start, Noise noise, PerturbationSettings settings) {
-        this(start, noise, settings, noise.loudness());
+    /** @param thorough whether amplified runs go with it, which can tell a true zero from a rounded one */
+    PerturbedRun(Function<Rounding, PlannedRun> start, Noise noise, boolean thorough) {
+        this(start, noise, thorough, new CentralRounding(noise, thorough ? 0 : noise.side()), noise.amplification());
     }
 
     private PerturbedRun(
-            Function<Rounding, PlannedRun> start, Noise noise, PerturbationSettings settings, double amplification) {
-        this.run = start.apply(settings);
+            Function<Rounding, PlannedRun> start,
+            Noise noise,
+            boolean thorough,
+            CentralRounding centre,
+            double amplification) {
+        this.start = start;
         this.noise = noise;
-        this.settings = settings;
+        this.thorough = thorough;
+        this.centre = centre;
+        this.rows = new RowPerturbation(
+                new Perturbation(noise.draw() % Perturbation.DRAWS, noise.amplified(), false), thorough);
+        this.run = start.apply(centre);
         this.amplification = amplification;
     }
 
     /** This run over again, but for the close calls. It is the furthest that a draw could go, and so needs no margin. */
-    PerturbedRun deciding(
-            Function<Rounding, PlannedRun> start, Map<Rounding.Test, RoundingRange> closeCalls, int side) {
-        return new PerturbedRun(start, noise, settings.deciding(closeCalls, side), Drift.MARGIN);
+    PerturbedRun deciding(Map<Rounding.Test, RoundingRange> closeCalls, int side) {
+        return new PerturbedRun(start, noise, thorough, centre.deciding(closeCalls, side), Drift.MARGIN);
     }
 
-    Comparisons comparisons() {
-        return settings.comparisons();
+    CentralRounding centre() {
+        return centre;
     }
 
     /** A failure waits until the script's own run has ended, since that may yet fail for a plainer reason. */
-    List<Question> questions() {
+    List<Round.Request> requests(Asker asker) {
         try {
-            asked = failure == null ? run.questions() : List.of();
+            List<Question> questions = failure == null ? run.questions() : List.of();
+            asked = questions.stream()
+                    .map(question -> new Round.Request(rows.apply(question), asker, question))
+                    .toList();
         } catch (LarkspurException e) {
             failure = e;
             asked = List.of();
@@ -56,9 +69,10 @@ final class PerturbedRun {
 
     void answer(Function<Question, Combined> replies) {
         if (failure == null) {
-            List<Reply> perturbed = new ArrayList<>();
-            asked.forEach(question -> perturbed.add(replies.apply(question).perturbed(noise.of(question.fragment()))));
-            run.answer(perturbed);
+            run.answer(asked.stream()
+                    .map(request -> replies.apply(request.question())
+                            .perturbed(noise.of(request.question().fragment())))
+                    .toList());
         }
     }
 
@@ -70,6 +84,6 @@ final class PerturbedRun {
     }
 
     Collection<LiveValue> liveRows() {
-        return failure == null ? run.liveRows() : List.of();
+        return failure == null ? rows.formsOf(run.liveRows()) : List.of();
     }
 }

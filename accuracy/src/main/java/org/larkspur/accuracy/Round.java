@@ -16,7 +16,15 @@ import org.larkspur.planner.kept.LiveValue;
  * @param liveRows the row-length values that some run can still name, and what the plan does with each
  */
 public record Round(List<Request> requests, List<Request> answered, Supplier<Collection<LiveValue>> liveRows) {
-    public record Request(Question question, Asker asker) {}
+    /**
+     * @param question as the sites are to evaluate it: for a perturbed run, with its row operators perturbed
+     * @param unperturbed as the planner made it, with the same operators for every run
+     */
+    public record Request(Question question, Asker asker, Question unperturbed) {
+        public Request(Question question, Asker asker) {
+            this(question, asker, question);
+        }
+    }
 
     public Round(List<Request> requests, Supplier<Collection<LiveValue>> liveRows) {
         this(requests, List.of(), liveRows);

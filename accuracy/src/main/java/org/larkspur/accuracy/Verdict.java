@@ -8,7 +8,11 @@ import org.larkspur.planner.Forcing;
 /** Whether a script's result may be returned. */
 public sealed interface Verdict {
     /** @param estimatedErrors a {@link RelativeError} for each output, in order */
-    record Vouched(Progress.Finished result, List<Double> estimatedErrors) implements Verdict {}
+    record Vouched(Progress.Finished result, List<Double> estimatedErrors) implements Verdict {
+        double largestError() {
+            return estimatedErrors.stream().reduce(0.0, Math::max);
+        }
+    }
 
     /** @param reordered whether the plan changed the order of operations, so that the script as written may do better */
     record Unstable(LarkspurException reason, boolean reordered) implements Verdict {}

@@ -63,6 +63,14 @@ public enum UnaryOp {
         };
     }
 
+    /** Whether libraries round it differently. */
+    public boolean isTranscendental() {
+        return switch (this) {
+            case EXP, LOG, SIGMOID, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH, TANH -> true;
+            case NEGATE, NOT, ABS, SIGN, SQRT, ROUND, FLOOR, CEIL, IS_NAN, IS_INFINITE -> false;
+        };
+    }
+
     /** Whether every result is 0 or 1. */
     public boolean isLogical() {
         return this == NOT || this == IS_NAN || this == IS_INFINITE;

@@ -3,7 +3,7 @@ package org.larkspur.language;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 
-/** Disturbs central arithmetic as another order of operations might have. The accuracy check's twins use it. */
+/** Disturbs central arithmetic as another order of operations might have. The accuracy check's perturbed runs use it. */
 @FunctionalInterface
 public interface Rounding {
     Rounding NONE = (value, magnitude) -> value;
@@ -24,10 +24,8 @@ public interface Rounding {
         return false;
     }
 
-    /** Whether the sums within a row come out a little high (1), a little low (-1) or as they are (0). */
-    default int lean() {
-        return 0;
-    }
+    /** Hears of each central operation that has discontinuities. */
+    default void approaches(int line, Margin margin) {}
 
     /** What becomes of a difference that is exactly zero, although its operands may have been rounded. */
     default double cancelled(double operand) {

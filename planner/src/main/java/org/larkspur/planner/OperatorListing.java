@@ -290,6 +290,7 @@ final class OperatorListing {
             case RowOp.Fold(RowFold function) ->
                 "row " + function.name().toLowerCase(Locale.ROOT).replace('_', ' ');
             case RowOp.RandomFold _ -> "random fold";
+            case RowOp.Perturbed _ -> "perturbed";
             case RowOp.HeldBy _ -> "sites' rows";
             case RowOp.Keep _, RowOp.Recall _ -> "kept value";
         };

@@ -28,7 +28,6 @@ public final class PlannedRun {
     private final Execution execution;
     private final Lowering lowering;
     private final Replanner replanner;
-    private final RoundingBias bias;
     private final PremiseChecks premises = new PremiseChecks();
     private final NodeExecutor executor;
     private final Deque<NodeExecutor.Step> open = new ArrayDeque<>();
@@ -40,7 +39,6 @@ public final class PlannedRun {
         this.execution = execution;
         this.lowering = lowering;
         this.replanner = replanner;
-        this.bias = new RoundingBias(rounding.lean());
         this.executor = new NodeExecutor(rounding, replanner, premises);
     }
 
@@ -107,9 +105,8 @@ public final class PlannedRun {
         if (finished == null) {
             execution
                     .liveRows()
-                    .forEach((value, line) -> bias.formsOf(List.of(value))
-                            .forEach(form ->
-                                    live.add(lowering.live(form, line, plan().materialization(), replanner.stages()))));
+                    .forEach((value, line) ->
+                            live.add(lowering.live(value, line, plan().materialization(), replanner.stages())));
         }
         return live;
     }
@@ -132,7 +129,7 @@ public final class PlannedRun {
                 replanner.sizesKnown(execution.linesSizedByData().size());
                 for (Demand demand : lowering.separated(demands, replanner.stages())) {
                     CallSite origin = CallSite.of(demand.line(), demand.fragment());
-                    Aggregate aggregate = lowering.lower(origin, bias.fragmentOf(demand), replanner.stages());
+                    Aggregate aggregate = lowering.lower(origin, demand.fragment(), replanner.stages());
                     executor.start(demand, replanner.route(aggregate)).ifPresent(open::add);
                 }
             }

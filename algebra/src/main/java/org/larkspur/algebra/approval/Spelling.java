@@ -21,7 +21,7 @@ public final class Spelling {
 
     /** The one broadcast value that the operator carries, if it carries any. */
     public static Optional<Matrix> broadcastOf(RowOp op) {
-        return switch (op) {
+        return switch (op.unperturbed()) {
             case RowOp.Constant(Matrix row) -> Optional.of(row);
             case RowOp.Product(Matrix factor) -> Optional.of(factor);
             default -> Optional.empty();
@@ -32,7 +32,7 @@ public final class Spelling {
         return fragment instanceof Fragment.KeptGramProduct product ? Optional.of(product.factor()) : Optional.empty();
     }
 
-    /** Keeping and recalling have no words, since they change no value. */
+    /** Keeping and recalling have no words, since they change no value. Nor has other rounding. */
     public static String of(RowOp op, boolean bound) {
         return switch (op) {
             case RowOp.Source(DatasetName dataset, int cols) -> "read " + dataset + " of " + cols + " columns";
@@ -46,6 +46,7 @@ public final class Spelling {
             case RowOp.Fold(RowFold function) -> "fold " + function.name();
             case RowOp.HeldBy(List<SiteId> sites) -> "held by " + sites;
             case RowOp.RandomFold(int count, long seed) -> "one of " + count + " random folds by seed " + seed;
+            case RowOp.Perturbed perturbed -> of(perturbed.op(), bound);
             case RowOp.Keep _, RowOp.Recall _ -> throw new IllegalArgumentException("another name for a value");
         };
     }

@@ -41,6 +41,10 @@ public record Interval(double low, double high) {
         return switch (node.op()) {
             case RowOp.Source _, RowOp.Recall _ -> UNKNOWN;
             case RowOp.Constant(Matrix row) -> around(row.values());
+            case RowOp.Perturbed perturbed -> {
+                Interval plain = of(RowExpr.of(perturbed.op(), node.inputs()), inputs);
+                yield plain.or(around(plain.low * SLACK, plain.high * SLACK, plain.low / SLACK, plain.high / SLACK));
+            }
             case RowOp.HeldBy _ -> TRUTH;
             case RowOp.RandomFold fold -> new Interval(1, fold.count());
             case RowOp.Select _, RowOp.Keep _ -> inputs.getFirst();

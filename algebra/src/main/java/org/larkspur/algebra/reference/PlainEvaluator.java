@@ -16,6 +16,7 @@ import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Partial;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
@@ -115,6 +116,7 @@ public final class PlainEvaluator {
             case RowOp.Source source -> Objects.requireNonNull(data.get(source.dataset()), "a dataset is missing");
             case RowOp.Keep _ -> in.getFirst();
             case RowOp.RandomFold fold -> tabulate(height, 1, (row, _) -> fold.of(row));
+            case RowOp.Perturbed perturbed -> tabulate(height, cols, perturbed(perturbed.op(), perturbed.how(), in));
             case RowOp.Recall _ -> throw new IllegalArgumentException("a recalled value has no recipe to evaluate");
             case RowOp.HeldBy _ -> throw new IllegalArgumentException("datasets in memory have no sites");
             case RowOp.Constant(Matrix values) -> tabulate(height, cols, (_, col) -> values.get(0, col));
@@ -134,15 +136,33 @@ public final class PlainEvaluator {
                         height,
                         cols,
                         (row, col) -> repeated(in.get(repeated(in.get(0), row, col) != 0 ? 1 : 2), row, col));
-            case RowOp.Product(Matrix factor) ->
-                tabulate(height, cols, (row, col) -> {
-                    double sum = 0;
-                    for (int k = 0; k < factor.rows(); k++) {
-                        sum += in.getFirst().get(row, k) * factor.get(k, col);
-                    }
-                    return sum;
-                });
+            case RowOp.Product(Matrix factor) -> tabulate(height, cols, product(in.getFirst(), factor));
             case RowOp.Fold(RowFold function) -> tabulate(height, 1, (row, _) -> fold(function, in.getFirst(), row));
+        };
+    }
+
+    private static Cell product(Matrix input, Matrix factor) {
+        return (row, col) -> {
+            double sum = 0;
+            for (int k = 0; k < factor.rows(); k++) {
+                sum += input.get(row, k) * factor.get(k, col);
+            }
+            return sum;
+        };
+    }
+
+    private static Cell perturbed(RowOp op, Perturbation how, List<Matrix> in) {
+        Matrix first = in.getFirst();
+        int cols = first.cols();
+        return switch (op) {
+            case RowOp.Unary(UnaryOp function) ->
+                (row, col) -> how.function(function, first.get(row, col), function.apply(first.get(row, col)));
+            case RowOp.Binary _ -> (row, col) -> how.power(repeated(first, row, col), repeated(in.get(1), row, col));
+            case RowOp.Product(Matrix factor) when how.movesWeights(factor) -> product(first, how.weights(factor));
+            case RowOp.Product(Matrix factor) -> (row, col) -> how.sum(first.values(), row * cols, factor, col);
+            case RowOp.Fold(RowFold function)
+            when function == RowFold.SUM -> perturbed(new RowOp.Product(Matrix.filled(cols, 1, 1)), how, in);
+            default -> (row, _) -> how.product(first.values(), row * cols, cols);
         };
     }
 

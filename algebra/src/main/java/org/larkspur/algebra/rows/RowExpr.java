@@ -243,6 +243,13 @@ public final class RowExpr {
             }
             case RowOp.RandomFold(int count, long seed) ->
                 Lineage.of("random fold").add(count).add(Long.toString(seed)).build();
+            case RowOp.Perturbed(RowOp plain, Perturbation how) ->
+                Lineage.of("perturbed")
+                        .add(hash(plain, inputs))
+                        .add(how.draw())
+                        .add(how.amplified() ? 1 : 0)
+                        .add(how.byTerms() ? 1 : 0)
+                        .build();
             case RowOp.Keep _ -> inputs.getFirst().lineage;
             case RowOp.Recall recall -> recall.kept();
         };

@@ -59,6 +59,20 @@ public sealed interface RowOp {
         }
     }
 
+    /** An operator with other rounding errors, for the accuracy check. It has that operator's inputs. */
+    record Perturbed(RowOp op, Perturbation how) implements RowOp {
+        public Perturbed {
+            if (!Perturbation.appliesTo(op)) {
+                throw new IllegalArgumentException("an operator that cannot be perturbed");
+            }
+        }
+    }
+
+    /** The operator, but for its rounding. */
+    default RowOp unperturbed() {
+        return this instanceof Perturbed perturbed ? perturbed.op : this;
+    }
+
     /** The input, which the site is asked to hold for later steps of the attempt. It has its input's lineage. */
     record Keep() implements RowOp {}
 

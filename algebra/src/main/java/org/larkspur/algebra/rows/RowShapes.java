@@ -11,6 +11,7 @@ final class RowShapes {
         require(op instanceof RowOp.Concat || inputs.size() == arity(op), "the wrong number of inputs");
         int cols = switch (op) {
             case RowOp.Source source -> source.cols();
+            case RowOp.Perturbed perturbed -> colsOf(perturbed.op(), inputs);
             case RowOp.Recall recall -> recall.cols();
             case RowOp.Constant(Matrix row) -> {
                 require(row.rows() == 1, "a constant of several rows");
@@ -47,6 +48,7 @@ final class RowShapes {
                     RowOp.Keep _ -> 1;
             case RowOp.Binary _ -> 2;
             case RowOp.Choose _ -> 3;
+            case RowOp.Perturbed perturbed -> arity(perturbed.op());
         };
     }
 

@@ -41,8 +41,8 @@ class RowSumsTest {
     }
 
     @Test
-    void sumsThatCannotTieCostNoQuestionOfTheTwins() throws InterruptedException {
-        scripts.assertRight("B = sum(rowSums(X > 0) > 2) + sum(tenths[, 1] > 0.3) + sum(tanh(X %*% w))");
+    void whatEveryEngineRoundsAlikeCostsNoFurtherQuestion() throws InterruptedException {
+        scripts.assertRight("B = sum(rowSums(X > 0) > 2) + sum(tenths[, 1] > 0.3) + sum(abs(X[, 1]) / 3 + X[, 2] ^ 2)");
 
         assertThat(consortium.received.get(MemoryConsortium.lender(3)).stream().map(Fragment::lineage))
                 .hasSize(3);

@@ -151,9 +151,11 @@ public final class Elementwise {
                         : function == UnaryOp.NEGATE && input.type() == Central.Type.INTEGER
                                 ? Central.Type.INTEGER
                                 : Central.Type.DOUBLE;
+        int line = graph.line();
         Supplier<Matrix> recipe = () -> {
+            Discontinuities.report(graph.rounding(), line, function, input.matrix());
             Matrix result = Cellwise.map(function, input.matrix());
-            return isTranscendental(function) ? transcendental(graph, result) : result;
+            return function.isTranscendental() ? transcendental(graph, result) : result;
         };
         return graph.compute(name, type, input.rows(), input.cols(), recipe, input);
     }
@@ -170,7 +172,9 @@ public final class Elementwise {
         int line = graph.line();
         Supplier<Matrix> recipe = () -> {
             Matrix result = Cellwise.zip(function, left.matrix(), right.matrix());
-            if (rows == 1 && cols == 1 && COMPARISONS.contains(function)) {
+            boolean ofNumbers = rows == 1 && cols == 1 && COMPARISONS.contains(function);
+            Discontinuities.report(graph.rounding(), line, function, left.matrix(), right.matrix(), ofNumbers);
+            if (ofNumbers) {
                 Rounding.Test test = new Rounding.Test(line, function);
                 return Disturbance.outcome(graph.rounding(), test, left.number(), right.number(), result);
             }
@@ -228,12 +232,5 @@ public final class Elementwise {
     private static Matrix transcendental(Graph graph, Matrix result) {
         graph.meter().work((double) WORK_OF_A_TRANSCENDENTAL * result.values().length);
         return Disturbance.results(graph.rounding(), result);
-    }
-
-    private static boolean isTranscendental(UnaryOp function) {
-        return switch (function) {
-            case EXP, LOG, SIGMOID, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH, TANH -> true;
-            case NEGATE, NOT, ABS, SIGN, SQRT, ROUND, FLOOR, CEIL, IS_NAN, IS_INFINITE -> false;
-        };
     }
 }

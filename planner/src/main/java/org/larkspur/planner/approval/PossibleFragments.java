@@ -28,7 +28,6 @@ import org.larkspur.planner.physical.GramPlace;
 import org.larkspur.planner.physical.Lowering;
 import org.larkspur.planner.physical.PlanNode;
 import org.larkspur.planner.physical.Router;
-import org.larkspur.planner.rewrite.BiasRowSums;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.planner.rewrite.SkippedRows;
 import org.larkspur.planner.rewrite.Stage;
@@ -61,13 +60,6 @@ final class PossibleFragments {
      */
     boolean rehearse(Catalog catalog, Scenario scenario, BiConsumer<Fragment, Integer> audience) {
         Lowering lowering = new Lowering(new SiteGroups(catalog));
-        List<BiasRowSums> biases = List.of(
-                BiasRowSums.by(1),
-                BiasRowSums.by(-1),
-                BiasRowSums.whateverTheWeights(1),
-                BiasRowSums.whateverTheWeights(-1));
-        List<BiasRowSums> nudges =
-                List.of(BiasRowSums.nudging(1, true, Set.of()), BiasRowSums.nudging(-1, true, Set.of()));
         Map<Integer, Integer> turns = new HashMap<>();
         Rehearsal rehearsal = script.rehearse(args, catalog, Speculation.ON, scenario);
         try {
@@ -76,18 +68,7 @@ final class PossibleFragments {
                     int turn = turns.merge(demand.line(), 1, Integer::sum);
                     Fragment asked = demand.fragment();
                     CallSite origin = CallSite.of(demand.line(), asked);
-                    // The accuracy check nudges the script's own questions, and biases the aggregates of perturbed
-                    // runs.
-                    for (Fragment own : fragmentsOf(origin, asked, lowering)) {
-                        audience.accept(own, turn);
-                        nudges.forEach(nudge -> audience.accept(nudge.apply(own), turn));
-                    }
-                    biases.stream()
-                            .map(bias -> bias.apply(asked))
-                            .filter(biased -> !biased.equals(asked))
-                            .distinct()
-                            .forEach(biased ->
-                                    fragmentsOf(origin, biased, lowering).forEach(sent -> audience.accept(sent, turn)));
+                    fragmentsOf(origin, asked, lowering).forEach(sent -> audience.accept(sent, turn));
                     demand.supply(Matrix.filled(asked.resultRows(), asked.resultCols(), 0));
                 }
             }

@@ -36,7 +36,7 @@ final class Checkpoints {
 
     void sent(RowExpr node) {
         bytes += BYTES_OF_A_NODE
-                + (node.op() instanceof RowOp.Product(Matrix factor)
+                + (node.op().unperturbed() instanceof RowOp.Product(Matrix factor)
                         ? (long) Double.BYTES * factor.values().length
                         : 0);
     }

@@ -207,7 +207,7 @@ public final class KeptValues {
             Set<Lineage> dear = Set.of();
             int depth = 0;
             boolean recurring = false;
-            if (node.op() instanceof RowOp.Product) {
+            if (node.op().unperturbed() instanceof RowOp.Product) {
                 dear = Set.of(node.lineage());
                 recurring = sightings.merge(node.lineage(), 1, Integer::sum) >= SIGHTINGS_WORTH_KEEPING;
             }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -71,7 +72,7 @@ public final class Bilinear {
     }
 
     /**
-     * Gives the coefficients a twin's rounding errors. Tables of whole numbers have none of their own, so digits that
+     * Gives the coefficients a perturbed run's rounding errors. Tables of whole numbers have none of their own, so digits that
      * cancel between the terms would otherwise be lost alike in every run.
      */
     public void disturb(Rounding rounding) {
@@ -151,13 +152,18 @@ public final class Bilinear {
         patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
         double[] cells = new double[part == Part.WHOLE ? leftCols * rightCols : leftCols];
         double[] squares = new double[leftCols];
+        double[] sizes = new double[rounding.isExact() ? 0 : cells.length];
         Iterator<GramTable> unpatched = tables.iterator();
         for (int b = 0; b < blocks.size(); b++) {
             Block block = blocks.get(b);
             LinearColumn[] first = block.first();
             GramTable.CellSink sink = (i, j, value) -> {
                 int whole = block.swapped ? j * rightCols + i : i * rightCols + j;
-                cells[part == Part.WHOLE ? whole : i] += value;
+                int cell = part == Part.WHOLE ? whole : i;
+                cells[cell] += value;
+                if (!rounding.isExact() && value != Math.rint(value)) {
+                    sizes[cell] += Math.abs(value);
+                }
             };
             if (fromRows.containsKey(b)) {
                 pour(fromRows.get(b), sink);
@@ -171,6 +177,10 @@ public final class Bilinear {
             }
         }
         for (int i = 0; i < cells.length; i++) {
+            // Blocks that cancel leave a small multiple of their last place, which another run may meet by chance.
+            if (!rounding.isExact() && SafeRange.cancels(cells[i], sizes[i])) {
+                cells[i] = rounding.disturb(cells[i], sizes[i]);
+            }
             if (!Double.isFinite(cells[i]) || (sumOfSquares && Math.abs(cells[i]) * WORST_CANCELLATION < squares[i])) {
                 return Optional.empty();
             }

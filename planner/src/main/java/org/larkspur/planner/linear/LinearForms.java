@@ -64,6 +64,7 @@ final class LinearForms {
                     RowOp.Fold _,
                     RowOp.HeldBy _,
                     RowOp.RandomFold _,
+                    RowOp.Perturbed _,
                     RowOp.Choose _,
                     RowOp.Keep _,
                     RowOp.Recall _ -> Optional.empty();

@@ -127,8 +127,13 @@ public final class PushFilter implements Rule {
                     case DIVIDE, POWER -> leavesZeroAlone(function, node.input(1)) ? inputs.getFirst() : Set.of();
                     default -> Set.of();
                 };
-            case RowOp.Source _, RowOp.Constant _, RowOp.HeldBy _, RowOp.RandomFold _, RowOp.Keep _, RowOp.Recall _ ->
-                Set.of();
+            case RowOp.Source _,
+                    RowOp.Constant _,
+                    RowOp.HeldBy _,
+                    RowOp.RandomFold _,
+                    RowOp.Perturbed _,
+                    RowOp.Keep _,
+                    RowOp.Recall _ -> Set.of();
         };
     }
 

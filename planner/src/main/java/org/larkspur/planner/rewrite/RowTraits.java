@@ -108,7 +108,8 @@ public record RowTraits(RowExpr product, boolean logical, int products, double f
             case RowOp.Product(Matrix factor) ->
                 flopsOfProduct(factor.rows(), factor.cols())
                         + (factor.cols() > 1 ? FLOPS_TO_LAY_OUT_A_CELL * factor.cols() : 0);
-            case RowOp.Fold _, RowOp.HeldBy _ -> node.input(0).cols();
+            case RowOp.Fold _, RowOp.HeldBy _, RowOp.Perturbed _ ->
+                node.input(0).cols();
             // A site folds a column's shift and scale into the product that uses it.
             case RowOp.Binary(BinaryOp function)
             when (function == BinaryOp.SUBTRACT || function == BinaryOp.DIVIDE)

@@ -135,7 +135,7 @@ public final class SeparateSites {
             case RowOp.Select(int[] columns) -> Arrays.setAll(owner, col -> inputs.getFirst()[columns[col]]);
             case RowOp.Concat _ ->
                 inputs.stream().flatMap(Arrays::stream).toList().toArray(owner);
-            case RowOp.Product _, RowOp.Fold _, RowOp.HeldBy _ ->
+            case RowOp.Product _, RowOp.Fold _, RowOp.HeldBy _, RowOp.Perturbed _ ->
                 Arrays.fill(owner, Arrays.stream(inputs.getFirst()).reduce(ANYONE, SeparateSites::meet));
             case RowOp.Unary _, RowOp.Binary _, RowOp.Choose _, RowOp.Keep _ ->
                 Arrays.setAll(

@@ -11,6 +11,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
@@ -51,6 +52,12 @@ final class Nodes {
             case RowOp.RandomFold(int count, long seed) ->
                 node.setRandomFold(
                         Wire.Node.RandomFold.newBuilder().setCount(count).setSeed(seed));
+            case RowOp.Perturbed(RowOp plain, Perturbation how) ->
+                encode(plain)
+                        .setPerturbation(Wire.Node.Perturbation.newBuilder()
+                                .setDraw(how.draw())
+                                .setAmplified(how.amplified())
+                                .setByTerms(how.byTerms()));
             case RowOp.Keep _ -> node.setKeep(NOTHING);
             case RowOp.Recall(Lineage kept, int cols) ->
                 node.setRecall(Wire.Node.Recall.newBuilder()
@@ -70,6 +77,14 @@ final class Nodes {
     }
 
     private static RowOp opOf(Wire.Node node) {
+        Wire.Node.Perturbation how = node.getPerturbation();
+        return node.hasPerturbation()
+                ? new RowOp.Perturbed(
+                        plainOpOf(node), new Perturbation(how.getDraw(), how.getAmplified(), how.getByTerms()))
+                : plainOpOf(node);
+    }
+
+    private static RowOp plainOpOf(Wire.Node node) {
         return switch (node.getOpCase()) {
             case SOURCE ->
                 new RowOp.Source(

@@ -60,7 +60,7 @@ final class Repetitions {
     }
 
     private static long weightOf(RowExpr node) {
-        long words = switch (node.op()) {
+        long words = switch (node.op().unperturbed()) {
             case RowOp.Constant(Matrix row) -> row.values().length;
             case RowOp.Product(Matrix factor) -> factor.values().length;
             case RowOp.Select(int[] columns) -> columns.length;

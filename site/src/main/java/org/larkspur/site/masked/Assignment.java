@@ -46,7 +46,7 @@ public record Assignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment.
     private static boolean isRepeatable(RowExpr node) {
         return !(node.op() instanceof RowOp.Keep
                 || node.op() instanceof RowOp.Recall
-                || node.op() instanceof RowOp.Product);
+                || node.op().unperturbed() instanceof RowOp.Product);
     }
 
     public SiteId peer() {

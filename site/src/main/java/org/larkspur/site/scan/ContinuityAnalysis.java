@@ -156,7 +156,7 @@ final class ContinuityAnalysis {
                 || !node.inputs().stream().allMatch(input -> isConstant(input) || curves.containsKey(input))) {
             return false;
         }
-        return switch (node.op()) {
+        return switch (node.op().unperturbed()) {
             case RowOp.Unary(UnaryOp function) -> !function.jumps() || isStep(node);
             case RowOp.Binary(BinaryOp function) -> !function.jumps() || isStep(node);
             case RowOp.Choose _ -> isLevel(node.input(0));
@@ -178,7 +178,7 @@ final class ContinuityAnalysis {
     }
 
     private Curve curveOf(RowExpr node) {
-        double[][] at = tabulate((probe, i) -> switch (node.op()) {
+        double[][] at = tabulate((probe, i) -> switch (node.op().unperturbed()) {
             case RowOp.Unary(UnaryOp function) -> function.apply(valueOf(node.input(0), probe, i));
             case RowOp.Binary(BinaryOp function) ->
                 function.apply(valueOf(node.input(0), probe, i), valueOf(node.input(1), probe, i));

@@ -45,7 +45,7 @@ public record InnerFilter(RowExpr vector, boolean condition) {
     }
 
     private static List<InnerFilter> suspects(RowExpr node, Map<RowExpr, ColumnView> views) {
-        List<RowExpr> candidates = switch (node.op()) {
+        List<RowExpr> candidates = switch (node.op().unperturbed()) {
             case RowOp.Choose _ -> List.of(node.input(0));
             case RowOp.Binary _ when plainReciprocal(node) -> List.of();
             case RowOp.Binary(BinaryOp function)
@@ -90,7 +90,7 @@ public record InnerFilter(RowExpr vector, boolean condition) {
 
     /** A computed matrix that multiplies another matrix may be a mask for each of its columns. */
     private static boolean cellByCell(RowExpr node, RowExpr vector, Map<RowExpr, ColumnView> views) {
-        if (node.op() instanceof RowOp.Fold) {
+        if (node.op().unperturbed() instanceof RowOp.Fold) {
             return false;
         }
         RowExpr other = node.input(0) == vector ? node.input(1) : node.input(0);

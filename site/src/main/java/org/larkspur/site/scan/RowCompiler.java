@@ -14,6 +14,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
@@ -164,9 +165,32 @@ final class RowCompiler {
                 Table hashes = request.snapshot().keyHashes().get(cohort.keys());
                 steps.add(r -> CellSteps.randomFold(fold, hashes, r[out]));
             }
+            case RowOp.Perturbed(RowOp op, Perturbation how) -> perturb(value, op, how, in, out);
             case RowOp.Recall _ -> recall(node, out);
             case RowOp.Source _, RowOp.Constant _, RowOp.Keep _ ->
                 throw new IllegalStateException("a view, or another name for its input");
+        }
+    }
+
+    private void perturb(Value value, RowOp op, Perturbation how, int in, int out) {
+        int cols = value.node.input(0).cols();
+        switch (op) {
+            case RowOp.Unary(UnaryOp function) -> {
+                steps.add(r -> CellSteps.map(mapping, function, r[in], r[out], cols));
+                steps.add(r -> PerturbedSteps.function(how, function, r[in], r[out], cols));
+            }
+            case RowOp.Binary _ ->
+                overWidened(
+                        value, ins -> r -> PerturbedSteps.power(how, r[ins[0]], r[ins[1]], r[out], value.node.cols()));
+            case RowOp.Product(Matrix factor)
+            when how.movesWeights(factor) -> multiply(value, how.weights(factor), out);
+            case RowOp.Product(Matrix factor) -> {
+                charge((long) FLOPS_PER_CELL * factor.values().length, 0);
+                steps.add(r -> PerturbedSteps.sums(how, r[in], factor, r[out]));
+            }
+            case RowOp.Fold(RowFold function)
+            when function == RowFold.SUM -> perturb(value, new RowOp.Product(Matrix.filled(cols, 1, 1)), how, in, out);
+            default -> steps.add(r -> PerturbedSteps.product(how, r[in], cols, r[out]));
         }
     }
 

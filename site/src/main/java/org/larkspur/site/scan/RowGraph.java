@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.bounds.SafeRange;
+import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
@@ -96,7 +97,9 @@ final class RowGraph {
             return;
         }
         List<RowExpr> inputs = value.node.inputs();
-        if (value.node.op() instanceof RowOp.Product(Matrix factor)) {
+        boolean byTerms = value.node.op() instanceof RowOp.Perturbed(RowOp.Product(Matrix weights), Perturbation how)
+                && !how.movesWeights(weights);
+        if (value.node.op().unperturbed() instanceof RowOp.Product(Matrix factor) && !byTerms) {
             RowExpr input = inputs.getFirst();
             // A product that is not stacked has nothing to gain from a view that rounds otherwise than the script.
             value.split = Optional.of(input)

@@ -97,8 +97,13 @@ final class ViewFinder {
             case RowOp.Unary(UnaryOp function) -> every(cols, col -> map(view, col, function, inputs.getFirst()));
             case RowOp.Binary(BinaryOp function) ->
                 every(cols, col -> zip(view, col, function, inputs.get(0), inputs.get(1)));
-            case RowOp.Choose _, RowOp.Product _, RowOp.Fold _, RowOp.HeldBy _, RowOp.RandomFold _, RowOp.Recall _ ->
-                false;
+            case RowOp.Choose _,
+                    RowOp.Product _,
+                    RowOp.Fold _,
+                    RowOp.HeldBy _,
+                    RowOp.RandomFold _,
+                    RowOp.Perturbed _,
+                    RowOp.Recall _ -> false;
         };
         if (!affine) {
             return null;

@@ -28,6 +28,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
@@ -67,6 +68,28 @@ class EvaluatorTest {
     @AfterEach
     void close() {
         lender.close();
+    }
+
+    /** The errors are too small to show in a sum, so they are summed by themselves too. */
+    @Test
+    void perturbedOperatorsErrALittle() {
+        RowExpr amounts = zip(complete.select(3, 4, 5).map(UnaryOp.ABS), BinaryOp.ADD, 0.3);
+        for (RowExpr plain : List.of(
+                amounts.map(UnaryOp.EXP),
+                amounts.map(UnaryOp.SIGMOID),
+                zip(amounts, BinaryOp.POWER, 0.3),
+                amounts.fold(RowFold.SUM),
+                amounts.fold(RowFold.PRODUCT),
+                amounts.times(weights(3, 2)))) {
+            for (boolean byTerms : List.of(false, true)) {
+                RowOp op = new RowOp.Perturbed(plain.op(), new Perturbation(1, true, byTerms));
+                RowExpr perturbed = RowExpr.of(op, plain.inputs());
+                lender.assertAnswers(new Fragment.Sums(EVERYONE, perturbed));
+                RowExpr errors = perturbed.zip(SUBTRACT, plain).map(UnaryOp.ABS);
+                Cleared sums = (Cleared) lender.ask(new Fragment.Sums(EVERYONE, errors));
+                assertThat(((Cells) sums.partial()).values().get(0, 0) / ROWS).isBetween(1e-15, 1e-11);
+            }
+        }
     }
 
     @Test

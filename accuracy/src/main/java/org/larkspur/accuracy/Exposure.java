@@ -1,0 +1,94 @@
+package org.larkspur.accuracy;
+
+import java.util.Arrays;
+import java.util.List;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.Perturbation;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.rewrite.RowMemo;
+
+/**
+ * How a row's recipe is exposed to rounding.
+ *
+ * @param inexact whether engines may round some step of it differently
+ * @param jumpsAfterInexact whether such a step comes before a discontinuity
+ * @param discontinuities a hash of all that its discontinuities depend on, or zero if it has none
+ * @param depth the steps on its longest path
+ */
+record Exposure(boolean inexact, boolean jumpsAfterInexact, long discontinuities, int depth) {
+    private static final Exposure NONE = new Exposure(false, false, 0, 0);
+
+    /** A deeper recipe is one that a loop carries on. */
+    private static final int DEEPEST_SHORT_RECIPE = 128;
+
+    static RowMemo<Exposure> memo() {
+        return new RowMemo<>(Exposure::of);
+    }
+
+    static Exposure of(Fragment fragment, RowMemo<Exposure> memo) {
+        Exposure all = fragment.operands().stream().map(memo::of).reduce(NONE, Exposure::and);
+        return fragment.cohort().filters().stream()
+                .map(filter -> memo.of(filter).jumpingAt(filter))
+                .reduce(all, Exposure::and);
+    }
+
+    /** Whether engines may disagree on this very step. */
+    static boolean rounds(RowExpr node) {
+        return Perturbation.appliesTo(node.op())
+                && switch (node.op()) {
+                    case RowOp.Binary _ ->
+                        !(node.input(1).op() instanceof RowOp.Constant(Matrix exponents)
+                                && Arrays.stream(exponents.values()).allMatch(power -> power == 2 || power == -1));
+                    case RowOp.Fold _ ->
+                        node.input(0).cols() > 2 && !isLogical(node.input(0).op());
+                    case RowOp.Product(Matrix factor) ->
+                        Arrays.stream(factor.values())
+                                .anyMatch(weight -> weight != 0 && (factor.rows() > 1 || weight != 1));
+                    default -> true;
+                };
+    }
+
+    private static boolean isLogical(RowOp op) {
+        return (op instanceof RowOp.Unary unary && unary.function().isLogical())
+                || (op instanceof RowOp.Binary binary && binary.function().isLogical());
+    }
+
+    boolean jumps() {
+        return discontinuities != 0;
+    }
+
+    boolean isShort() {
+        return depth <= DEEPEST_SHORT_RECIPE;
+    }
+
+    private static Exposure of(RowExpr node, List<Exposure> inputs) {
+        Exposure all = inputs.stream().reduce(NONE, Exposure::and);
+        Exposure beneath = switch (node.op()) {
+            case RowOp.Unary(UnaryOp function) when function.jumps() -> all.jumpingAt(node);
+            case RowOp.Binary(BinaryOp function) when function.jumps() -> all.jumpingAt(node);
+            case RowOp.Fold(RowFold function)
+            when function == RowFold.INDEX_OF_MIN || function == RowFold.INDEX_OF_MAX -> all.jumpingAt(node);
+            case RowOp.Choose _ -> all.and(inputs.getFirst().jumpingAt(node.input(0)));
+            default -> all;
+        };
+        return new Exposure(
+                beneath.inexact || rounds(node), beneath.jumpsAfterInexact, beneath.discontinuities, all.depth + 1);
+    }
+
+    private Exposure jumpingAt(RowExpr node) {
+        return new Exposure(inexact, inexact, node.lineage().a(), depth);
+    }
+
+    private Exposure and(Exposure other) {
+        return new Exposure(
+                inexact || other.inexact,
+                jumpsAfterInexact || other.jumpsAfterInexact,
+                discontinuities == other.discontinuities ? discontinuities : discontinuities + other.discontinuities,
+                Math.max(depth, other.depth));
+    }
+}

@@ -1,0 +1,160 @@
+package org.larkspur.accuracy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.approval.Spelling;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.rows.Perturbation;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.Question;
+import org.larkspur.planner.Reply;
+import org.larkspur.planner.physical.CallSite;
+import org.larkspur.planner.rewrite.RowMemo;
+
+/**
+ * Looks for what a perturbed run can miss by chance: rows within rounding of a discontinuity, which it may round to the
+ * script's side, and two errors that happen to cancel. It asks the script's own question twice more in the same round trip,
+ * with the rows' errors amplified. If the reply moves, the script needs the thorough check.
+ */
+final class RowProbe {
+    /** Well above what a probe does to a smooth aggregate, and what one row in ten billion does to a count. */
+    private static final double MOVED_BY_A_TIE = 1e-10;
+
+    /** Without amplification and with the margin, this is a tolerance. */
+    private static final double MOVED_BY_CANCELLATION = 1e-8;
+
+    /** A perturbed run's value that is further than this from the script's is not the same value. */
+    private static final double SAME_VALUE = 1e-8;
+
+    private static final int LARGE_TABLE = 1024;
+    private static final Perturbation AMPLIFIED = new Perturbation(2, true, false);
+
+    private final RowMemo<Exposure> exposures = Exposure.memo();
+    private final Set<Long> discontinuitiesOfPerturbedRun = new HashSet<>(Set.of(0L));
+    private final Set<CallSite> probedOnce = new HashSet<>();
+    private final List<Probe> open = new ArrayList<>();
+    private boolean gaveUp;
+
+    private record Probe(Question own, Question amplified, double limit) {}
+
+    /** @param perturbed a perturbed run's questions of the same round, which show what the centre has rounded */
+    List<Question> questions(List<Question> own, List<Question> perturbed) {
+        open.clear();
+        perturbed.forEach(question -> discontinuitiesOfPerturbedRun.add(
+                Exposure.of(question.fragment(), exposures).discontinuities()));
+        for (Question question : own) {
+            Exposure exposure = Exposure.of(question.fragment(), exposures);
+            if (exposure.jumpsAfterInexact() || !discontinuitiesOfPerturbedRun.contains(exposure.discontinuities())) {
+                probeBothSides(question, exposure, perturbed);
+            } else if (exposure.inexact()
+                    && exposure.isShort()
+                    && !isLargeTable(question.fragment())
+                    && probedOnce.add(question.origin())) {
+                add(question, AMPLIFIED, List.of(), MOVED_BY_CANCELLATION);
+            }
+        }
+        return open.stream().map(Probe::amplified).toList();
+    }
+
+    /** Whether some reply has moved, or a question could not be probed. */
+    boolean hasFound(Function<Question, Combined> replies) {
+        return gaveUp
+                || open.stream()
+                        .anyMatch(probe ->
+                                hasMoved(replies.apply(probe.own), replies.apply(probe.amplified), probe.limit));
+    }
+
+    /** A probe keeps nothing at the sites, so it cannot follow a carried vector far. */
+    private void probeBothSides(Question question, Exposure exposure, List<Question> perturbed) {
+        List<Matrix> theirs = exposure.isShort() ? broadcastsOf(question.origin(), perturbed) : List.of();
+        gaveUp |= !exposure.isShort() || (theirs.isEmpty() && !exposure.jumpsAfterInexact());
+        if (!gaveUp) {
+            add(question, AMPLIFIED.forTies(false), theirs, MOVED_BY_A_TIE);
+        }
+    }
+
+    private void add(Question question, Perturbation how, List<Matrix> theirs, double limit) {
+        open.add(new Probe(question, amplified(question, how, theirs), limit));
+        open.add(new Probe(question, amplified(question, how.mirrored(), theirs), limit));
+    }
+
+    /** Errors cancel by chance only where nearly all rows are alike, which is not worth two more such tables. */
+    private static boolean isLargeTable(Fragment fragment) {
+        return fragment instanceof Fragment.KeptGramProduct
+                || (fragment instanceof Fragment.Moments
+                        && (long) fragment.resultRows() * fragment.resultCols() > LARGE_TABLE);
+    }
+
+    private static List<Matrix> broadcastsOf(CallSite origin, List<Question> questions) {
+        return RowExpr.inputsFirst(questions.stream()
+                        .filter(question -> question.origin().equals(origin))
+                        .flatMap(question -> question.fragment().roots().stream())
+                        .toList())
+                .stream()
+                .flatMap(node -> Spelling.broadcastOf(node.op()).stream())
+                .toList();
+    }
+
+    private static Question amplified(Question question, Perturbation how, List<Matrix> theirs) {
+        int side = how.draw() % 2 == 0 ? 1 : -1;
+        return RowPerturbation.rewritten(question, new RowMemo<>((node, inputs) -> {
+            RowExpr moved = switch (node.op()) {
+                case RowOp.Constant(Matrix row) -> RowExpr.constant(extrapolated(row, theirs, side));
+                case RowOp.Product(Matrix factor) -> node.input(0).times(extrapolated(factor, theirs, side));
+                default -> node;
+            };
+            return RowPerturbation.perturbed(moved, inputs, how);
+        }));
+    }
+
+    /** A broadcast value, moved to one side by the perturbed run's deviation from it, amplified. A literal has none. */
+    private static Matrix extrapolated(Matrix own, List<Matrix> theirs, int side) {
+        double[] other = theirs.stream()
+                .min(Comparator.comparingDouble(value -> RelativeError.of(own, value)))
+                .filter(value -> RelativeError.of(own, value) < SAME_VALUE)
+                .orElse(own)
+                .values();
+        double[] cells = own.values().clone();
+        Arrays.setAll(
+                cells,
+                i -> Double.isFinite(cells[i])
+                        ? cells[i] + side * Perturbation.AMPLIFICATION * (other[i] - cells[i])
+                        : cells[i]);
+        return new Matrix(own.rows(), own.cols(), cells);
+    }
+
+    /** Cell by cell, since the script may pick a small one. A probe that is refused may have moved a few rows. */
+    private static boolean hasMoved(Combined own, Combined probed, double limit) {
+        Optional<double[]> before = cellsOf(own.reply()).map(Matrix::values);
+        Optional<double[]> after = cellsOf(probed.reply()).map(Matrix::values);
+        if (before.isEmpty() || after.isEmpty()) {
+            return before.isPresent();
+        }
+        double[] sizes = switch (own) {
+            case Combined.Summed summed -> summed.total().magnitudes();
+            case Combined.Tabled tabled -> tabled.total().magnitudes();
+            case Combined.Exact _ -> before.get();
+        };
+        return IntStream.range(0, sizes.length)
+                .anyMatch(cell -> Double.compare(before.get()[cell], after.get()[cell]) != 0
+                        && !(Math.abs(before.get()[cell] - after.get()[cell]) <= limit * Math.abs(sizes[cell])));
+    }
+
+    private static Optional<Matrix> cellsOf(Reply reply) {
+        return switch (reply) {
+            case Reply.Value(Matrix cells) -> Optional.of(cells);
+            case Reply.Table(MomentTable table) -> Optional.of(table.cells());
+            case Reply.Refused _ -> Optional.empty();
+        };
+    }
+}

@@ -1,0 +1,192 @@
+package org.larkspur.algebra.rows;
+
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+
+/**
+ * Another way to round the row operators that correct engines round differently: library functions, and sums and products
+ * of several terms. The rest of IEEE arithmetic gives the same bits everywhere, and is never perturbed.
+ *
+ * <p>Each result moves by a few units in its last place. Like real rounding that is a function of the operands, so equal
+ * rows stay equal, and a step that is repeated comes out the same.
+ *
+ * @param draw an odd one errs to the other side from the even one before it. There are few, so that a coordinator cannot
+ *     split tied rows in ever new ways.
+ * @param amplified whether all errors are {@link #AMPLIFICATION} times larger
+ * @param byTerms whether every product is judged row by row, which is slow but spares the rows whose sum is exact
+ */
+public record Perturbation(int draw, boolean amplified, boolean byTerms) {
+    public static final int DRAWS = 4;
+
+    /** Two different computations then end on the same double once in hundreds of times, and not once in five. */
+    public static final int AMPLIFICATION = 256;
+
+    private static final double MOST_UNITS_OF_A_RESULT = 4;
+
+    /** A weight's error is the same in every row, and a sum's is in units of its partial sums, so both count for more. */
+    private static final double MOST_UNITS_OF_A_SUM = 2;
+
+    /** A library may err to one side on average, which adds up over the rows. So 17 errors in 32 go one way. */
+    private static final int UPWARD_OF_32 = 17;
+
+    /** Far more than amplified errors reach. */
+    private static final int LAST_BITS = 24;
+
+    private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+    public Perturbation {
+        if (draw < 0 || draw >= DRAWS) {
+            throw new IllegalArgumentException("no such draw of rounding errors");
+        }
+    }
+
+    /** Whether engines may disagree on the operator's result. */
+    public static boolean appliesTo(RowOp op) {
+        return switch (op) {
+            case RowOp.Unary(UnaryOp function) -> function.isTranscendental();
+            case RowOp.Binary(BinaryOp function) -> function == BinaryOp.POWER;
+            case RowOp.Fold(RowFold function) -> function == RowFold.SUM || function == RowFold.PRODUCT;
+            case RowOp.Product _ -> true;
+            default -> false;
+        };
+    }
+
+    /**
+     * The form for a recipe with discontinuities. If it is amplified, its errors ignore their operands' last bits. So they
+     * are exactly opposite to its mirror image's through any chain of steps, and one of the two crosses each tie.
+     */
+    public Perturbation forTies(boolean rowByRow) {
+        return new Perturbation(amplified ? draw % 2 : draw, amplified, rowByRow);
+    }
+
+    public Perturbation mirrored() {
+        return new Perturbation(draw ^ 1, amplified, byTerms);
+    }
+
+    /** @param result what this engine's library gives for {@code x} */
+    public double function(UnaryOp function, double x, double result) {
+        if (function == UnaryOp.SIGMOID) {
+            return 1 / (1 + function(UnaryOp.EXP, -x, Math.exp(-x)));
+        }
+        double moved = moved(result, key(function.ordinal(), x));
+        return switch (function) {
+            case SIN, COS, TANH -> Math.clamp(moved, -1.0, 1.0);
+            case COSH -> Math.max(moved, 1);
+            default -> moved;
+        };
+    }
+
+    public double power(double base, double exponent) {
+        double result = BinaryOp.POWER.apply(base, exponent);
+        boolean exact = exponent == 2 || exponent == -1 || exponent == 1 || (isWhole(result) && isWhole(base));
+        return exact ? result : moved(result, key(key(0, base), exponent));
+    }
+
+    /** The product of the {@code count} cells that start at {@code from}. */
+    public double product(double[] cells, int from, int count) {
+        double product = 1;
+        long key = 0;
+        for (int i = from; i < from + count; i++) {
+            product *= cells[i];
+            key = key(key, cells[i]);
+        }
+        return isWhole(product) ? product : moved(product, key);
+    }
+
+    /**
+     * The sum of the cells that start at {@code from}, times a column of weights. It moves by units in the last place of
+     * its likely partial sums, unless no order of adding them could change it.
+     */
+    public double sum(double[] cells, int from, Matrix weights, int col) {
+        double sum = 0;
+        double size = 0;
+        double finestBit = Double.POSITIVE_INFINITY;
+        int terms = 0;
+        int roundedTerms = 0;
+        long key = 0;
+        for (int i = 0; i < weights.rows(); i++) {
+            double weight = weights.get(i, col);
+            double term = cells[from + i] * weight;
+            if (term != 0) {
+                sum += term;
+                size += Math.abs(term);
+                terms++;
+                roundedTerms += Math.fma(cells[from + i], weight, -term) == 0 ? 0 : 1;
+                finestBit = Math.min(finestBit, lowestBit(term));
+                key = key(key + i, term);
+            }
+        }
+        // One term is rounded once, and so are two exact ones. With a rounded term, a fused multiply-add would differ.
+        boolean anyOrder = terms < 2 || (roundedTerms == 0 && (terms == 2 || size < 0x1p53 * finestBit));
+        double partialSums = Math.max(Math.abs(sum), Math.min(size, Double.MAX_VALUE) / Math.sqrt(terms));
+        return anyOrder || !Double.isFinite(sum) ? sum : sum + Math.ulp(partialSums) * units(key, MOST_UNITS_OF_A_SUM);
+    }
+
+    /** Whether a product is to be taken with other {@link #weights}, and not by {@link #sum}. That costs no more. */
+    public boolean movesWeights(Matrix factor) {
+        for (int i = 0; !byTerms && i < factor.values().length; i++) {
+            if (!isShort(factor.values()[i])) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public Matrix weights(Matrix factor) {
+        double[] weights = factor.values().clone();
+        for (int i = 0; i < weights.length; i++) {
+            if (weights[i] != 0 && Double.isFinite(weights[i])) {
+                weights[i] += Math.ulp(weights[i]) * units(key(i, weights[i]), MOST_UNITS_OF_A_SUM);
+            }
+        }
+        return new Matrix(factor.rows(), factor.cols(), weights);
+    }
+
+    /** A result with few bits, such as exp(0), is exact. No error changes a result's sign. */
+    private double moved(double result, long key) {
+        if (isShort(result)) {
+            return result;
+        }
+        double moved = result + Math.ulp(result) * units(key, MOST_UNITS_OF_A_RESULT);
+        return (moved > 0) == (result > 0) ? moved : 0;
+    }
+
+    /** From 1 to {@code most} in size, before it is amplified. */
+    private double units(long key, double most) {
+        long random = mix(key + (draw / 2 + (amplified ? DRAWS : 1)) * GOLDEN_RATIO);
+        boolean up = (random & 31) < UPWARD_OF_32;
+        double size = 1 + (most - 1) * ((isForTies() ? random : mix(random + draw)) >>> 11) * 0x1p-53;
+        return (up == (draw % 2 == 0) ? size : -size) * (amplified ? AMPLIFICATION : 1);
+    }
+
+    private boolean isForTies() {
+        return amplified && draw < 2;
+    }
+
+    /** Adds an operand to the hash that picks an error. */
+    private long key(long earlier, double operand) {
+        long bits = Double.doubleToRawLongBits(operand);
+        return Long.rotateLeft((earlier + 1) * GOLDEN_RATIO, 31)
+                + (isForTies() ? (bits + (1L << (LAST_BITS - 1))) >>> LAST_BITS : bits);
+    }
+
+    private static long mix(long seed) {
+        long bits = (seed ^ (seed >>> 32)) * GOLDEN_RATIO;
+        bits = (bits ^ (bits >>> 29)) * GOLDEN_RATIO;
+        return bits ^ (bits >>> 32);
+    }
+
+    /** Whether it has at most 21 significant bits, as infinities and NaN have. */
+    private static boolean isShort(double value) {
+        return (int) Double.doubleToLongBits(value) == 0 && !(Math.abs(value) < Double.MIN_NORMAL && value != 0);
+    }
+
+    private static boolean isWhole(double value) {
+        return Math.abs(value) < 0x1p53 && value == Math.rint(value);
+    }
+
+    private static double lowestBit(double value) {
+        return Math.ulp(value) * Long.lowestOneBit(Double.doubleToRawLongBits(value) | (1L << 52));
+    }
+}

@@ -1,0 +1,45 @@
+package org.larkspur.site.scan;
+
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.Perturbation;
+
+/** The steps of a perturbed run whose rounding differs from the script's own. */
+final class PerturbedSteps {
+    private PerturbedSteps() {}
+
+    /** Follows the step that put the function's results in {@code out}. */
+    static Step function(Perturbation how, UnaryOp function, double[] in, double[] out, int cols) {
+        return tile -> {
+            for (int i = 0; i < tile.count() * cols; i++) {
+                out[i] = how.function(function, in[i], out[i]);
+            }
+        };
+    }
+
+    static Step power(Perturbation how, double[] bases, double[] exponents, double[] out, int cols) {
+        return tile -> {
+            for (int i = 0; i < tile.count() * cols; i++) {
+                out[i] = how.power(bases[i], exponents[i]);
+            }
+        };
+    }
+
+    static Step product(Perturbation how, double[] in, int cols, double[] out) {
+        return tile -> {
+            for (int row = 0; row < tile.count(); row++) {
+                out[row] = how.product(in, row * cols, cols);
+            }
+        };
+    }
+
+    static Step sums(Perturbation how, double[] in, Matrix weights, double[] out) {
+        return tile -> {
+            for (int row = 0; row < tile.count(); row++) {
+                for (int col = 0; col < weights.cols(); col++) {
+                    out[row * weights.cols() + col] = how.sum(in, row * weights.rows(), weights, col);
+                }
+            }
+        };
+    }
+}
