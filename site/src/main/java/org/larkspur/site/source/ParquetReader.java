@@ -149,7 +149,7 @@ final class ParquetReader extends FormatReader {
         return types;
     }
 
-    private static Connection connect() throws SQLException {
+    static Connection connect() throws SQLException {
         Properties settings = new Properties();
         settings.put("autoinstall_known_extensions", "false");
         settings.put("autoload_known_extensions", "false");
