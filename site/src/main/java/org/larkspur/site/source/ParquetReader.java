@@ -149,7 +149,7 @@ final class ParquetReader extends FormatReader {
         return types;
     }
 
-    static Connection connect() throws SQLException {
+    private static Connection connect() throws SQLException {
         Properties settings = new Properties();
         settings.put("autoinstall_known_extensions", "false");
         settings.put("autoload_known_extensions", "false");

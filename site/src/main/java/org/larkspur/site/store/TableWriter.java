@@ -26,7 +26,7 @@ import org.larkspur.site.source.SortedRows;
 
 /** Writes a source's rows as a table's file, a block at a time, and learns all that the footer says on the way. */
 final class TableWriter implements RowSource.Sink {
-    private static final int SORT_BYTES = 1 << 30;
+    private static final int SORT_BYTES = 64 << 20;
     /** Statistics are gathered down the columns of a tile of rows that fits the processor's cache. */
     private static final int TILE_ROWS = 64;
 
