@@ -111,8 +111,7 @@ public final class Bilinear {
                             block.first(),
                             block.second(),
                             part != Part.WHOLE,
-                            Rounding.NONE,
-                            (_, _, value) -> sum[0] += value);
+                            (_, _, value, _) -> sum[0] += value);
             if (Double.isNaN(sum[0])) {
                 patches.add(new Patch(b, block.needs.key(), block.first(), block.second()));
             }
@@ -151,42 +150,37 @@ public final class Bilinear {
         Map<Integer, Matrix> fromRows = new HashMap<>();
         patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
         double[] cells = new double[part == Part.WHOLE ? leftCols * rightCols : leftCols];
-        double[] squares = new double[leftCols];
-        double[] sizes = new double[rounding.isExact() ? 0 : cells.length];
+        double[] inexact = new double[cells.length];
+ double[] squares = new double[leftCols];
         Iterator<GramTable> unpatched = tables.iterator();
         for (int b = 0; b < blocks.size(); b++) {
             Block block = blocks.get(b);
             LinearColumn[] first = block.first();
-            GramTable.CellSink sink = (i, j, value) -> {
+            GramTable.CellSink sink = (i, j, value, pivots) -> {
                 int whole = block.swapped ? j * rightCols + i : i * rightCols + j;
-                int cell = part == Part.WHOLE ? whole : i;
-                cells[cell] += value;
-                if (!rounding.isExact() && value != Math.rint(value)) {
-                    sizes[cell] += Math.abs(value);
-                }
+                int at = part == Part.WHOLE ? whole : i;
+                cells[at] += value;
+                inexact[at] += pivots + (value == Math.rint(value) ? 0 : Math.abs(value));
             };
             if (fromRows.containsKey(b)) {
                 pour(fromRows.get(b), sink);
                 continue;
             }
             GramTable table = unpatched.next();
-            table.contract(first, block.second(), part != Part.WHOLE, rounding, sink);
+            table.contract(first, block.second(), part != Part.WHOLE, sink);
             if (sumOfSquares
                     && block.needs.key().left().equals(block.needs.key().right())) {
                 Arrays.setAll(squares, col -> squares[col] + table.squaresWithoutCancellation(first[col]));
             }
         }
         for (int i = 0; i < cells.length; i++) {
-            // Blocks that cancel leave a small multiple of their last place, which another run may meet by chance.
-            if (!rounding.isExact() && SafeRange.cancels(cells[i], sizes[i])) {
-                cells[i] = rounding.disturb(cells[i], sizes[i]);
-            }
             if (!Double.isFinite(cells[i]) || (sumOfSquares && Math.abs(cells[i]) * WORST_CANCELLATION < squares[i])) {
                 return Optional.empty();
             }
+            // A pivot rounds away the digits of much smaller cells, and may leave a whole number that looks exact.
+            cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
         }
-        return Optional.of(
-                switch (part) {
+        return Optional.of(switch (part) {
                     case WHOLE -> new Matrix(leftCols, rightCols, symmetric ? mirrored(cells) : cells);
                     case DIAGONAL -> Matrix.row(cells);
                     case TRACE -> Matrix.scalar(Arrays.stream(cells).sum());
@@ -207,7 +201,7 @@ public final class Bilinear {
         for (int i = 0; i < cells.rows(); i++) {
             for (int j = 0; j < cells.cols(); j++) {
                 if (part == Part.WHOLE || i == j) {
-                    sink.add(i, j, cells.get(i, j));
+                    sink.add(i, j, cells.get(i, j), 0);
                 }
             }
         }

@@ -53,22 +53,20 @@ public final class GramTable {
     }
 
     interface CellSink {
-        void add(int first, int second, double value);
+        /** @param pivots the size of the terms that put the pivots back */
+        void add(int first, int second, double value, double pivots);
     }
 
-    /**
-     * The weighted sum over the rows of each first line times each second line, or only of those that face.
-     *
-     * <p>Taking a pivot off a much smaller cell has rounded its digits away, and may have left a whole number that looks
-     * exact. So where adding the pivots back cancels, a perturbed run's sum is disturbed by their size.
-     */
-    void contract(LinearColumn[] first, LinearColumn[] second, boolean diagonal, Rounding rounding, CellSink sink) {
+    /** The weighted sum over the rows of each first line times each second line, or only of those that face. */
+    void contract(LinearColumn[] first, LinearColumn[] second, boolean diagonal, CellSink sink) {
         if (symmetric && second.length < first.length) {
-            contract(second, first, diagonal, rounding, (j, i, value) -> sink.add(i, j, value));
+            contract(second, first, diagonal, (j, i, value, pivots) -> sink.add(i, j, value, pivots));
             return;
         }
         double[] offsets = Arrays.stream(second).mapToDouble(right::offsetOf).toArray();
         double[] ofOnes = Arrays.copyOfRange(cells, left.ones() * width, cells.length);
+        double[] totals = new double[second.length];
+        Arrays.setAll(totals, j -> dot(second[j], offsets[j], ofOnes));
         double[] sums = new double[width];
         for (int i = 0; i < first.length; i++) {
             Arrays.fill(sums, 0);
@@ -79,13 +77,8 @@ public final class GramTable {
             double offset = left.offsetOf(line);
             addRow(left.ones(), offset, sums);
             for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
-                double value = dot(second[j], offsets[j], sums);
-                if (!rounding.isExact()) {
-                    double pivots = Math.abs(offsets[j] * sums[right.ones()])
-                            + Math.abs(offset * dot(second[j], offsets[j], ofOnes));
-                    value = SafeRange.cancels(value, pivots) ? rounding.disturb(value, pivots) : value;
-                }
-                sink.add(i, j, value);
+                double pivots = Math.abs(offsets[j] * sums[right.ones()]) + Math.abs(offset * totals[j]);
+sink.add(i, j, dot(second[j], offsets[j], sums), Double.isNaN(pivots) ? 0 : pivots);
             }
         }
     }

@@ -1,5 +1,6 @@
 package org.larkspur.planner.linear;
 
+import org.larkspur.algebra.bounds.SafeRange;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import org.larkspur.algebra.BinaryOp;
@@ -9,16 +10,18 @@ import org.larkspur.language.Rounding;
  * One column as a function of an atom's columns: the sum of {@code coef * (atom[index] - shift)}, plus an offset. The
  * shifts are kept apart so that centring a column with a large mean cancels nothing. Zero coefficients are kept too, so
  * that the columns in use do not depend on the values.
+ *
+ * @param mass for each coefficient, the sum of the magnitudes that were added up to give it
  */
-record LinearColumn(int[] index, double[] coef, double[] shift, double offset) {
+record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, double offset) {
     static final LinearColumn ZERO = constant(0);
 
     static LinearColumn constant(double value) {
-        return new LinearColumn(new int[0], new double[0], new double[0], value);
+        return new LinearColumn(new int[0], new double[0], new double[0], new double[0], value);
     }
 
     static LinearColumn column(int index) {
-        return new LinearColumn(new int[] {index}, new double[] {1}, new double[] {0}, 0);
+        return new LinearColumn(new int[] {index}, new double[] {1}, new double[] {1}, new double[] {0}, 0);
     }
 
     boolean isUnscaled() {
@@ -46,22 +49,24 @@ record LinearColumn(int[] index, double[] coef, double[] shift, double offset) {
     LinearColumn plus(double value) {
         boolean bare = isUnscaled() && shift[0] == 0 && offset == 0;
         return bare
-                ? new LinearColumn(index, coef, new double[] {-value * coef[0]}, 0)
-                : new LinearColumn(index, coef, shift, offset + value);
+                ? new LinearColumn(index, coef, mass, new double[] {-value * coef[0]}, 0)
+                : new LinearColumn(index, coef, mass, shift, offset + value);
     }
 
     /** Multiplies or divides by a constant. */
     LinearColumn scaled(BinaryOp function, double value) {
         double[] scaled = new double[coef.length];
         Arrays.setAll(scaled, i -> function.apply(coef[i], value));
-        return new LinearColumn(index, scaled, shift, function.apply(offset, value));
+        double[] scaledMass = new double[mass.length];
+ Arrays.setAll(scaledMass, i -> function.apply(mass[i], Math.abs(value)));
+ return new LinearColumn(index, scaled, scaledMass, shift, function.apply(offset, value));
     }
 
-    /** Whole numbers are exact, and stay as they are. */
+    /** Whole numbers are exact, unless they have cancelled: the script's terms were each rounded in the row. */
     LinearColumn disturbed(Rounding rounding) {
         double[] rounded = new double[coef.length];
-        Arrays.setAll(rounded, i -> disturbed(coef[i], rounding));
-        return new LinearColumn(index, rounded, shift, disturbed(offset, rounding));
+        Arrays.setAll(rounded, i -> SafeRange.cancels(coef[i], mass[i]) ? rounding.disturb(coef[i], mass[i]) : disturbed(coef[i], rounding));
+        return new LinearColumn(index, rounded, mass, shift, disturbed(offset, rounding));
     }
 
     private static double disturbed(double value, Rounding rounding) {
@@ -76,7 +81,8 @@ record LinearColumn(int[] index, double[] coef, double[] shift, double offset) {
                 Arrays.stream(lines).mapToInt(line -> line.index.length).sum());
         int[] index = new int[most];
         double[] coef = new double[most];
-        double[] shift = new double[most];
+        double[] mass = new double[most];
+ double[] shift = new double[most];
         double offset = 0;
         int used = 0;
         for (int l = 0; l < lines.length; l++) {
@@ -91,10 +97,11 @@ record LinearColumn(int[] index, double[] coef, double[] shift, double offset) {
                 }
                 int at = slot[line.index[i]] - 1;
                 coef[at] += factor * line.coef[i];
+ mass[at] += Math.abs(factor) * line.mass[i];
                 offset += factor * line.coef[i] * (shift[at] - line.shift[i]);
             }
         }
         return new LinearColumn(
-                Arrays.copyOf(index, used), Arrays.copyOf(coef, used), Arrays.copyOf(shift, used), offset);
+                Arrays.copyOf(index, used), Arrays.copyOf(coef, used), Arrays.copyOf(mass, used), Arrays.copyOf(shift, used), offset);
     }
 }
