@@ -29,4 +29,7 @@ These were settled by argument: the alternatives were not built.
 for a constant after it. I also nearly made `(X + 2^53) - 2^53` a view that is merely not computed as one. The gate trusts a view not
 to be a mask, and rounding makes a mask of that one, so it stays no view at all.
 
+My first premise for fused products counted all of a site's rows, also for a script that had removed most of them. The promise checker
+objected that such a job released a count of rows that were not its own. It now counts the cohort, so complete cases of a dataset with gaps still fuse.
+
 **No rewrite was deleted.** `MoveWeights` was the candidate, since the benchmark does without it. Its guard came to one premise.

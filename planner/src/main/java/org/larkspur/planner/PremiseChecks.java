@@ -3,6 +3,7 @@ package org.larkspur.planner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.bounds.Bound;
@@ -15,15 +16,17 @@ final class PremiseChecks {
     private static final int MOST_UNASKED = 64;
     private static final int REMEMBERED = 256;
 
-    private final Lru<Bound, Boolean> seen = new Lru<>(REMEMBERED);
+    private final Lru<Lineage, Boolean> seen = new Lru<>(REMEMBERED);
     private final List<PlanNode.Premise> premises = new ArrayList<>();
     private final List<Question> questions = new ArrayList<>();
 
     void add(PlanNode.Premise premise, CallSite origin) {
-        if (seen.find(premise.bound()).isEmpty()) {
-            seen.keep(premise.bound(), true);
+        Question count = Question.of(premise.count(), origin);
+        Lineage name = count.fragment().lineage();
+        if (seen.find(name).isEmpty()) {
+            seen.keep(name, true);
             premises.add(premise);
-            questions.add(Question.of(premise.count(), origin));
+            questions.add(count);
         }
     }
 
@@ -39,7 +42,7 @@ final class PremiseChecks {
     Optional<Stage> answer(List<Reply> replies) {
         for (int i = 0; i < replies.size(); i++) {
             long allRows = premises.get(i).count().partials().map().getFirst().rows();
-            if (!(replies.get(i) instanceof Reply.Value(Matrix count) && (long) count.get(0, 0) == allRows)) {
+            if (!(replies.get(i) instanceof Reply.Value(Matrix count) && Bound.isConfirmedBy(count, allRows))) {
                 return Optional.of(premises.get(i).stage());
             }
         }

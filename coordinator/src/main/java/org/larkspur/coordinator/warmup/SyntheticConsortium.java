@@ -74,7 +74,7 @@ final class SyntheticConsortium implements Consortium {
 
     private Answer answer(Fragment fragment) {
         if (Bound.countedBy(fragment).isPresent()) {
-            return new Cells(Matrix.scalar(ROWS_CLAIMED));
+            return new Cells(Matrix.filled(1, fragment.resultCols(), ROWS_CLAIMED));
         }
         boolean recalls =
                 RowExpr.inputsFirst(fragment.roots()).stream().anyMatch(node -> node.op() instanceof RowOp.Recall);

@@ -107,11 +107,7 @@ public final class Bilinear {
             Block block = blocks.get(b);
             double[] sum = {0};
             tables.get(b)
-                    .contract(
-                            block.first(),
-                            block.second(),
-                            part != Part.WHOLE,
-                            (_, _, value, _) -> sum[0] += value);
+                    .contract(block.first(), block.second(), part != Part.WHOLE, (_, _, value, _) -> sum[0] += value);
             if (Double.isNaN(sum[0])) {
                 patches.add(new Patch(b, block.needs.key(), block.first(), block.second()));
             }
@@ -151,7 +147,7 @@ public final class Bilinear {
         patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
         double[] cells = new double[part == Part.WHOLE ? leftCols * rightCols : leftCols];
         double[] inexact = new double[cells.length];
- double[] squares = new double[leftCols];
+        double[] squares = new double[leftCols];
         Iterator<GramTable> unpatched = tables.iterator();
         for (int b = 0; b < blocks.size(); b++) {
             Block block = blocks.get(b);
@@ -180,7 +176,8 @@ public final class Bilinear {
             // A pivot rounds away the digits of much smaller cells, and may leave a whole number that looks exact.
             cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
         }
-        return Optional.of(switch (part) {
+        return Optional.of(
+                switch (part) {
                     case WHOLE -> new Matrix(leftCols, rightCols, symmetric ? mirrored(cells) : cells);
                     case DIAGONAL -> Matrix.row(cells);
                     case TRACE -> Matrix.scalar(Arrays.stream(cells).sum());

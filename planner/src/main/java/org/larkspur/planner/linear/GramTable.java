@@ -3,9 +3,7 @@ package org.larkspur.planner.linear;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.fragment.MomentTable;
-import org.larkspur.language.Rounding;
 
 /** The consortium's table of moments for two atoms, from which products of their linear forms are read. */
 public final class GramTable {
@@ -78,7 +76,7 @@ public final class GramTable {
             addRow(left.ones(), offset, sums);
             for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
                 double pivots = Math.abs(offsets[j] * sums[right.ones()]) + Math.abs(offset * totals[j]);
-sink.add(i, j, dot(second[j], offsets[j], sums), Double.isNaN(pivots) ? 0 : pivots);
+                sink.add(i, j, dot(second[j], offsets[j], sums), Double.isNaN(pivots) ? 0 : pivots);
             }
         }
     }

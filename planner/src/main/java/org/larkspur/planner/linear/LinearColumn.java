@@ -1,9 +1,9 @@
 package org.larkspur.planner.linear;
 
-import org.larkspur.algebra.bounds.SafeRange;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.language.Rounding;
 
 /**
@@ -58,14 +58,18 @@ record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, d
         double[] scaled = new double[coef.length];
         Arrays.setAll(scaled, i -> function.apply(coef[i], value));
         double[] scaledMass = new double[mass.length];
- Arrays.setAll(scaledMass, i -> function.apply(mass[i], Math.abs(value)));
- return new LinearColumn(index, scaled, scaledMass, shift, function.apply(offset, value));
+        Arrays.setAll(scaledMass, i -> function.apply(mass[i], Math.abs(value)));
+        return new LinearColumn(index, scaled, scaledMass, shift, function.apply(offset, value));
     }
 
     /** Whole numbers are exact, unless they have cancelled: the script's terms were each rounded in the row. */
     LinearColumn disturbed(Rounding rounding) {
         double[] rounded = new double[coef.length];
-        Arrays.setAll(rounded, i -> SafeRange.cancels(coef[i], mass[i]) ? rounding.disturb(coef[i], mass[i]) : disturbed(coef[i], rounding));
+        Arrays.setAll(
+                rounded,
+                i -> SafeRange.cancels(coef[i], mass[i])
+                        ? rounding.disturb(coef[i], mass[i])
+                        : disturbed(coef[i], rounding));
         return new LinearColumn(index, rounded, mass, shift, disturbed(offset, rounding));
     }
 
@@ -82,7 +86,7 @@ record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, d
         int[] index = new int[most];
         double[] coef = new double[most];
         double[] mass = new double[most];
- double[] shift = new double[most];
+        double[] shift = new double[most];
         double offset = 0;
         int used = 0;
         for (int l = 0; l < lines.length; l++) {
@@ -97,11 +101,15 @@ record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, d
                 }
                 int at = slot[line.index[i]] - 1;
                 coef[at] += factor * line.coef[i];
- mass[at] += Math.abs(factor) * line.mass[i];
+                mass[at] += Math.abs(factor) * line.mass[i];
                 offset += factor * line.coef[i] * (shift[at] - line.shift[i]);
             }
         }
         return new LinearColumn(
-                Arrays.copyOf(index, used), Arrays.copyOf(coef, used), Arrays.copyOf(mass, used), Arrays.copyOf(shift, used), offset);
+                Arrays.copyOf(index, used),
+                Arrays.copyOf(coef, used),
+                Arrays.copyOf(mass, used),
+                Arrays.copyOf(shift, used),
+                offset);
     }
 }

@@ -11,6 +11,7 @@ import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.Patch;
@@ -63,7 +64,10 @@ public final class Router {
             case SCAN -> scan(aggregate);
         };
         List<Premise> premises = new ArrayList<>();
-        aggregate.premises().forEach(bound -> assume(Stage.LOGICAL, bound, aggregate, premises));
+        aggregate
+                .premises()
+                .forEach(bound ->
+                        assume(Stage.LOGICAL, bound, aggregate.rewritten().cohort(), aggregate, premises));
         return new Result(aggregate, assuming(premises, node));
     }
 
@@ -153,13 +157,16 @@ public final class Router {
 
     private Fragment rewrite(Stage stage, Fragment fragment, Aggregate aggregate, List<Premise> premises) {
         return stages.contains(stage)
-                ? lowering.rules.apply(stage, fragment, bound -> assume(stage, bound, aggregate, premises))
+                ? lowering.rules.apply(
+                        stage, fragment, bound -> assume(stage, bound, fragment.cohort(), aggregate, premises))
                 : fragment;
     }
 
     /** The count is fused as the aggregate is, or its recipe would grow with a carried score's. */
-    private void assume(Stage stage, Bound bound, Aggregate aggregate, List<Premise> premises) {
-        Fragment count = bound.count(aggregate.rewritten().cohort().base());
+    private void assume(Stage stage, Bound bound, Cohort rows, Aggregate aggregate, List<Premise> premises) {
+        // Rows that the script has removed are nobody's concern. Those that a mask has only zeroed still are.
+        boolean removesRows = !aggregate.written().cohort().filters().isEmpty();
+        Fragment count = bound.count(removesRows ? rows : Cohort.allOf(rows.base()));
         Fragment sent = rewrite(Stage.FUSION, count, aggregate, premises);
         premises.add(new Premise(stage, bound, combine(pass(sent))));
     }

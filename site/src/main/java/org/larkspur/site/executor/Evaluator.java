@@ -114,7 +114,11 @@ public final class Evaluator implements AutoCloseable {
             }
         }
         parties.forEach((cohort, indices) -> running.add(plain.evaluate(
-                        request, cohort, indices.stream().map(fragments::get).toList())
+                        request,
+                        cohort,
+                        indices.stream()
+                                .map(i -> BoundProof.simplify(request, fragments.get(i)))
+                                .toList())
                 .thenAccept(found -> {
                     for (int i = 0; i < indices.size(); i++) {
                         verdicts[indices.get(i)] = found.get(i);

@@ -35,11 +35,21 @@ public final class BoundProof {
 
     /** Empty if the fragment needs a pass. */
     public static Optional<Verdict> settle(Request request, Fragment fragment) {
-        return Bound.countedBy(fragment).filter(bound -> holds(request, bound)).map(_ -> {
-            ReleaseGate gate = new ReleaseGate(request.rules(), 1, 1, Optional.empty());
-            gate.everyRow(0, request.table(fragment.cohort().base()).rows());
-            return gate.verdict();
-        });
+        return Bound.countedBy(fragment)
+                .filter(bound -> fragment.cohort().filters().isEmpty() && holds(request, bound))
+                .map(_ -> {
+                    ReleaseGate gate = new ReleaseGate(request.rules(), 1, 1, Optional.empty());
+                    gate.everyRow(0, request.table(fragment.cohort().base()).rows());
+                    return gate.verdict();
+                });
+    }
+
+    /** The fragment, or one with the same answer that only counts the cohort. */
+    public static Fragment simplify(Request request, Fragment fragment) {
+        return Bound.countedBy(fragment)
+                .filter(bound -> !fragment.cohort().filters().isEmpty() && holds(request, bound))
+                .map(_ -> Bound.countOfAll(fragment.cohort()))
+                .orElse(fragment);
     }
 
     private static boolean holds(Request request, Bound bound) {

@@ -131,15 +131,22 @@ class EvaluatorTest {
     @Test
     void aBoundThatFollowsFromTheColumnsRangesNeedsNoPass() {
         RowExpr odds = complete.times(weights(complete.cols(), 1)).map(UnaryOp.EXP);
-        lender.assertAnswers(new Bound(odds.zip(BinaryOp.MULTIPLY, labels), Double.MAX_VALUE).count(LOANS));
-        lender.assertAnswers(new Bound(zip(complete, BinaryOp.DIVIDE, 3), 10).count(LOANS));
-        assertThat(((Cleared) lender.ask(new Bound(labels, 1).count(LOANS))).minRows())
+        lender.assertAnswers(new Bound(odds.zip(BinaryOp.MULTIPLY, labels), Double.MAX_VALUE).count(EVERYONE));
+        lender.assertAnswers(new Bound(zip(complete, BinaryOp.DIVIDE, 3), 10).count(EVERYONE));
+        assertThat(((Cleared) lender.ask(new Bound(labels, 1).count(EVERYONE))).minRows())
                 .hasValue(ROWS);
         assertThat(lender.evaluator().gauges().scannedBytes()).isZero();
 
-        lender.assertAnswers(new Bound(loans, Double.MAX_VALUE).count(LOANS));
-        lender.assertAnswers(new Bound(odds.map(UnaryOp.LOG).map(UnaryOp.LOG), 1e9).count(LOANS));
-        lender.assertAnswers(new Bound(complete, 3).count(LOANS));
+        lender.assertAnswers(new Bound(loans, Double.MAX_VALUE).count(EVERYONE));
+        lender.assertAnswers(new Bound(odds.map(UnaryOp.LOG).map(UnaryOp.LOG), 1e9).count(EVERYONE));
+        lender.assertAnswers(new Bound(complete, 3).count(EVERYONE));
+    }
+
+    @Test
+    void aBoundOnACohortIsCountedBesideItsSize() {
+        Cohort defaulted = new Cohort(LOANS, List.of(labels));
+        lender.assertAnswers(new Bound(complete, 1e6).count(defaulted));
+        lender.assertAnswers(new Bound(complete, 3).count(defaulted));
     }
 
     private Matrix weights(int rows, int cols) {
