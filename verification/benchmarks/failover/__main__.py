@@ -40,9 +40,9 @@ def pooled(kind: str, x: np.ndarray, y: np.ndarray, iterations: int, rate: float
     b, v = np.zeros((x.shape[1], 1)), y
     for _ in range(iterations):
         if kind == "descent":
-            b = b - rate * x.T @ (1 / (1 + np.exp(-x @ b)) - y) / len(x)
+            b = b - rate * (x.T @ (1 / (1 + np.exp(-(x @ b))) - y)) / len(x)
         else:
-            b = b + rate * x.T @ v / len(x)
+            b = b + rate * (x.T @ v) / len(x)
             v = np.tanh(v - x @ b / 50)
     return {"b": b}
 

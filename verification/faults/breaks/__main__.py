@@ -35,8 +35,8 @@ def broken_copy(patch: Path, folder: Path) -> Path:
 
 
 def fails_in_simulation(name: str, copy: Path, complaint: str) -> bool:
-    tests = "mvn -B -pl cli -am test -Dtest=SeededSchedulesTest#everyJob* -Dsurefire.failIfNoSpecifiedTests=false"
-    command = ["bash", "-c", f"set -f; source bin/jdk.sh; find_jdk; {tests}"]
+    tests = "mvn -B -pl cli -am test '-Dtest=SeededSchedulesTest#everyJob*' -Dsurefire.failIfNoSpecifiedTests=false"
+    command = ["bash", "-c", f"source bin/jdk.sh; find_jdk; {tests}"]
     output = subprocess.run(command, cwd=copy, stdout=subprocess.PIPE, text=True).stdout
     seeds = set(re.findall(rf"seed (\d+): .*{re.escape(complaint)}", output))
     print(f"{name}: {'caught' if seeds else 'MISSED'} by the simulator, in {len(seeds)} seeds", flush=True)

@@ -24,9 +24,14 @@ public final class FatalErrors {
     /** For a node's {@code main}. Without it, as in a test, the death of a thread ends no process. */
     public static void install() {
         installed = true;
-        // A virtual thread serves one request, whose failure need not be the node's.
-        Thread.setDefaultUncaughtExceptionHandler(
-                (thread, cause) -> died(thread, cause, cause instanceof Error && !thread.isVirtual()));
+        Thread.UncaughtExceptionHandler earlier = Thread.getDefaultUncaughtExceptionHandler();
+        Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> {
+            // A virtual thread serves one request, whose failure need not be the node's.
+            died(thread, cause, cause instanceof Error && !thread.isVirtual());
+            if (earlier != null) {
+                earlier.uncaughtException(thread, cause);
+            }
+        });
     }
 
     /** For a thread that the node cannot work without, and that nothing would replace. */

@@ -63,7 +63,7 @@ final class JobRoutes {
 
     void plan(AnalystId analyst, Context http) throws IOException, InterruptedException {
         Job job = found(jobs.status(analyst, id(http), Duration.ZERO)).job();
-        http.contentType(ApiJson.TYPE).result(jobs.archive().plan(job.id()));
+        http.contentType(ApiJson.TYPE).result(jobs.documents().plan(job.id()));
     }
 
     void output(AnalystId analyst, Context http) throws IOException, InterruptedException {
@@ -82,7 +82,7 @@ final class JobRoutes {
     private void stream(JobId id, AttemptReport.Output output, Context http) throws IOException {
         int total = output.rows() * output.cols();
         // Read before the reply begins, while a damaged disk can still be reported as such.
-        double[] cells = jobs.archive().cells(id, output, 0, Math.min(total, CELLS_AT_A_TIME));
+        double[] cells = jobs.documents().cells(id, output, 0, Math.min(total, CELLS_AT_A_TIME));
         try (JsonGenerator json =
                 ApiJson.MAPPER.createGenerator(http.contentType(ApiJson.TYPE).outputStream())) {
             json.writeStartObject();
@@ -101,7 +101,7 @@ final class JobRoutes {
                     json.writeNumber(cell);
                 }
                 written += cells.length;
-                cells = jobs.archive().cells(id, output, written, Math.min(total - written, CELLS_AT_A_TIME));
+                cells = jobs.documents().cells(id, output, written, Math.min(total - written, CELLS_AT_A_TIME));
             }
             json.writeEndArray();
             json.writeEndObject();
@@ -116,7 +116,7 @@ final class JobRoutes {
 
     private void reply(Context http, JobStatus status) throws IOException {
         ApiJson.reply(
-                http, JobView.of(status, jobs.archive().request(status.job().id())));
+                http, JobView.of(status, jobs.documents().request(status.job().id())));
     }
 
     private static JobStatus found(Optional<JobStatus> status) {

@@ -29,7 +29,7 @@ final class FailureDetector {
         this.since = clock.nanos();
     }
 
-    synchronized void broken() {
+    synchronized void heard() {
         since = clock.nanos();
         everHeard = true;
     }

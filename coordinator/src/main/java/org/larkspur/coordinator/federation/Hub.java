@@ -53,7 +53,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     private final RecentMoments recentMoments = new RecentMoments();
     private final MomentCopies copies;
     private final AwakeClock clock;
-    private final LeaderHandoff handover;
+    private final LeaderHandoff handoff;
     private final MaskedBuilds masked;
     private final Scheduler.Repetition ticking;
     private volatile long term = FOLLOWING;
@@ -74,7 +74,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         sites.stream().sorted().forEach(site -> members.put(site, new Member(site, clock)));
         this.copies =
                 new MomentCopies(Math.min(MAX_COPY_BYTES, Runtime.getRuntime().maxMemory() / 8));
-        this.handover = new LeaderHandoff(register, members.values(), scheduler);
+        this.handoff = new LeaderHandoff(register, members.values(), scheduler);
         this.masked = new MaskedBuilds(this, register);
         this.ticking = scheduler.every(AwakeClock.TICK, this::tick);
     }
@@ -93,7 +93,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
             throw new IllegalArgumentException("terms count from 1");
         }
         stepDown();
-        handover.takeOver();
+        handoff.takeOver();
         masked.takeOver();
         term = newTerm;
         leadingSince = clock.nanos();
@@ -308,7 +308,7 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
         nextTick = new CountDownLatch(1);
         waiters.countDown();
         if (term != FOLLOWING) {
-            handover.keepCurrent();
+            handoff.keepCurrent();
         }
     }
 

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What passes from one leader to the next through the register: each site's last announcement, so that no dataset's map
- * omits a site that is down, and a roll of the sites' anchors and silences.
+ * omits a site that is down, and for each site its anchor and how long it has been silent.
  */
 final class LeaderHandoff {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderHandoff.class);

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class MaskedBuilds {
     private static final Logger LOG = LoggerFactory.getLogger(MaskedBuilds.class);
-    private static final long SHELF_BYTES = 64L << 20;
+    private static final long STORE_BYTES = 64L << 20;
 
     /** A site turns away what its buffers cannot hold, which wastes its peer's call. So builds wait their turn here. */
     private static final int PLACES_AT_A_SITE = 20;
@@ -71,7 +71,7 @@ final class MaskedBuilds {
     }
 
     private final Hub hub;
-    private final MaskedProductStore shelf;
+    private final MaskedProductStore store;
     private final CpuThrottle throttle;
     private final Map<Lineage, Build> builds = new HashMap<>();
     private final Map<SiteId, Semaphore> room = new ConcurrentHashMap<>();
@@ -81,18 +81,18 @@ final class MaskedBuilds {
 
     MaskedBuilds(Hub hub, SiteRegister register) {
         this.hub = hub;
-        this.shelf = new MaskedProductStore(register, SHELF_BYTES);
+        this.store = new MaskedProductStore(register, STORE_BYTES);
         this.throttle = new CpuThrottle(
                 Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
                 () -> hub.attempts().anyMatch(attempt -> !building.contains(attempt) && !waiting.containsKey(attempt)));
     }
 
     void takeOver() {
-        shelf.load();
+        store.load();
     }
 
     boolean has(Pairing pairing) {
-        return shelf.find(pairing.name()).isPresent();
+        return store.find(pairing.name()).isPresent();
     }
 
     Optional<String> waitingFor(AttemptId attempt) {
@@ -175,7 +175,7 @@ final class MaskedBuilds {
                         "Try again later.");
             }
             builds.put(name, build);
-            shelf.find(name)
+            store.find(name)
                     .ifPresentOrElse(
                             table -> build.outcome.complete(new MaskedBuild.Built(table)),
                             () -> build.thread = Thread.ofVirtual()
@@ -239,7 +239,7 @@ final class MaskedBuilds {
 
     private void keep(Pairing pairing, MomentTable table) throws InterruptedException {
         try {
-            shelf.put(pairing.name(), table).get();
+            store.put(pairing.name(), table).get();
         } catch (ExecutionException e) {
             LOG.warn("A masked product could not be stored, and the next leader may have to build it again", e);
         }

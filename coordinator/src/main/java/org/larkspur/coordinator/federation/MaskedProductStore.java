@@ -19,11 +19,11 @@ import org.larkspur.protocol.codec.MomentTables;
 final class MaskedProductStore {
     private static final String PREFIX = "masked/";
 
-    private record Shelved(int place, MomentTable table, int bytes) {}
+    private record Stored(int place, MomentTable table, int bytes) {}
 
     private final SiteRegister register;
     private final long mostBytes;
-    private final LinkedHashMap<Lineage, Shelved> products = new LinkedHashMap<>(16, 0.75f, true);
+    private final LinkedHashMap<Lineage, Stored> products = new LinkedHashMap<>(16, 0.75f, true);
     private final BitSet taken = new BitSet();
     private long bytes;
 
@@ -43,13 +43,13 @@ final class MaskedProductStore {
                 int place = Integer.parseInt(key.substring(PREFIX.length()));
                 add(
                         Identifiers.decode(product.getName()),
-                        new Shelved(place, MomentTables.decode(product.getTable()), value.length));
+                        new Stored(place, MomentTables.decode(product.getTable()), value.length));
             }
         });
     }
 
     synchronized Optional<MomentTable> find(Lineage name) {
-        return Optional.ofNullable(products.get(name)).map(Shelved::table);
+        return Optional.ofNullable(products.get(name)).map(Stored::table);
     }
 
     /** The future completes once the product is durable. */
@@ -60,19 +60,19 @@ final class MaskedProductStore {
                 .build()
                 .toByteArray();
         while (!products.isEmpty() && bytes + value.length > mostBytes) {
-            Shelved oldest = products.pollFirstEntry().getValue();
+            Stored oldest = products.pollFirstEntry().getValue();
             taken.clear(oldest.place);
             bytes -= oldest.bytes;
             register.put(PREFIX + oldest.place, new byte[0]);
         }
-        add(name, new Shelved(taken.nextClearBit(0), table, value.length));
+        add(name, new Stored(taken.nextClearBit(0), table, value.length));
         return register.put(PREFIX + products.get(name).place, value);
     }
 
-    private void add(Lineage name, Shelved shelved) {
-        if (products.putIfAbsent(name, shelved) == null) {
-            taken.set(shelved.place);
-            bytes += shelved.bytes;
+    private void add(Lineage name, Stored stored) {
+        if (products.putIfAbsent(name, stored) == null) {
+            taken.set(stored.place);
+            bytes += stored.bytes;
         }
     }
 }

@@ -137,7 +137,7 @@ final class Member {
         anchor(Anchor.decode(heartbeat.getLogHead()));
         measurements.record(heartbeat, clock.nanos() - heartbeat.getEcho());
         if (term == Hub.FOLLOWING || heartbeat.getFence() <= term) {
-            silence.broken();
+            silence.heard();
         }
         settle(inquiry -> inquiry.askedAt() <= heartbeat.getEcho());
     }

@@ -113,8 +113,8 @@ final class PinnedSites implements Federation {
     }
 
     /**
-     * They are held until the next round trip. A table that another job has asked for is one object for both, and a
-     * gradient's few cells are not worth a word with all the other jobs.
+     * The memory that the answers will take until the next round trip. A table that another job has asked for is one object
+     * for both, and small answers are not counted, since the account is shared by all jobs and takes a lock.
      */
     private long cellsOfAnswersTo(Map<SiteId, Work> work) {
         long cells = 0;

@@ -39,8 +39,9 @@ final class Pinning {
     }
 
     /**
-     * A site may have published one of the datasets a moment ago. So while the known holders pin, the other sites are
-     * asked for a heartbeat, which their news precedes. They learn nothing of the job unless they turn out to be in it.
+     * A site that is not known to hold the datasets may have published one a moment ago. So while the known holders pin, the
+     * others are asked for a heartbeat, and a site always announces a new version before its heartbeat. They learn nothing of
+     * the job unless they turn out to be in it.
      */
     SortedMap<SiteId, Announcement> run() throws InterruptedException {
         if (datasets.isEmpty()) {

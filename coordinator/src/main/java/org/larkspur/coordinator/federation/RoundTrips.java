@@ -116,13 +116,13 @@ final class RoundTrips {
         int broken = 0;
         for (int tryNumber = 1; broken < MAX_BROKEN_TRIES && tryNumber < Resumption.TRIES_PER_LEADER; tryNumber++) {
             Stamp stamp = new Stamp(attempt, step, resumption * Resumption.TRIES_PER_LEADER + tryNumber);
-            ReplyCollector tally = begin(stamp, sites);
+            ReplyCollector collector = begin(stamp, sites);
             send(stamp, sites, request, inFull);
-            for (int asks = 1; !together && tally.await() instanceof ReplyCollector.Deferred; asks++) {
+            for (int asks = 1; !together && collector.await() instanceof ReplyCollector.Deferred; asks++) {
                 backOff(asks);
-                send(stamp, tally.takeTurnedAway(), request, inFull);
+                send(stamp, collector.takeTurnedAway(), request, inFull);
             }
-            switch (tally.await()) {
+            switch (collector.await()) {
                 case ReplyCollector.Complete complete -> {
                     if (stands(complete, inFull)) {
                         return complete;
@@ -154,13 +154,13 @@ final class RoundTrips {
     /** Why the attempt is held up, if it is for more than a pass and a round trip. */
     Optional<String> waitingFor() {
         List<String> reasons = new ArrayList<>();
-        ReplyCollector tally = open;
-        for (SiteId site : tally.owing()) {
+        ReplyCollector collector = open;
+        for (SiteId site : collector.owing()) {
             SiteHealth health = hub.member(site).health();
             if (!health.reachable()) {
                 reasons.add("%s, last heard %d s ago"
                         .formatted(site, health.silence().toSeconds()));
-            } else if (tally.wasBusy(site)) {
+            } else if (collector.wasBusy(site)) {
                 reasons.add(site + ", which has too much work in hand");
             }
         }
@@ -178,12 +178,12 @@ final class RoundTrips {
     }
 
     /**
-     * The tally is in place before anything is checked or sent. So whatever happens to a link, a site or the leadership
-     * is either seen here, or reported to the tally.
+     * The collector is in place before anything is checked or sent. So whatever happens to a link, a site or the leadership
+     * is either seen here, or reported to the collector.
      */
     private ReplyCollector begin(Stamp stamp, Set<SiteId> sites) throws InterruptedException {
-        ReplyCollector tally = new ReplyCollector(stamp, sites);
-        open = tally;
+        ReplyCollector collector = new ReplyCollector(stamp, sites);
+        open = collector;
         if (Thread.interrupted() || hub.term() != term) {
             throw RoundTripFailures.deposed();
         }
@@ -193,7 +193,7 @@ final class RoundTrips {
             }
         }
         tries.increment();
-        return tally;
+        return collector;
     }
 
     private void send(Stamp stamp, Set<SiteId> sites, Request request, Set<SiteId> inFull) {

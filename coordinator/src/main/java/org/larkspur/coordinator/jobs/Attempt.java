@@ -27,7 +27,7 @@ final class Attempt {
     /** What all the attempts of one leader term have in common. */
     record Context(
             LeaderTerm leaderTerm,
-            JobDocuments archive,
+            JobDocuments documents,
             Engine engine,
             JobLimits limits,
             JobMemory memory,
@@ -43,7 +43,7 @@ final class Attempt {
 
     /** Takes up the job's current attempt if that can be carried on, and otherwise begins its next. */
     Attempt(Context context, Job job) {
-        Optional<RecoveryLog> inherited = context.archive().recovery(job.id());
+        Optional<RecoveryLog> inherited = context.documents().recovery(job.id());
         this.context = context;
 
         this.id = new AttemptId(job.id(), job.attempt() + (inherited.isPresent() ? 0 : 1));
@@ -87,8 +87,8 @@ final class Attempt {
         try {
             checkAttempts();
             begin();
-            JobRequest request = context.archive().request(id.job());
-            if (context.archive().hasEnded(id.job())) {
+            JobRequest request = context.documents().request(id.job());
+            if (context.documents().hasEnded(id.job())) {
                 return;
             }
             JobResult result = context.engine().run(id, request.submission(), request.options(), log);

@@ -19,7 +19,7 @@ import org.larkspur.protocol.link.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the unfinished jobs for the length of one leader term. Nothing in it outlives the leader term, or needs to. */
+/** Runs the unfinished jobs for the length of one leader term. All that the next leader needs is in the ledger. */
 final class Dispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
@@ -47,12 +47,12 @@ final class Dispatcher {
     private final Scheduler.Repetition checkpointing;
     private boolean stopped;
 
-    Dispatcher(LeaderTerm leaderTerm, JobDocuments archive, Engine engine, JobLimits limits) {
+    Dispatcher(LeaderTerm leaderTerm, JobDocuments documents, Engine engine, JobLimits limits) {
         this.leaderTerm = leaderTerm;
         // The rest of the heap is for one job's overdraft, for planning, for copies of tables, and for the collector.
         JobMemory memory = new JobMemory(Runtime.getRuntime().maxMemory() / 8 * 3);
         Checkpointer checkpointer = new Checkpointer(leaderTerm);
-        context = new Attempt.Context(leaderTerm, archive, engine, limits, memory, checkpointer);
+        context = new Attempt.Context(leaderTerm, documents, engine, limits, memory, checkpointer);
         checkpointing = Scheduler.system().every(Checkpointer.PERIOD, checkpointer::storeWhatIsDue);
         this.limits = limits;
         queue = new FairQueue(limits);

@@ -37,7 +37,7 @@ public final class Jobs implements Leadership, AutoCloseable {
     private final Engine engine;
     private final JobLimits limits;
     private final Function<AttemptId, Optional<String>> holdUps;
-    private final JobDocuments archive;
+    private final JobDocuments documents;
     private final Explainer explainer;
     private volatile Dispatcher dispatcher;
 
@@ -47,13 +47,13 @@ public final class Jobs implements Leadership, AutoCloseable {
         this.engine = engine;
         this.limits = limits;
         this.holdUps = holdUps;
-        archive = new JobDocuments(ledger);
+        documents = new JobDocuments(ledger);
         explainer = new Explainer(engine);
     }
 
     @Override
     public void lead(LeaderTerm leaderTerm) {
-        Dispatcher next = new Dispatcher(leaderTerm, archive, engine, limits);
+        Dispatcher next = new Dispatcher(leaderTerm, documents, engine, limits);
         try {
             next.enqueue(ledger.unfinished());
         } finally {
@@ -162,8 +162,8 @@ public final class Jobs implements Leadership, AutoCloseable {
     }
 
     /** To be read only for a job that {@link #status} has shown to be the analyst's. */
-    public JobDocuments archive() {
-        return archive;
+    public JobDocuments documents() {
+        return documents;
     }
 
     public int running() {
@@ -180,7 +180,7 @@ public final class Jobs implements Leadership, AutoCloseable {
     }
 
     private JobId repeated(Job earlier, JobRequest request) throws IOException {
-        Submission first = archive.request(earlier.id()).submission();
+        Submission first = documents.request(earlier.id()).submission();
         if (!first.equals(request.submission())) {
             throw new RequestIdReused(
                     earlier.id(),
@@ -202,7 +202,7 @@ public final class Jobs implements Leadership, AutoCloseable {
     }
 
     private JobStatus finalStatus(Job job) throws IOException {
-        return new JobStatus(job, archive.report(job.id()), Optional.empty());
+        return new JobStatus(job, documents.report(job.id()), Optional.empty());
     }
 
     private Optional<String> waitingFor(Job job, Dispatcher leading) {

@@ -21,7 +21,7 @@ final class HighWaterMark implements Closeable {
 
     private Position position;
     private long ledTerm;
-    private long edition;
+    private long revision;
 
     HighWaterMark(Path folder) throws IOException {
         Files.createDirectories(folder);
@@ -34,7 +34,7 @@ final class HighWaterMark implements Closeable {
                 ByteBuffer in = ByteBuffer.wrap(content);
                 position = Position.read(in);
                 ledTerm = in.getLong();
-                edition = in.getLong();
+                revision = in.getLong();
             }
         }
     }
@@ -48,16 +48,16 @@ final class HighWaterMark implements Closeable {
     }
 
     /** Grows with every write, so that a {@link PeerHighWaterMark} can tell a mark that has gone back. */
-    synchronized long edition() {
-        return edition;
+    synchronized long revision() {
+        return revision;
     }
 
-    /** From now on the mark counts as missing. Its next edition will come after the given one. */
-    synchronized void discard(long latestEdition) throws IOException {
+    /** From now on the mark counts as missing. Its next revision will come after the given one. */
+    synchronized void discard(long latestRevision) throws IOException {
         file.setLength(0);
         file.getFD().sync();
         position = null;
-        edition = Math.max(edition, latestEdition);
+        revision = Math.max(revision, latestRevision);
     }
 
     synchronized void moveTo(Position reached) throws IOException {
@@ -78,7 +78,7 @@ final class HighWaterMark implements Closeable {
     private void write(Position reached, long term) throws IOException {
         byte[] content = reached.writeTo(ByteBuffer.allocate(BYTES))
                 .putLong(term)
-                .putLong(edition + 1)
+                .putLong(revision + 1)
                 .array();
         file.seek(0);
         file.write(ByteBuffer.allocate(BYTES + Integer.BYTES)
@@ -89,6 +89,6 @@ final class HighWaterMark implements Closeable {
         file.getFD().sync();
         position = reached;
         ledTerm = term;
-        edition++;
+        revision++;
     }
 }

@@ -168,7 +168,7 @@ public final class Ledger implements Closeable {
         return out.array();
     }
 
-    /** Polls, since the state of the server is the truth and its events come on threads that hold its lock. */
+    /** Polls Ratis for changes of leader, since its own notifications come on threads that hold its lock. */
     private void watch(Leadership leadership) {
         String trouble = null;
         while (!closed) {
@@ -191,7 +191,8 @@ public final class Ledger implements Closeable {
 
     private void hold(Leadership leadership) throws IOException, ExecutionException, InterruptedException {
         long raftTerm = replica.info().getCurrentTerm();
-        // The mark survives a lost disk, and the clock a lost machine.
+        // Terms must grow even if the log is lost. The high-water mark ensures that, and the clock if the mark is lost
+        // too.
         long leastTerm = Math.max(mark().ledTerm() + 1, System.currentTimeMillis());
         long term = replica.append(new Entry(0, new Command.Inaugurate(leastTerm), Map.of()))
                 .get();

@@ -91,7 +91,7 @@ final class LedgerMachine extends BaseStateMachine {
         receivingSnapshot = false;
         LogEntryProto logged = transaction.getLogEntry();
         try {
-            recoveryGuard.keepMark();
+            recoveryGuard.advanceMark();
             boolean valid =
                     table.apply(Entry.decode(logged.getStateMachineLogEntry().getLogData()));
             updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());

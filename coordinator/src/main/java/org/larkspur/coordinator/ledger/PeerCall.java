@@ -9,9 +9,10 @@ enum PeerCall {
     VOTE,
     APPEND,
     /** An empty append that waits for no disk, and whose reply promises nothing. */
-    PULSE,
+    KEEP_ALIVE,
     SNAPSHOT,
-    WORD,
+    /** For a {@link PeerReport}. */
+    REPORT,
     /** For a sound copy of a piece of a document. */
     PIECE;
 

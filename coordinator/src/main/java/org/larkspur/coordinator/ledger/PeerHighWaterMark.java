@@ -11,44 +11,44 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Remembers how far one other coordinator's mark has come. A machine that is restored whole brings back a mark that
- * agrees with its disk, so only a witness can tell it that both are old.
+ * Remembers the latest revision of one other coordinator's {@link HighWaterMark}. If that whole machine is restored from a
+ * backup, its mark and its log agree with each other, and only a peer can tell it that both are out of date.
  */
 final class PeerHighWaterMark {
     private static final Logger LOG = LoggerFactory.getLogger(PeerHighWaterMark.class);
-    static final Duration BETWEEN_VISITS = Duration.ofMillis(500);
+    static final Duration BETWEEN_POLLS = Duration.ofMillis(500);
 
     private final Path file;
-    private final PeerClient line;
+    private final PeerClient client;
     private final byte[] ownName;
-    private volatile long edition;
+    private volatile long revision;
 
-    PeerHighWaterMark(Path file, PeerClient line, String ownName) {
+    PeerHighWaterMark(Path file, PeerClient client, String ownName) {
         this.file = file;
-        this.line = line;
+        this.client = client;
         this.ownName = ownName.getBytes(StandardCharsets.UTF_8);
         try {
-            edition = Long.parseLong(Files.readString(file));
+            revision = Long.parseLong(Files.readString(file));
         } catch (IOException | NumberFormatException _) {
-            edition = 0;
+            revision = 0;
         }
     }
 
-    long edition() {
-        return edition;
+    long revision() {
+        return revision;
     }
 
     /** Empty if the peer does not answer. */
     Optional<PeerReport> ask() {
         try {
-            return Optional.of(PeerReport.decode(line.call(PeerCall.WORD, ownName)));
+            return Optional.of(PeerReport.decode(client.call(PeerCall.REPORT, ownName)));
         } catch (IOException silent) {
             return Optional.empty();
         }
     }
 
-    void visit() {
-        ask().filter(word -> word.edition() > edition).ifPresent(word -> remember(word.edition()));
+    void poll() {
+        ask().filter(report -> report.revision() > revision).ifPresent(report -> remember(report.revision()));
     }
 
     private void remember(long heard) {
@@ -59,6 +59,6 @@ final class PeerHighWaterMark {
         } catch (IOException e) {
             LOG.debug("{} could not be written", file, e);
         }
-        edition = heard;
+        revision = heard;
     }
 }

@@ -6,10 +6,10 @@ import java.nio.ByteBuffer;
  * What one coordinator tells another about the two of them.
  *
  * @param position its own
- * @param edition of its own mark
- * @param askersEdition the latest edition of the asker's mark that it has heard of
+ * @param revision of its own mark
+ * @param askersRevision the latest revision of the asker's mark that it has heard of
  */
-record PeerReport(Position position, long edition, long askersEdition) {
+record PeerReport(Position position, long revision, long askersRevision) {
     static final int BYTES = Position.BYTES + 2 * Long.BYTES;
 
     static PeerReport decode(byte[] bytes) {
@@ -19,8 +19,8 @@ record PeerReport(Position position, long edition, long askersEdition) {
 
     byte[] encode() {
         return position.writeTo(ByteBuffer.allocate(BYTES))
-                .putLong(edition)
-                .putLong(askersEdition)
+                .putLong(revision)
+                .putLong(askersRevision)
                 .array();
     }
 }

@@ -26,20 +26,20 @@ import org.apache.ratis.server.RaftServerRpc;
 /** Carries Ratis's messages between coordinators, and submits each, coming or going, to the {@link RecoveryGuard}. */
 final class PeerRpc implements RaftServerRpc {
     private final RaftServer server;
-    private final Map<String, PeerClient> lines;
-    private final Map<String, PeerHighWaterMark> witnesses;
+    private final Map<String, PeerClient> clients;
+    private final Map<String, PeerHighWaterMark> peerMarks;
     private final RecoveryGuard recoveryGuard;
     private final LedgerMachine machine;
 
     PeerRpc(
             RaftServer server,
-            Map<String, PeerClient> lines,
-            Map<String, PeerHighWaterMark> witnesses,
+            Map<String, PeerClient> clients,
+            Map<String, PeerHighWaterMark> peerMarks,
             RecoveryGuard recoveryGuard,
             LedgerMachine machine) {
         this.server = server;
-        this.lines = lines;
-        this.witnesses = witnesses;
+        this.clients = clients;
+        this.peerMarks = peerMarks;
         this.recoveryGuard = recoveryGuard;
         this.machine = machine;
     }
@@ -70,40 +70,41 @@ final class PeerRpc implements RaftServerRpc {
         throw new IOException("leadership is never handed over");
     }
 
-    AppendEntriesReplyProto pulse(AppendEntriesRequestProto request) throws IOException {
+    AppendEntriesReplyProto keepAlive(AppendEntriesRequestProto request) throws IOException {
         return AppendEntriesReplyProto.parseFrom(
-                lineTo(request.getServerRequest()).call(PeerCall.PULSE, request.toByteArray()));
+                clientOf(request.getServerRequest()).call(PeerCall.KEEP_ALIVE, request.toByteArray()));
     }
 
     byte[] respond(PeerCall call, byte[] request) throws IOException, InterruptedException {
         byte[] reply = switch (call) {
             case VOTE -> vote(RequestVoteRequestProto.parseFrom(request)).toByteArray();
-            case APPEND, PULSE ->
+            case APPEND, KEEP_ALIVE ->
                 append(AppendEntriesRequestProto.parseFrom(request)).toByteArray();
             case SNAPSHOT ->
                 install(InstallSnapshotRequestProto.parseFrom(request)).toByteArray();
-            case WORD -> wordFor(new String(request, StandardCharsets.UTF_8)).encode();
-            case PIECE -> Scrubber.lend(machine, request);
+            case REPORT ->
+                reportFor(new String(request, StandardCharsets.UTF_8)).encode();
+            case PIECE -> Scrubber.readForPeer(machine, request);
         };
-        if (call != PeerCall.PULSE) {
-            recoveryGuard.keepMark();
+        if (call != PeerCall.KEEP_ALIVE) {
+            recoveryGuard.advanceMark();
         }
         return reply;
     }
 
-    private PeerReport wordFor(String asker) {
-        return recoveryGuard.word(Optional.ofNullable(witnesses.get(asker))
-                .map(PeerHighWaterMark::edition)
+    private PeerReport reportFor(String asker) {
+        return recoveryGuard.report(Optional.ofNullable(peerMarks.get(asker))
+                .map(PeerHighWaterMark::revision)
                 .orElse(0L));
     }
 
     private byte[] send(RaftRpcRequestProto envelope, PeerCall call, byte[] request) throws IOException {
-        recoveryGuard.keepMark();
-        return lineTo(envelope).call(call, request);
+        recoveryGuard.advanceMark();
+        return clientOf(envelope).call(call, request);
     }
 
-    private PeerClient lineTo(RaftRpcRequestProto envelope) {
-        return lines.get(envelope.getReplyId().toStringUtf8());
+    private PeerClient clientOf(RaftRpcRequestProto envelope) {
+        return clients.get(envelope.getReplyId().toStringUtf8());
     }
 
     private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
@@ -169,11 +170,11 @@ final class PeerRpc implements RaftServerRpc {
     @Override
     public void addRaftPeers(Collection<RaftPeer> peers) {}
 
-    /** A line that fails redials by itself. */
+    /** A {@link PeerClient} reconnects by itself. */
     @Override
     public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
 
-    /** The port and the lines outlive Ratis's server, so the {@link Replica} opens and closes them. */
+    /** The port and the clients outlive Ratis's server, so the {@link Replica} opens and closes them. */
     @Override
     public void start() {}
 

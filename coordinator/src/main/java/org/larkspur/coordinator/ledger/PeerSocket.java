@@ -53,7 +53,7 @@ record PeerSocket(Socket plain, String peer, DataInputStream in, DataOutputStrea
         return in.readUnsignedByte() == GREETING ? in.readInt() : ProtocolVersion.UNSTATED;
     }
 
-    /** Skips TLS's farewell, which would block on a silent link. */
+    /** Sends no TLS close_notify, which would block on a silent link. */
     @Override
     public void close() throws IOException {
         plain.close();

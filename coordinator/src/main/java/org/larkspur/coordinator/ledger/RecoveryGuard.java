@@ -8,14 +8,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Raft trusts each node to remember what it has promised. This holds a coordinator to its promises even if its disk has
- * been emptied, or put back to an earlier day.
+ * Raft assumes that no node forgets a vote or an entry that it has acknowledged. This keeps a coordinator from doing harm
+ * when it has forgotten some, because its disk was emptied or restored from a backup.
  *
- * <p>Nothing leaves the coordinator until its {@link HighWaterMark} covers what is on its disk. At a restart the mark is
- * therefore a floor under all that it ever promised; without a mark, or with one that a peer knows to be old, the furthest of all
- * its peers serves as one. Until
- * its log is back at the floor it neither votes, stands nor answers. It never again votes in the floor's term, or
- * follows a leader of an earlier one.
+ * <p>Before any message is sent, the {@link HighWaterMark} is moved up to the end of the log. So at a restart the mark is a
+ * <i>floor</i>: the position that the log must reach again to hold all that this node acknowledged. If the mark is missing,
+ * or a peer has seen a later revision of it, the floor is the furthest position among all the peers instead.
+ *
+ * <p>Until its log reaches the floor the node does not vote, stand for election or answer clients. It never again votes in
+ * the floor's term, or follows a leader of an earlier one.
  */
 final class RecoveryGuard {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryGuard.class);
@@ -42,46 +43,43 @@ final class RecoveryGuard {
         return over;
     }
 
-    /**
-     * Sets the floor, if the peers that answered are enough for that: one, to show that the mark is not old, or else
-     * all.
-     */
-    synchronized void hear(List<PeerReport> words, int peers) throws IOException {
-        long witnessed =
-                words.stream().mapToLong(PeerReport::askersEdition).max().orElse(0);
-        if (witnessed > mark.edition()) {
+    /** Sets the floor. One peer's report is enough to confirm the mark, while replacing the mark takes every peer's. */
+    synchronized void hear(List<PeerReport> reports, int peers) throws IOException {
+        long seenByPeers =
+                reports.stream().mapToLong(PeerReport::askersRevision).max().orElse(0);
+        if (seenByPeers > mark.revision()) {
             if (mark.position().isPresent()) {
                 LOG.error(
-                        "the mark is at edition {}, but a peer has seen {}: this machine was put back to an earlier day",
-                        mark.edition(),
-                        witnessed);
+                        "the mark is at revision {}, but a peer has seen {}: this machine was restored from a backup",
+                        mark.revision(),
+                        seenByPeers);
             }
-            mark.discard(witnessed);
+            mark.discard(seenByPeers);
         }
-        if (mark.position().isPresent() && !words.isEmpty()) {
+        if (mark.position().isPresent() && !reports.isEmpty()) {
             floor = mark.position().get();
-            keepMark();
-        } else if (words.size() == peers) {
-            takeWordOfPeers(words.stream().map(PeerReport::position).reduce(Position.START, Position::orLater));
+            advanceMark();
+        } else if (reports.size() == peers) {
+            trustPeers(reports.stream().map(PeerReport::position).reduce(Position.START, Position::orLater));
         } else {
             throw new IOException("%d of %d peers answer, which is too few to tell whether this disk is old"
-                    .formatted(words.size(), peers));
+                    .formatted(reports.size(), peers));
         }
     }
 
     /** @param furthest of all the other coordinators, since any one of them may hold the only other copy of an entry */
-    synchronized void takeWordOfPeers(Position furthest) throws IOException {
+    synchronized void trustPeers(Position furthest) throws IOException {
         floor = furthest.orLater(disk.get());
-        keepMark();
+        advanceMark();
     }
 
-    synchronized PeerReport word(long askersEdition) {
+    synchronized PeerReport report(long askersRevision) {
         return new PeerReport(
-                disk.get().orLater(mark.position().orElse(Position.START)), mark.edition(), askersEdition);
+                disk.get().orLater(mark.position().orElse(Position.START)), mark.revision(), askersRevision);
     }
 
     /** To be called before a message is sent, and before an entry takes effect. */
-    synchronized void keepMark() throws IOException {
+    synchronized void advanceMark() throws IOException {
         if (floor == null) {
             return;
         }

@@ -29,11 +29,12 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.larkspur.protocol.PeriodicTask;
 import org.larkspur.protocol.ProtocolVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This coordinator's Ratis server, with its mark, its port and its lines to the others. */
+/** This coordinator's Ratis server, with its high-water mark and its connections to the other coordinators. */
 final class Replica implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final RaftGroupId GROUP =
@@ -46,8 +47,8 @@ final class Replica implements Closeable {
 
     private final LedgerConfig config;
     private final Deque<Closeable> opened = new ArrayDeque<>();
-    private final Map<String, PeerClient> lines = new HashMap<>();
-    private final Map<String, PeerHighWaterMark> witnesses = new HashMap<>();
+    private final Map<String, PeerClient> clients = new HashMap<>();
+    private final Map<String, PeerHighWaterMark> peerMarks = new HashMap<>();
     private final ClientId client = ClientId.randomId();
     private final ProtocolVersion protocol = new ProtocolVersion();
     private final HighWaterMark mark;
@@ -68,7 +69,7 @@ final class Replica implements Closeable {
             } else {
                 startAmongPeers();
             }
-            scrubber = new Scrubber(machine, lines.values());
+            scrubber = new Scrubber(machine, clients.values());
             own(new PeriodicTask("ledger-scrub", Scrubber.BETWEEN_ROUNDS, scrubber::scrub));
             own(new PeriodicTask("ledger-reclaim", BETWEEN_RECLAIMS, this::reclaim));
         } catch (IOException | RuntimeException e) {
@@ -89,8 +90,8 @@ final class Replica implements Closeable {
         return scrubber;
     }
 
-    PeerHighWaterMark witnessOf(String peer) {
-        return witnesses.get(peer);
+    PeerHighWaterMark markOf(String peer) {
+        return peerMarks.get(peer);
     }
 
     DivisionInfo info() {
@@ -105,16 +106,16 @@ final class Replica implements Closeable {
         return recoveryGuard.isOver();
     }
 
-    /** Asks the peers for their word until there is a floor, and then notices when the log has caught up. */
+    /** Asks the peers for reports until the recovery guard has its floor, and then notices when the log has caught up. */
     void checkRecoveryGuard() throws IOException {
         if (recoveryGuard.hasFloor()) {
-            recoveryGuard.keepMark();
+            recoveryGuard.advanceMark();
         } else {
             recoveryGuard.hear(
-                    witnesses.values().stream()
-                            .flatMap(witness -> witness.ask().stream())
+                    peerMarks.values().stream()
+                            .flatMap(peerMark -> peerMark.ask().stream())
                             .toList(),
-                    witnesses.size());
+                    peerMarks.size());
         }
     }
 
@@ -179,16 +180,16 @@ final class Replica implements Closeable {
                         config.stateDir(),
                         disk.lastEntry().getIndex(),
                         promised.lastEntry().getIndex()));
-        recoveryGuard.takeWordOfPeers(Position.START);
+        recoveryGuard.trustPeers(Position.START);
     }
 
     private void startAmongPeers() throws IOException {
         SSLContext tls = config.credentials().sslContext();
         // The port comes first, so that a second process with the same settings stops before it touches the disk.
         PeerPort port = own(new PeerPort(config.address(), tls, config.peers().keySet(), protocol));
-        config.peers().forEach((name, address) -> lines.put(name, own(new PeerClient(name, address, tls, protocol))));
-        lines.forEach((name, line) -> witnesses.put(
-                name, new PeerHighWaterMark(config.markDir().resolve(name + ".witnessed"), line, config.name())));
+        config.peers().forEach((name, address) -> clients.put(name, own(new PeerClient(name, address, tls, protocol))));
+        clients.forEach((name, client) -> peerMarks.put(
+                name, new PeerHighWaterMark(config.markDir().resolve(name + ".witnessed"), client, config.name())));
         try {
             startRatis();
         } catch (IOException | CompletionException e) {
@@ -198,10 +199,10 @@ final class Replica implements Closeable {
             startRatis();
         }
         port.serve(rpc()::respond);
-        witnesses
+        peerMarks
                 .values()
-                .forEach(witness ->
-                        own(new PeriodicTask("ledger-witness", PeerHighWaterMark.BETWEEN_VISITS, witness::visit)));
+                .forEach(peerMark ->
+                        own(new PeriodicTask("ledger-peer-mark", PeerHighWaterMark.BETWEEN_POLLS, peerMark::poll)));
     }
 
     private void startRatis() throws IOException {
@@ -216,7 +217,7 @@ final class Replica implements Closeable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(config, folder()))
                 .setParameters(
-                        PeerRpcType.parameters(built -> new PeerRpc(built, lines, witnesses, recoveryGuard, machine)))
+                        PeerRpcType.parameters(built -> new PeerRpc(built, clients, peerMarks, recoveryGuard, machine)))
                 .setStateMachine(machine)
                 .build();
         own(server);

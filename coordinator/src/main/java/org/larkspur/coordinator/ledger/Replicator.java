@@ -24,13 +24,13 @@ import org.slf4j.LoggerFactory;
  * Sends the leader's log to one follower, a batch at a time.
  *
  * <p>Ratis's own senders never go back behind what a follower once acknowledged, so they cannot repair one that has
- * since lost entries. This one takes the follower's word for where its log ends.
+ * since lost entries. This one believes the follower about where its log ends.
  */
 final class Replicator extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
-    private static final Duration PULSE_PERIOD = Duration.ofMillis(500);
+    private static final Duration KEEP_ALIVE_PERIOD = Duration.ofMillis(500);
     /** A leader that can replicate nothing for this long had better be replaced. */
     private static final Duration LONGEST_STALL = Duration.ofSeconds(30);
 
@@ -44,7 +44,10 @@ final class Replicator extends LogAppenderBase {
 
     @Override
     public void run() throws InterruptedException {
-        Thread.ofPlatform().name("ledger-pulse-" + getFollowerId()).daemon().start(this::pulseThroughStalls);
+        Thread.ofPlatform()
+                .name("ledger-keep-alive-" + getFollowerId())
+                .daemon()
+                .start(this::keepAliveThroughStalls);
         while (isRunning()) {
             if (!shouldSendAppendEntries()) {
                 getEventAwaitForSignal().await(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
@@ -80,32 +83,32 @@ final class Replicator extends LogAppenderBase {
         return CallId.getComparator();
     }
 
-    /** Heartbeats queue behind appends, and so behind the disks. A slow sync must not look like a death. */
-    private void pulseThroughStalls() {
+    /** Ratis's heartbeats wait behind appends, and so for the disks. These keep-alives stop a slow sync from causing an election. */
+    private void keepAliveThroughStalls() {
         while (isRunning()) {
             try {
-                Thread.sleep(PULSE_PERIOD);
-                // Only in a stall: a pulse puts off the next heartbeat, and that carries the commit index.
+                Thread.sleep(KEEP_ALIVE_PERIOD);
+                // Only during an append, since a keep-alive delays the next heartbeat, which carries the commit index.
                 Duration stalled = Duration.ofNanos(System.nanoTime() - lastProgress);
                 if (sending && stalled.compareTo(LONGEST_STALL) < 0 && isRunning()) {
-                    pulse();
+                    keepAlive();
                 }
             } catch (IOException e) {
-                LOG.debug("a pulse did not reach {}", getFollowerId(), e);
+                LOG.debug("a keep-alive did not reach {}", getFollowerId(), e);
             } catch (InterruptedException _) {
                 return;
             }
         }
     }
 
-    private void pulse() throws IOException {
-        AppendEntriesRequestProto pulse =
+    private void keepAlive() throws IOException {
+        AppendEntriesRequestProto keepAlive =
                 getLeaderState()
                         .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement())
                         .toBuilder()
                         .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                         .build();
-        AppendEntriesReplyProto reply = ((PeerRpc) getServerRpc()).pulse(pulse);
+        AppendEntriesReplyProto reply = ((PeerRpc) getServerRpc()).keepAlive(keepAlive);
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
             deposed(reply.getTerm());
         }
@@ -148,7 +151,7 @@ final class Replicator extends LogAppenderBase {
 
     private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
         // No file is opened for a follower that is down.
-        pulse();
+        keepAlive();
         LOG.info("sending {} the snapshot at {}", getFollowerId(), snapshot.getTermIndex());
         for (InstallSnapshotRequestProto chunk :
                 newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {

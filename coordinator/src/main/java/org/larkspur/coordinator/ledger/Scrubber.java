@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads documents' extents, and mends a damaged one from another coordinator's copy. It also reads them all in turn,
- * so that one which nobody asks for is mended before the other copies are damaged too.
+ * Reads documents' extents, and repairs a damaged one from another coordinator's copy. It also reads them all in turn,
+ * so that one which nobody asks for is repaired before the other copies are damaged too.
  */
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -39,7 +39,7 @@ final class Scrubber {
             byte[] copy = copyFromPeers(piece, extent).orElseThrow(() -> damage);
             try {
                 machine.packs().overwrite(extent, copy);
-                LOG.warn("mended {} from another coordinator: {}", piece, damage.getMessage());
+                LOG.warn("repaired {} from another coordinator: {}", piece, damage.getMessage());
             } catch (IOException e) {
                 LOG.error("{} is damaged, and cannot be written again", piece, e);
             }
@@ -48,7 +48,7 @@ final class Scrubber {
     }
 
     /** Answers a peer from this disk alone, with no bytes if it has no sound copy. */
-    static byte[] lend(LedgerMachine machine, byte[] request) throws IOException {
+    static byte[] readForPeer(LedgerMachine machine, byte[] request) throws IOException {
         Piece piece = Entry.JSON.readValue(request, Piece.class);
         List<Extent> extents = machine.table()
                 .row(piece.job())

@@ -111,12 +111,12 @@ class FailoverTest {
         cluster.others(first).getFirst().stop();
         ProtocolVersion newer = new ProtocolVersion(ProtocolVersion.CURRENT + 1);
 
-        try (PeerClient line = new PeerClient(
+        try (PeerClient client = new PeerClient(
                 first.name,
                 first.ledgerAddress,
                 Coordinators.AUTHORITY.issueToCoordinator(peer, List.of()).sslContext(),
                 newer)) {
-            assertThatThrownBy(() -> line.call(PeerCall.WORD, new byte[0])).hasMessageContaining("another version");
+            assertThatThrownBy(() -> client.call(PeerCall.REPORT, new byte[0])).hasMessageContaining("another version");
         }
 
         assertThat(newer.mismatches()).containsOnlyKeys(first.name);
@@ -209,9 +209,9 @@ class FailoverTest {
     }
 
     private byte[] call(Credentials caller) throws IOException {
-        try (PeerClient line =
+        try (PeerClient client =
                 new PeerClient(first.name, first.ledgerAddress, caller.sslContext(), new ProtocolVersion())) {
-            return line.call(PeerCall.WORD, new byte[0]);
+            return client.call(PeerCall.REPORT, new byte[0]);
         }
     }
 }

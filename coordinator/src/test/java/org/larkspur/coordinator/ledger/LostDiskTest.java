@@ -182,12 +182,12 @@ class LostDiskTest {
         }
     }
 
-    /** The node's mark moves on, and the witness hears of it. */
-    private static void awaitWitnessed(Node node, Node leader, Node witness) {
-        long edition = node.ledger.mark().edition();
+    /** The node's mark moves on, and its peer hears of it. */
+    private static void awaitWitnessed(Node node, Node leader, Node peerMark) {
+        long revision = node.ledger.mark().revision();
         leader.ada().complete(9, 10);
         await().atMost(Coordinators.PATIENCE)
-                .until(() -> witness.ledger.replica().witnessOf(node.name).edition() > edition);
+                .until(() -> peerMark.ledger.replica().markOf(node.name).revision() > revision);
     }
 
     private void backUp(Node node, String lastJob) throws IOException {

@@ -130,6 +130,6 @@ final class ModelReplica {
 
     private void write(Disk next) throws IOException {
         disk = next;
-        recoveryGuard.keepMark();
+        recoveryGuard.advanceMark();
     }
 }

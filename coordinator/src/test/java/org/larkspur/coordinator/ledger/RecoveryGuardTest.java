@@ -25,7 +25,7 @@ class RecoveryGuardTest {
     @BeforeEach
     void found() throws IOException {
         restart();
-        recoveryGuard.takeWordOfPeers(Position.START);
+        recoveryGuard.trustPeers(Position.START);
     }
 
     @AfterEach
@@ -48,19 +48,19 @@ class RecoveryGuardTest {
         assertThat(recoveryGuard.leastRaftTerm()).isEqualTo(5);
 
         disk = at(7, 5, 99);
-        recoveryGuard.keepMark();
+        recoveryGuard.advanceMark();
         restart();
         assertThat(recoveryGuard.mayVote(vote(9))).isFalse();
 
         disk = at(7, 5, 100);
-        recoveryGuard.keepMark();
+        recoveryGuard.advanceMark();
         assertThat(recoveryGuard.mayVote(vote(9))).isTrue();
     }
 
     @Test
     void aLogThatALeaderHasCutBackIsNotTakenForAnOldOne() throws IOException {
         disk = at(6, 4, 95);
-        recoveryGuard.keepMark();
+        recoveryGuard.advanceMark();
         restart();
 
         assertThat(recoveryGuard.isOver()).isTrue();
@@ -73,14 +73,14 @@ class RecoveryGuardTest {
         assertThat(recoveryGuard.mayVote(vote(9))).isFalse();
         assertThatThrownBy(recoveryGuard::leastRaftTerm).isInstanceOf(IOException.class);
 
-        recoveryGuard.takeWordOfPeers(at(8, 5, 101));
+        recoveryGuard.trustPeers(at(8, 5, 101));
         assertThat(recoveryGuard.isOver()).isFalse();
         assertThat(recoveryGuard.leastRaftTerm()).isEqualTo(8);
     }
 
     @Test
     void aMarkThatAPeerKnowsToBeOldIsNotBelievedEvenAfterARestart() throws IOException {
-        witnessed = mark.edition() + 7;
+        witnessed = mark.revision() + 7;
 
         assertThatThrownBy(this::restart).hasMessageContaining("1 of 2 peers");
         assertThat(recoveryGuard.mayVote(vote(9))).isFalse();
@@ -90,7 +90,7 @@ class RecoveryGuardTest {
 
         recoveryGuard.hear(List.of(unaware, new PeerReport(at(5, 5, 107), 0, witnessed)), 2);
         assertThat(recoveryGuard.isOver()).isFalse();
-        assertThat(mark.edition()).isGreaterThan(witnessed);
+        assertThat(mark.revision()).isGreaterThan(witnessed);
     }
 
     private void restart() throws IOException {

@@ -27,7 +27,7 @@ class SeededElectionsTest {
         void arrive() throws IOException;
     }
 
-    private record Backup(Disk disk, byte[] mark, long edition) {}
+    private record Backup(Disk disk, byte[] mark, long revision) {}
 
     private final List<ModelReplica> nodes = new ArrayList<>();
     private final List<Message> inFlight = new ArrayList<>();
@@ -104,20 +104,20 @@ class SeededElectionsTest {
     }
 
     private void visitPeers(ModelReplica node) throws IOException {
-        List<PeerReport> words = new ArrayList<>();
+        List<PeerReport> reports = new ArrayList<>();
         for (ModelReplica peer : peersOf(node)) {
             if (peer.isUp() && random.nextInt(4) > 0) {
-                words.add(peer.recoveryGuard.word(peer.witnessed[node.id]));
+                reports.add(peer.recoveryGuard.report(peer.witnessed[node.id]));
                 node.witnessed[peer.id] =
-                        Math.max(node.witnessed[peer.id], words.getLast().edition());
+                        Math.max(node.witnessed[peer.id], reports.getLast().revision());
             }
         }
         try {
             if (!node.recoveryGuard.hasFloor()) {
-                node.recoveryGuard.hear(words, 2);
+                node.recoveryGuard.hear(reports, 2);
             }
         } catch (IOException tooFew) {
-            assertThat(words).hasSizeLessThan(2);
+            assertThat(reports).hasSizeLessThan(2);
         }
     }
 
@@ -181,7 +181,7 @@ class SeededElectionsTest {
         Backup backup = backups.get(node);
         int harm = random.nextInt(6);
         if (harm == 0 || backup == null) {
-            backups.put(node, new Backup(node.disk, Files.readAllBytes(mark), node.mark.edition()));
+            backups.put(node, new Backup(node.disk, Files.readAllBytes(mark), node.mark.revision()));
             return;
         }
         boolean mayLose = isMended();
@@ -193,7 +193,7 @@ class SeededElectionsTest {
         node.disk = harm == 2 ? Disk.EMPTY : backup.disk();
         if (harm == 4) {
             Files.delete(mark);
-        } else if (harm == 5 && peersOf(node).stream().allMatch(peer -> peer.witnessed[node.id] > backup.edition())) {
+        } else if (harm == 5 && peersOf(node).stream().allMatch(peer -> peer.witnessed[node.id] > backup.revision())) {
             Files.write(mark, backup.mark());
         }
     }

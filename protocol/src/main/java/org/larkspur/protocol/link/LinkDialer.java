@@ -7,14 +7,10 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
-import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.EncodedWork;
@@ -32,7 +28,7 @@ public final class LinkDialer implements Dialer {
 
     private final SslContext tls;
     private final ProtocolVersion protocol;
-    private final EventLoopGroup loop = new NioEventLoopGroup(1, new DefaultThreadFactory("links", true));
+    private final EventLoops loop = new EventLoops(1);
 
     public LinkDialer(Credentials credentials, ProtocolVersion protocol) {
         this.protocol = protocol;
@@ -45,7 +41,7 @@ public final class LinkDialer implements Dialer {
                         new InetSocketAddress(coordinator.host(), coordinator.port()))
                 .overrideAuthority(coordinator.name())
                 .sslContext(tls)
-                .eventLoopGroup(loop)
+                .eventLoopGroup(loop.group)
                 .channelType(NioSocketChannel.class)
                 .directExecutor()
                 .disableRetry()
@@ -59,7 +55,7 @@ public final class LinkDialer implements Dialer {
 
     @Override
     public void close() {
-        loop.shutdownGracefully(50, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+        loop.close();
     }
 
     private static CallOptions reportingTo(Link.Listener listener) {
@@ -83,7 +79,7 @@ public final class LinkDialer implements Dialer {
         private volatile boolean verified;
 
         Outgoing(Endpoint coordinator, ManagedChannel channel, ClientCall<Wire.Frame, Wire.Frame> call) {
-            super(coordinator.name(), loop, MAX_QUEUED_BYTES);
+            super(coordinator.name(), loop.group, MAX_QUEUED_BYTES);
             this.expected = new Identity(coordinator.name(), Role.COORDINATOR);
             this.channel = channel;
             this.call = call;

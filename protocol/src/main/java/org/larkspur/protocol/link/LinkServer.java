@@ -6,10 +6,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -35,7 +32,7 @@ public final class LinkServer implements AutoCloseable {
     /** Clears away connections whose site has abandoned them; longer than any pause that a job survives. */
     private static final Duration KEEP_ALIVE = Duration.ofMinutes(3);
 
-    private final EventLoopGroup loops = new NioEventLoopGroup(THREADS, new DefaultThreadFactory("links", true));
+    private final EventLoops loops = new EventLoops(THREADS);
     private final Acceptor acceptor;
     private final ProtocolVersion protocol;
     private final Server server;
@@ -50,8 +47,8 @@ public final class LinkServer implements AutoCloseable {
         }
         this.server = NettyServerBuilder.forAddress(address)
                 .sslContext(MutualTls.forServer(credentials))
-                .bossEventLoopGroup(loops)
-                .workerEventLoopGroup(loops)
+                .bossEventLoopGroup(loops.group)
+                .workerEventLoopGroup(loops.group)
                 .channelType(NioServerSocketChannel.class)
                 .directExecutor()
                 .flowControlWindow(GrpcLink.WINDOW_BYTES)
@@ -83,7 +80,7 @@ public final class LinkServer implements AutoCloseable {
     @Override
     public void close() {
         server.shutdownNow();
-        loops.shutdownGracefully(50, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+        loops.close();
     }
 
     private ServerCall.Listener<Wire.Frame> answer(
@@ -110,7 +107,7 @@ public final class LinkServer implements AutoCloseable {
 
     /** With a direct executor, a call starts on the loop that serves its connection. */
     private EventExecutor currentLoop() {
-        for (EventExecutor loop : loops) {
+        for (EventExecutor loop : loops.group) {
             if (loop.inEventLoop()) {
                 return loop;
             }

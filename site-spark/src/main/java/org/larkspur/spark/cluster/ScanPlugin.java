@@ -9,6 +9,7 @@ import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.api.plugin.SparkPlugin;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.site.WorkersConfig;
 import org.larkspur.site.warmup.SiteWarmUp;
 import org.larkspur.spark.wire.GatewayEndpoint;
@@ -47,6 +48,7 @@ public final class ScanPlugin implements SparkPlugin {
         return new ExecutorPlugin() {
             @Override
             public void init(PluginContext context, Map<String, String> extra) {
+                FatalErrors.install();
                 try {
                     STATION.complete(open(context));
                 } catch (IOException e) {

@@ -1,4 +1,4 @@
-package org.larkspur.coordinator.ledger;
+package org.larkspur.protocol;
 
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;

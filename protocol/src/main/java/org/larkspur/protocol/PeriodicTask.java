@@ -1,14 +1,13 @@
-package org.larkspur.coordinator.ledger;
+package org.larkspur.protocol;
 
 import java.io.Closeable;
 import java.time.Duration;
-import org.larkspur.protocol.FatalErrors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Work that is done again and again on a thread of its own, with a rest before each time, until it is closed. */
-final class PeriodicTask implements Closeable {
-    interface Work {
+public final class PeriodicTask implements Closeable {
+    public interface Work {
         void run() throws InterruptedException;
     }
 
@@ -16,7 +15,7 @@ final class PeriodicTask implements Closeable {
 
     private final Thread thread;
 
-    PeriodicTask(String name, Duration rest, Work work) {
+    public PeriodicTask(String name, Duration rest, Work work) {
         thread = FatalErrors.essential(name).start(() -> {
             try {
                 while (true) {
@@ -29,7 +28,7 @@ final class PeriodicTask implements Closeable {
         });
     }
 
-    /** One fault must not end the chore for the life of the process. */
+    /** One fault must not end the task for the life of the process. */
     private static void runOnce(String name, Work work) throws InterruptedException {
         try {
             work.run();
@@ -38,10 +37,15 @@ final class PeriodicTask implements Closeable {
         }
     }
 
+    /** Does not wait for a run that is under way. */
+    public void cancel() {
+        thread.interrupt();
+    }
+
     /** Returns once the work has stopped. */
     @Override
     public void close() {
-        thread.interrupt();
+        cancel();
         try {
             thread.join();
         } catch (InterruptedException _) {
