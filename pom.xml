@@ -16,6 +16,7 @@
     <module>planner</module>
     <module>accuracy</module>
     <module>protocol</module>
+    <module>gate</module>
     <module>site</module>
     <module>site-spark</module>
     <module>coordinator</module>
@@ -58,6 +59,11 @@
       <dependency>
         <groupId>org.larkspur</groupId>
         <artifactId>larkspur-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.larkspur</groupId>
+        <artifactId>larkspur-gate</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

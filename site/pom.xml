@@ -9,7 +9,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>larkspur-site</artifactId>
-  <description>Store, scan, memory, gate and boundary log</description>
+  <description>Store, scan, memory, gateway and boundary log</description>
 
   <dependencies>
     <dependency>
@@ -23,6 +23,10 @@
     <dependency>
       <groupId>org.larkspur</groupId>
       <artifactId>larkspur-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-gate</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -33,7 +33,8 @@ class ArchitectureTest {
         "planner, algebra|kernels|language",
         "accuracy, algebra|kernels|language|planner",
         "protocol, algebra|kernels",
-        "site, algebra|kernels|protocol",
+        "gate, algebra|kernels",
+        "site, algebra|kernels|protocol|gate",
         "coordinator, algebra|kernels|language|planner|accuracy|protocol"
     })
     void aModuleSeesOnlyTheModulesThatItMay(String module, String visible) {
@@ -55,7 +56,7 @@ class ArchitectureTest {
     void planningAndArithmeticTouchNeitherFilesNorTheNetwork() {
         noClasses()
                 .that()
-                .resideInAPackage("org.larkspur.[algebra|kernels|language|planner|accuracy]..")
+                .resideInAPackage("org.larkspur.[algebra|kernels|language|planner|accuracy|gate]..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "java.net..", "java.sql..")
@@ -66,7 +67,7 @@ class ArchitectureTest {
     void whatReadsRowsCannotReachTheNetwork() {
         noClasses()
                 .that()
-                .resideInAPackage("org.larkspur.site.[scan|moments|gate|memory|store|source]..")
+                .resideInAPackage("org.larkspur.site.[scan|moments|memory|store|source]..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.net..", "io.grpc..", "org.larkspur.protocol.link..")

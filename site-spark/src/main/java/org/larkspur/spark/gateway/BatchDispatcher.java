@@ -11,8 +11,8 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Declined;
 import org.larkspur.protocol.FatalErrors;
-import org.larkspur.site.scan.Declined;
 
 /**
  * Sends waiting consumers off in batches, each of which is one Spark job. The gap before a batch grows with the number under

@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.site.gate.Verdict;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Verdict;
+import org.larkspur.gate.filter.FilterCounts;
 import org.larkspur.site.memory.Shard;
-import org.larkspur.site.scan.Declined;
 import org.larkspur.site.scan.Divisible;
-import org.larkspur.site.scan.FilterCounts;
 import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
 import org.larkspur.spark.wire.ObjectCodec;
@@ -74,6 +74,6 @@ record WaitingConsumer<F>(
             throw new IllegalStateException("the shards do not add up to the table");
         }
         found.forEach(shard -> consumer.absorb((F) shard.findings()));
-        return census.pass(request.rules(), Shard.WHOLE);
+        return PassResult.of(census, request.rules(), Shard.WHOLE);
     }
 }

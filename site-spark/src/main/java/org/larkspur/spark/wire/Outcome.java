@@ -1,8 +1,8 @@
 package org.larkspur.spark.wire;
 
 import java.util.List;
-import org.larkspur.site.gate.Verdict;
-import org.larkspur.site.scan.FilterCounts;
+import org.larkspur.gate.Verdict;
+import org.larkspur.gate.filter.FilterCounts;
 
 /** How one ticket's pass ended on one shard. */
 public sealed interface Outcome {

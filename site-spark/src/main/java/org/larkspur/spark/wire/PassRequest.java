@@ -5,7 +5,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.site.gate.Rules;
+import org.larkspur.gate.Rules;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.scan.Divisible;
 

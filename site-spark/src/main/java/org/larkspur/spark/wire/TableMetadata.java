@@ -3,7 +3,7 @@ package org.larkspur.spark.wire;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.site.store.ColumnStatistics;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.StoredTable;
 
 /** All of a table but its cells. The statistics are the whole site's, so every shard is scanned by the same plan. */

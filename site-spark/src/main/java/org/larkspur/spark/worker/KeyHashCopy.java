@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.BlockBuffer;
-import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.TableMetadata;
 

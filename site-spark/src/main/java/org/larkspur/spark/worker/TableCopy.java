@@ -2,8 +2,8 @@ package org.larkspur.spark.worker;
 
 import java.lang.foreign.MemorySegment;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.BlockBuffer;
-import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.TableMetadata;
 

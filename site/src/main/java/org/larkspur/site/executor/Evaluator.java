@@ -19,16 +19,16 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.gate.Cleared;
-import org.larkspur.site.gate.Rules;
-import org.larkspur.site.gate.Verdict;
+import org.larkspur.gate.BoundProof;
+import org.larkspur.gate.Cleared;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Verdict;
 import org.larkspur.site.memory.KeptName;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.moments.MomentService;
-import org.larkspur.site.scan.BoundProof;
-import org.larkspur.site.scan.Declined;
 import org.larkspur.site.scan.PlainAggregates;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowCursor;
@@ -103,7 +103,8 @@ public final class Evaluator implements AutoCloseable {
         for (int i = 0; i < verdicts.length; i++) {
             int index = i;
             Fragment fragment = fragments.get(i);
-            Optional<Verdict> atOnce = inspections.get(i).objection().or(() -> BoundProof.settle(request, fragment));
+            Optional<Verdict> atOnce =
+                    inspections.get(i).objection().or(() -> BoundProof.settle(request.rules(), request, fragment));
             if (atOnce.isPresent()) {
                 verdicts[i] = atOnce.get();
             } else if (fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct) {

@@ -7,12 +7,12 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Verdict;
+import org.larkspur.gate.filter.FoldLimit;
 import org.larkspur.kernels.scan.RowPanel;
-import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptName;
-import org.larkspur.site.scan.Declined;
-import org.larkspur.site.scan.FoldLimit;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.store.Table;
 
@@ -32,7 +32,11 @@ record Inspection(Optional<Verdict> objection, List<KeptName> keeps) {
             CohortName cohort = request.nameOf(fragment.cohort());
             inspect(request, fragment.cohort().filters(), cohort.unfiltered(), keeps);
             inspect(request, fragment.operands(), cohort, keeps);
-            FoldLimit.check(request, fragment.roots(), cohort.rows());
+            FoldLimit.check(
+                    request.rules(),
+                    fragment.roots(),
+                    cohort.rows(),
+                    request.kept().folds());
             if ((long) fragment.resultRows() * fragment.resultCols() > MOST_CELLS) {
                 throw Declined.because(Refusal.TOO_LARGE);
             }

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.Stamp;
+import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.DictionaryMirror;
 import org.larkspur.protocol.codec.EncodedWork;
@@ -14,7 +15,6 @@ import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.codec.WorkDecoder;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.executor.Evaluator;
-import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Snapshot;
 

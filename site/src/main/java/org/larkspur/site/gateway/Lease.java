@@ -9,7 +9,7 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.gate.Verdict;
+import org.larkspur.gate.Verdict;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Snapshot;

@@ -11,12 +11,12 @@ import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.Wire;
 import org.larkspur.site.boundary.Purpose;
-import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.masked.Assignment;
 import org.larkspur.site.masked.MaskedJoins;
-import org.larkspur.site.scan.Declined;
 
 /** One session's steps that have to do with masked products. */
 final class MaskedSteps {

@@ -6,13 +6,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.link.Dialer;
 import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.Logged;
-import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.Quota;
 
 /** Holds a session's links, so that nothing else in the site can write to them. */

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
-import org.larkspur.site.gate.Verdict;
+import org.larkspur.gate.Verdict;
 import org.larkspur.site.policy.Approvals;
 
 /**

@@ -10,9 +10,9 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.site.scan.ColumnView;
-import org.larkspur.site.scan.Declined;
-import org.larkspur.site.scan.InnerFilter;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.filter.InnerFilter;
+import org.larkspur.gate.view.ColumnView;
 
 /**
  * Each row of an operand in all the forms that the rules look at, side by side in one array:

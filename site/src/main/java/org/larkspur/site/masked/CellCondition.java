@@ -1,7 +1,7 @@
 package org.larkspur.site.masked;
 
+import org.larkspur.gate.Rules;
 import org.larkspur.protocol.PeerWire.Outline;
-import org.larkspur.site.gate.Rules;
 
 /**
  * On what condition a site vouches for one cell of a product, as a byte. Either site's word is enough, so of two the lower

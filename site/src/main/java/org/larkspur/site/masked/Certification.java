@@ -5,11 +5,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Rules;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.PeerWire.Outline;
 import org.larkspur.protocol.masked.Shape;
-import org.larkspur.site.gate.Rules;
-import org.larkspur.site.scan.Declined;
 
 /**
  * Settles with the peer, before a row is masked, all that the two sites' own statistics can show of the rules. Both come

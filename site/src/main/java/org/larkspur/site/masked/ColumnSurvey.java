@@ -3,10 +3,10 @@ package org.larkspur.site.masked;
 import java.util.Arrays;
 import java.util.Optional;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Variety;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.masked.FixedPoint;
-import org.larkspur.site.gate.Rules;
-import org.larkspur.site.gate.Variety;
 
 /** What two passes show of one column of an operand. The first finds its peak, and the second measures against that. */
 final class ColumnSurvey {

@@ -17,6 +17,10 @@ import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Verdict;
+import org.larkspur.gate.filter.FoldLimit;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
@@ -25,10 +29,6 @@ import org.larkspur.protocol.masked.Masks;
 import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.Release;
-import org.larkspur.site.gate.Rules;
-import org.larkspur.site.gate.Verdict;
-import org.larkspur.site.scan.Declined;
-import org.larkspur.site.scan.FoldLimit;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowCursor;
 import org.larkspur.site.store.Snapshot;
@@ -219,7 +219,11 @@ final class Exchange {
     private RowCursor range(List<RowExpr> roots) {
         Purpose purpose = assignment.purpose();
         Request request = here.evaluator().request(purpose.stamp().attempt(), purpose.analyst(), snapshot, ownRules);
-        FoldLimit.check(request, assignment.side().roots(), shape.rows());
+        FoldLimit.check(
+                ownRules,
+                assignment.side().roots(),
+                shape.rows(),
+                request.kept().folds());
         return here.evaluator()
                 .cursor(
                         request,

@@ -1,7 +1,7 @@
 package org.larkspur.site.masked;
 
 import java.util.stream.IntStream;
-import org.larkspur.site.gate.Rules;
+import org.larkspur.gate.Rules;
 
 /**
  * A lower bound on a column's magnitudes that says nothing of which rows have them: at least {@code rows[k]} rows reach

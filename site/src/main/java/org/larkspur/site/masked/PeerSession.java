@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Declined;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.masked.Bits;
@@ -19,7 +20,6 @@ import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.scan.Declined;
 
 /**
  * All that one exchange says to its peer. The policy is read again before each message, and each is in the boundary log

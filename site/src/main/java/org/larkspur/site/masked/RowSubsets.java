@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Rules;
 import org.larkspur.protocol.PeerWire.Outline;
-import org.larkspur.site.gate.Rules;
-import org.larkspur.site.scan.Declined;
 
 /**
  * The sets of this site's rows whose overlaps with the peer's the rules ask about. Many have the same rows, as do all the

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Declined;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
@@ -15,7 +16,6 @@ import org.larkspur.protocol.masked.Bits;
 import org.larkspur.protocol.masked.DealerRandomness;
 import org.larkspur.protocol.masked.Masks;
 import org.larkspur.protocol.masked.Order;
-import org.larkspur.site.scan.Declined;
 
 /**
  * Settles the doubts about a product without anyone learning a count. The overlaps are one more masked product, of the

@@ -7,7 +7,7 @@ import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
-import org.larkspur.site.gate.Rules;
+import org.larkspur.gate.Rules;
 
 /**
  * Where this site, as a host, has cut its rows into callers' ranges. A product tells the host's column sums over its

@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Rules;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.Shape;
-import org.larkspur.site.gate.Rules;
-import org.larkspur.site.scan.Declined;
 
 /**
  * An operand's own statistics on the rows of one product, from which its cells are certified before they exist. As in any

@@ -4,8 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Declined;
 import org.larkspur.protocol.masked.Order;
-import org.larkspur.site.scan.Declined;
 
 /**
  * The pairs of a set of the caller's rows and a set of the host's that must share no rows or enough, and of which neither

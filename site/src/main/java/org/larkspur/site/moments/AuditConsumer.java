@@ -1,9 +1,9 @@
 package org.larkspur.site.moments;
 
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.gate.MomentAudit;
+import org.larkspur.gate.MomentSums;
 import org.larkspur.kernels.gram.Panel;
-import org.larkspur.site.gate.MomentAudit;
-import org.larkspur.site.gate.MomentSums;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Tile;
 

@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.gate.Cleared;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.SampleAudit;
+import org.larkspur.gate.WeightProfile;
+import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.gram.Panel;
-import org.larkspur.site.gate.Cleared;
-import org.larkspur.site.gate.Rules;
-import org.larkspur.site.gate.SampleAudit;
-import org.larkspur.site.gate.WeightProfile;
-import org.larkspur.site.scan.ColumnView;
 import org.larkspur.site.store.Table;
 
 /**

@@ -5,9 +5,9 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.site.gate.MomentSide;
-import org.larkspur.site.gate.Verdict;
-import org.larkspur.site.gate.WeightProfile;
+import org.larkspur.gate.MomentSide;
+import org.larkspur.gate.Verdict;
+import org.larkspur.gate.WeightProfile;
 
 /**
  * What a site keeps of a table of moments.

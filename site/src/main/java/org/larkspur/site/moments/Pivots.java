@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.gate.MomentSide;
+import org.larkspur.gate.MomentSums;
 import org.larkspur.kernels.gram.Panel;
-import org.larkspur.site.gate.MomentSide;
-import org.larkspur.site.gate.MomentSums;
 
 /**
  * The values that are taken off a column before it is multiplied, so that centring it later cancels no digits. A pass

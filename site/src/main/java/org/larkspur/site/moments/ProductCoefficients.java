@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
-import org.larkspur.site.scan.ColumnView;
+import org.larkspur.gate.view.ColumnView;
 
 /**
  * {@code view %*% factor} for one column of a factor, rewritten on a dataset's own columns as {@code (x - pivots) %*%

@@ -9,14 +9,14 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.MomentSide;
+import org.larkspur.gate.MomentSums;
+import org.larkspur.gate.WeightProfile;
+import org.larkspur.gate.filter.FilterTallies;
 import org.larkspur.kernels.gram.ColumnProfile;
 import org.larkspur.kernels.gram.GramShape;
 import org.larkspur.kernels.gram.GramSum;
 import org.larkspur.kernels.gram.Panel;
-import org.larkspur.site.gate.MomentSide;
-import org.larkspur.site.gate.MomentSums;
-import org.larkspur.site.gate.WeightProfile;
-import org.larkspur.site.scan.FilterTallies;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Tile;
 

@@ -5,6 +5,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.scan.VectorFunctions;
 import org.larkspur.site.store.Table;
 

@@ -4,7 +4,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.larkspur.site.gate.Rules;
+import org.larkspur.gate.Rules;
 import org.larkspur.site.memory.Allowance;
 import org.larkspur.site.memory.CohortName;
 

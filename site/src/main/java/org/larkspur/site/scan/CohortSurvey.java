@@ -3,8 +3,9 @@ package org.larkspur.site.scan;
 import java.util.Arrays;
 import java.util.Optional;
 import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.filter.FilterCounts;
 import org.larkspur.kernels.scan.PanelRows;
-import org.larkspur.site.gate.Rules;
 import org.larkspur.site.memory.Shard;
 
 /** Finds a cohort's rows in the same pass that uses them, and counts what rule 5 asks about its filters. */
@@ -33,8 +34,10 @@ final class CohortSurvey {
 
     /** Call it once every lane has finished. */
     PassResult pass() {
-        return new FilterCounts(rows, members, Arrays.stream(taken).boxed().toList(), program.tallies())
-                .pass(rules, shard);
+        return PassResult.of(
+                new FilterCounts(rows, members, Arrays.stream(taken).boxed().toList(), program.tallies()),
+                rules,
+                shard);
     }
 
     /** One thread's share of the survey. */

@@ -12,6 +12,7 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.view.ColumnView;
 
 /**
  * An expression as a {@link ColumnView} of a computed value in place of a dataset. Jobs that clean a dataset alike, and

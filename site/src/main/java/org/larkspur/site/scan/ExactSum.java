@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Optional;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.CellEvidence;
+import org.larkspur.gate.ReleaseGate;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Variety;
 import org.larkspur.kernels.scan.VectorFunctions;
-import org.larkspur.site.gate.CellEvidence;
-import org.larkspur.site.gate.ReleaseGate;
-import org.larkspur.site.gate.Rules;
-import org.larkspur.site.gate.Variety;
 
 /** Cells of {@code t(wide) %*% narrow} whose every term is shown to the gate. It is for few cells, or doubtful ones. */
 final class ExactSum implements Summation {

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.gate.ExtremeEvidence;
-import org.larkspur.site.gate.ReleaseGate;
+import org.larkspur.gate.ExtremeEvidence;
+import org.larkspur.gate.ReleaseGate;
 
 /** The greatest or least value in each column. */
 final class ExtremeSearch implements Summation {

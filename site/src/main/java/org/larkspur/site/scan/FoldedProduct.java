@@ -1,6 +1,7 @@
 package org.larkspur.site.scan;
 
 import org.larkspur.algebra.Matrix;
+import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.scan.CarefulSum;
 import org.larkspur.kernels.scan.VectorFunctions;
 

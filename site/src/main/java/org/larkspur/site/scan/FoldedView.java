@@ -6,9 +6,10 @@ import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.PanelColumns;
+import org.larkspur.gate.view.ColumnStatistics;
+import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.scan.RowPanel;
-import org.larkspur.site.gate.PanelColumns;
-import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Table;
 
 /**

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.filter.FilterTallies;
 
 /** The summations of one step on one cohort, as one consumer, so that what their operands share is computed once. */
 final class FusedConsumer implements Divisible<FusedConsumer.Found> {

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.stream.IntStream;
+import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.scan.VectorFunctions;
 import org.larkspur.site.store.Table;
 

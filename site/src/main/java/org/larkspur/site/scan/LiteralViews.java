@@ -6,6 +6,7 @@ import java.util.Map;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.view.ColumnView;
 
 /**
  * Finds the views that give the very bits of the script's own steps. Others will do as a side of a product, whose last

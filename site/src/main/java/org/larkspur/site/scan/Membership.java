@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.filter.FilterCounts;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.site.memory.CohortName;
 
@@ -27,8 +28,8 @@ final class Membership {
 
     static Membership of(Request request, Cohort cohort, CohortName name, CohortCache cache) {
         if (cohort.filters().isEmpty()) {
-            PassResult pass =
-                    FilterCounts.unfiltered(name.shard().rows(name.rows())).pass(request.rules(), name.shard());
+            PassResult pass = PassResult.of(
+                    FilterCounts.unfiltered(name.shard().rows(name.rows())), request.rules(), name.shard());
             return new Membership(cache, Optional.empty(), Optional.empty(), Optional.of(pass));
         }
         Optional<CohortCache.Entry> cached = keeps(cohort) ? Optional.empty() : cache.use(name, request.rules());

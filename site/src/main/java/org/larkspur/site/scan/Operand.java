@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.Table;
 

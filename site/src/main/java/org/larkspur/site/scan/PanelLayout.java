@@ -4,9 +4,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.kernels.scan.Lanes;
 import org.larkspur.kernels.scan.RowPanel;
-import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Table;
 
 /**

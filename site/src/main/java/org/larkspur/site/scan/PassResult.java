@@ -2,6 +2,9 @@ package org.larkspur.site.scan;
 
 import java.util.Optional;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.filter.FilterCounts;
+import org.larkspur.site.memory.Shard;
 
 /**
  * What a whole pass showed of a cohort. It means nothing to a consumer that left early.
@@ -9,6 +12,11 @@ import org.larkspur.algebra.fragment.Refusal;
  * @param refusal what rule 5 says of the cohort's filters
  */
 public record PassResult(FilterCounts census, Optional<Refusal> refusal) {
+    /** The rules are for a site's total, so they say nothing of one shard among several. */
+    public static PassResult of(FilterCounts census, Rules rules, Shard counted) {
+        return new PassResult(census, counted.equals(Shard.WHOLE) ? census.refusal(rules) : Optional.empty());
+    }
+
     public long rows() {
         return census.members();
     }

@@ -10,8 +10,11 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.gate.ReleaseGate;
-import org.larkspur.site.gate.Verdict;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.ReleaseGate;
+import org.larkspur.gate.Verdict;
+import org.larkspur.gate.view.ColumnView;
+import org.larkspur.gate.view.ViewFinder;
 
 /** Evaluates sums, cross products and extremes: one pass, and more only for cells that the first left in doubt. */
 public final class PlainAggregates {

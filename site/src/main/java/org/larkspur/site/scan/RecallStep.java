@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.gate.Declined;
 import org.larkspur.site.memory.KeptValue;
 import org.larkspur.site.store.Table;
 

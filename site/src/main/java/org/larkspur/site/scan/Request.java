@@ -11,7 +11,10 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.site.gate.Rules;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.view.ColumnStatistics;
+import org.larkspur.gate.view.Datasets;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.Shard;
@@ -27,7 +30,8 @@ public record Request(
         KeptValues kept,
         KeptValues.Drafts drafts,
         boolean cancellable,
-        Shard shard) {
+        Shard shard)
+        implements Datasets {
     /** For all the site's rows. */
     public Request(
             AttemptId attempt,
@@ -56,6 +60,16 @@ public record Request(
             throw Declined.because(Refusal.MALFORMED);
         }
         return table;
+    }
+
+    @Override
+    public long rows(DatasetName dataset) {
+        return table(dataset).rows();
+    }
+
+    @Override
+    public ColumnStatistics statistics(DatasetName dataset, int column) {
+        return table(dataset).statistics(column);
     }
 
     /** The columns of the widest table that has the cohort's keys. */

@@ -18,7 +18,10 @@ import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.site.gate.FilterEvidence;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.FilterEvidence;
+import org.larkspur.gate.filter.InnerFilter;
+import org.larkspur.gate.view.ColumnView;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptName;
 import org.larkspur.site.memory.KeptValue;
@@ -64,7 +67,7 @@ final class RowCompiler {
         int[] outputs = new int[roots.size()];
         Arrays.setAll(outputs, i -> registerOf.get(graph.of(roots.get(i))));
         RowProgram.Code code = new RowProgram.Code(steps, registers, constants(), roots, outputs, derived);
-        return new RowProgram(request.rules(), graph, code, filters, flops, bytes());
+        return new RowProgram(request, code, filters, flops, bytes());
     }
 
     private Map<Integer, double[]> constants() {
@@ -98,7 +101,7 @@ final class RowCompiler {
         for (InnerFilter filter : value.filters) {
             List<FilterEvidence> total = filter.newEvidence(request.rules());
             filters.put(filter, total);
-            steps.add(r -> filter.tally(request.rules(), r[out], total));
+            steps.add(r -> new FilterStep(r[out], filter.newEvidence(request.rules()), total));
         }
         if (!inPlace) {
             releaseInputs(value);

@@ -12,6 +12,10 @@ import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.filter.Exemptions;
+import org.larkspur.gate.filter.InnerFilter;
+import org.larkspur.gate.view.ColumnView;
+import org.larkspur.gate.view.ViewFinder;
 
 /** The values that a program must compute, each once and inputs first, and what else is to be done with them. */
 final class RowGraph {
@@ -75,7 +79,7 @@ final class RowGraph {
             order.add(value);
         }
         of(node).kept |= node.op() instanceof RowOp.Keep;
-        for (InnerFilter filter : InnerFilter.of(node, views, request)) {
+        for (InnerFilter filter : InnerFilter.of(node, views, request.rules(), request)) {
             if (!isWideAndContinuous(filter.vector())) {
                 of(filter.vector()).filters.add(filter);
             }
@@ -87,7 +91,7 @@ final class RowGraph {
         if (filter.cols() < RowFormula.FEWEST_COLUMNS) {
             return false;
         } else if (continuous == null) {
-            continuous = ContinuityAnalysis.in(all);
+            continuous = Exemptions.jointsIn(all);
         }
         return continuous.contains(filter);
     }
@@ -134,14 +138,5 @@ final class RowGraph {
 
     List<Value> inputsFirst() {
         return order;
-    }
-
-    /** The filters anywhere inside some of the graph's expressions, but for their {@link ContinuityAnalysis}. */
-    List<InnerFilter> filtersIn(List<RowExpr> exprs) {
-        Set<RowExpr> continuity = ContinuityAnalysis.in(exprs);
-        return RowExpr.inputsFirst(exprs).stream()
-                .flatMap(node -> InnerFilter.of(node, views, request).stream())
-                .filter(filter -> !continuity.contains(filter.vector()))
-                .toList();
     }
 }

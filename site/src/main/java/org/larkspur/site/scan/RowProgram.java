@@ -1,25 +1,23 @@
 package org.larkspur.site.scan;
 
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.Set;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.FilterEvidence;
+import org.larkspur.gate.filter.FilterTallies;
+import org.larkspur.gate.filter.InnerFilter;
 import org.larkspur.kernels.scan.VectorFunctions;
-import org.larkspur.site.gate.FilterEvidence;
-import org.larkspur.site.gate.Rules;
 
 /** Evaluates some expressions on each tile of one pass, and counts the rows of the filters inside them. */
 public final class RowProgram {
-    private final Rules rules;
-    private final RowGraph graph;
+    private final Request request;
     private final Code code;
     private final Map<InnerFilter, List<FilterEvidence>> filters;
     private final long flopsPerRow;
@@ -35,14 +33,12 @@ public final class RowProgram {
             SequencedSet<DerivedTable> derived) {}
 
     RowProgram(
-            Rules rules,
-            RowGraph graph,
+            Request request,
             Code code,
             Map<InnerFilter, List<FilterEvidence>> filters,
             long flopsPerRow,
             long bytesPerFrame) {
-        this.rules = rules;
-        this.graph = graph;
+        this.request = request;
         this.code = code;
         this.filters = filters;
         this.flopsPerRow = flopsPerRow;
@@ -87,15 +83,7 @@ public final class RowProgram {
 
     /** What rule 5 says of the filters inside some of the program's expressions, once every frame has finished. */
     public Optional<Refusal> refusal(List<RowExpr> exprs) {
-        Set<InnerFilter> narrow = new HashSet<>();
-        filters.forEach((filter, columns) -> {
-            if (columns.stream().anyMatch(column -> column.narrow(rules))) {
-                narrow.add(filter);
-            }
-        });
-        return narrow.isEmpty() || Collections.disjoint(narrow, graph.filtersIn(exprs))
-                ? Optional.empty()
-                : Optional.of(Refusal.NARROW_FILTER);
+        return tallies().refusal(request.rules(), request, exprs);
     }
 
     /** The evidence behind {@link #refusal}, itself and not a copy. */

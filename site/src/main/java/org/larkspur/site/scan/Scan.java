@@ -2,6 +2,7 @@ package org.larkspur.site.scan;
 
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.gate.Declined;
 
 /** Where consumers take their passes: in this process's {@link SharedScan}, or shard by shard on a site's workers. */
 public interface Scan extends AutoCloseable {

@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.gate.Declined;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.memory.WorkMemory;
 

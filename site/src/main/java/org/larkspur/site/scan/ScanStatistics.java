@@ -6,8 +6,8 @@ import java.util.BitSet;
 import java.util.Optional;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.AttemptId;
-import org.larkspur.site.gate.Rules;
-import org.larkspur.site.gate.SideEvidence;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.SideEvidence;
 import org.larkspur.site.memory.CohortName;
 
 /** What earlier passes showed that saves later ones work. Nothing here grows with the rows, and all of it may be lost. */

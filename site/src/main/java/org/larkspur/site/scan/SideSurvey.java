@@ -1,8 +1,8 @@
 package org.larkspur.site.scan;
 
 import java.util.Optional;
-import org.larkspur.site.gate.Rules;
-import org.larkspur.site.gate.SideEvidence;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.SideEvidence;
 
 /**
  * The {@link SideEvidence} of one panel on one cohort, for all the sums of a step that are taken on it. It is known from

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.view.ColumnView;
 import org.larkspur.site.scan.Split.Folded;
 import org.larkspur.site.scan.Split.Piece;
 import org.larkspur.site.store.Table;

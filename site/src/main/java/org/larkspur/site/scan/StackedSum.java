@@ -7,16 +7,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Certificate;
+import org.larkspur.gate.ReleaseGate;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.SideEvidence;
+import org.larkspur.gate.StackedEvidence;
+import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.scan.ColumnProducts;
 import org.larkspur.kernels.scan.ColumnRanges;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.VectorStack;
-import org.larkspur.site.gate.Certificate;
-import org.larkspur.site.gate.ReleaseGate;
-import org.larkspur.site.gate.Rules;
-import org.larkspur.site.gate.SideEvidence;
-import org.larkspur.site.gate.StackedEvidence;
 import org.larkspur.site.memory.CohortName;
 
 /** All the cells of {@code t(wide) %*% narrow}, at the speed of a matrix product, for the gate to clear by certificate. */

@@ -3,7 +3,7 @@ package org.larkspur.site.scan;
 import java.util.List;
 import java.util.Optional;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.gate.ReleaseGate;
+import org.larkspur.gate.ReleaseGate;
 
 /** Some cells of one aggregate, taken over one pass together with their evidence. */
 interface Summation {

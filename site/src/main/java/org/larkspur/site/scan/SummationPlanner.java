@@ -10,6 +10,8 @@ import java.util.function.Function;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.filter.Exemptions;
+import org.larkspur.gate.view.ColumnView;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.store.Table;
 
@@ -72,15 +74,8 @@ final class SummationPlanner {
         return sums;
     }
 
-    /**
-     * A label that is recoded as -1 and 1, or as the first residuals of a fit, is judged as if it were stored so. Otherwise
-     * every category would need 50 defaults at every site, which no rule asks.
-     */
-    private static void withRawNarrow(Operand narrow, Placement placement, BiConsumer<Operand, Placement> action) {
-        if (narrow instanceof Operand.Gathered(Table table, ColumnView view)
-                && view.cols() == 1
-                && view.shifts()[0] == 0.5
-                && table.statistics(view.columns()[0]).isFlag(table.rows())) {
+    private void withRawNarrow(Operand narrow, Placement placement, BiConsumer<Operand, Placement> action) {
+        if (narrow instanceof Operand.Gathered(Table _, ColumnView view) && Exemptions.isSignedLabel(view, request)) {
             action.accept(narrow, placement);
         } else {
             withRaw(narrow, placement, action);

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.gate.PanelColumns;
-import org.larkspur.site.gate.Rules;
+import org.larkspur.gate.PanelColumns;
+import org.larkspur.gate.Rules;
 
 /** The wide side of a {@link StackedSum}: a folded view on the tile's own panel, or any other operand copied to one. */
 sealed interface WideSide {

@@ -1,5 +1,7 @@
 package org.larkspur.site.store;
 
+import org.larkspur.gate.view.ColumnStatistics;
+
 /**
  * Gathers {@link ColumnStatistics} in one pass. Each block is summed about the mean so far, so that a large mean costs
  * the deviation no digits.

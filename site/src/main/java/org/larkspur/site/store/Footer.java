@@ -15,6 +15,7 @@ import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.gate.view.ColumnStatistics;
 
 /**
  * What follows the cells in a table's file. After it come its own length and checksum.

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.gate.view.ColumnStatistics;
 
 /** A table's file under a dataset's name. Two versions that hold the same data share the file. */
 final class MappedTable implements StoredTable {

@@ -3,6 +3,7 @@ package org.larkspur.site.store;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.gate.view.ColumnStatistics;
 
 /** One dataset of one version, in ascending key order. Datasets with the same keys are cut into the same blocks. */
 public interface Table {

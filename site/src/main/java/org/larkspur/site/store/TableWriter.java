@@ -20,6 +20,7 @@ import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SortedRows;

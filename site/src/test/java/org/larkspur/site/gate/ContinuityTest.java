@@ -22,6 +22,7 @@ import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Verdict;
 import org.larkspur.site.scan.Lender;
 
 /** Comparisons with few rows on one side: those that only join two formulas, and filters that pose as such. */

@@ -25,6 +25,9 @@ import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.Cleared;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Verdict;
 import org.larkspur.site.scan.Lender;
 
 /**

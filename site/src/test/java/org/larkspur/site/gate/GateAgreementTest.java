@@ -20,6 +20,8 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Cleared;
+import org.larkspur.gate.Verdict;
 import org.larkspur.site.scan.Lender;
 
 /** On tables full of borderline columns, the gate with its certificates decides exactly as brute force does. */

@@ -11,6 +11,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.gate.Cleared;
+import org.larkspur.gate.Verdict;
 
 /** A target of {@code bin/fuzz}: whatever fragments a coordinator forges, the site neither fails nor breaks a rule. */
 public class GateFuzzTest {

@@ -24,6 +24,7 @@ import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Verdict;
 import org.larkspur.site.scan.Lender;
 
 /** Fragments that a coordinator might forge to single a borrower out, beside the honest ones that they resemble. */

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.gate.Cleared;
+import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.DictionaryMirror;
 import org.larkspur.protocol.codec.Messages;

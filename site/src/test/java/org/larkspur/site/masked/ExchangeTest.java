@@ -35,6 +35,7 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
+import org.larkspur.gate.Declined;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.RingProduct;
 import org.larkspur.protocol.Wire;
@@ -45,7 +46,6 @@ import org.larkspur.protocol.masked.Masks;
 import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
-import org.larkspur.site.scan.Declined;
 
 /** Two real sites over real TLS, under a coordinator that the test plays, and that does not always behave. */
 @Timeout(120)

@@ -8,7 +8,7 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.site.gate.Rules;
+import org.larkspur.gate.Rules;
 
 class MagnitudeBoundTest {
     private static final Rules RULES = new Rules(50);

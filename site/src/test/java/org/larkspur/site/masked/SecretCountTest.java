@@ -32,6 +32,7 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Declined;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Authority;
@@ -44,7 +45,6 @@ import org.larkspur.protocol.masked.Shape;
 import org.larkspur.protocol.masked.Triples;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
-import org.larkspur.site.scan.Declined;
 import org.larkspur.site.scan.Lender;
 
 /** Products that neither site can certify by itself, between two real sites. The test plays the dealer. */

@@ -9,7 +9,7 @@ import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.site.gate.Rules;
+import org.larkspur.gate.Rules;
 
 class ServedRangesTest {
     private static final Rules RULES = new Rules(50);

@@ -27,7 +27,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.gate.Verdict;
+import org.larkspur.gate.Verdict;
 import org.larkspur.site.scan.Lender;
 
 /** Vectors carried from step to step, through the evaluator, under every degree of memory pressure. */

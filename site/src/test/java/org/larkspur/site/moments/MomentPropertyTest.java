@@ -24,8 +24,8 @@ import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.gate.CellEvidence;
-import org.larkspur.site.gate.Rules;
+import org.larkspur.gate.CellEvidence;
+import org.larkspur.gate.Rules;
 
 /** Random data and fragments, against the rules applied to every term of every cell. */
 class MomentPropertyTest {

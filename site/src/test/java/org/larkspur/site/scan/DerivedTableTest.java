@@ -21,7 +21,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.gate.Verdict;
+import org.larkspur.gate.Verdict;
 
 /** Products with transformed columns give what the script's own steps give, and are judged as those are. */
 class DerivedTableTest {

@@ -32,8 +32,8 @@ import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.site.gate.Cleared;
-import org.larkspur.site.gate.Verdict;
+import org.larkspur.gate.Cleared;
+import org.larkspur.gate.Verdict;
 
 /** The scan's answers are those of the plain evaluator, whichever way it takes to them. */
 class EvaluatorTest {

@@ -24,8 +24,8 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Verdict;
 import org.larkspur.site.executor.Evaluator;
-import org.larkspur.site.gate.Verdict;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.store.Snapshot;
 

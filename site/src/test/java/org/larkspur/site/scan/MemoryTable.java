@@ -22,8 +22,8 @@ import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.BlockBuffer;
-import org.larkspur.site.store.ColumnStatistics;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 

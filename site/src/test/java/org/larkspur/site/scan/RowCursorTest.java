@@ -17,8 +17,8 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Rules;
 import org.larkspur.site.executor.Evaluator;
-import org.larkspur.site.gate.Rules;
 
 class RowCursorTest {
     private static final int ROWS = 2_000;

@@ -22,8 +22,8 @@ import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Cleared;
 import org.larkspur.site.executor.Evaluator;
-import org.larkspur.site.gate.Cleared;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.warmup.SiteWarmUp;
 

@@ -23,6 +23,7 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 

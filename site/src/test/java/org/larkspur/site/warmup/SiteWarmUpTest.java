@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.gate.Cleared;
+import org.larkspur.gate.Verdict;
 import org.larkspur.site.executor.Evaluator;
-import org.larkspur.site.gate.Cleared;
-import org.larkspur.site.gate.Verdict;
 
 class SiteWarmUpTest {
     /** A refusal would cut the work short, and leave the code cold. */

@@ -1,0 +1,110 @@
+package org.larkspur.gate;
+
+import static org.larkspur.kernels.gram.Panel.LANES;
+
+import java.util.stream.IntStream;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.kernels.gram.StripTally;
+import org.larkspur.kernels.gram.TermSummary;
+
+/**
+ * The doubtful cells of one left column. Their terms are tallied a strip at a time, on the rows where that column is off its
+ * pivot, and a strip is dropped as soon as no unseen row could make one of its cells fail.
+ */
+final class CellAudit {
+    private final TallyRules rules;
+    private final MomentSums sums;
+    private final int col;
+    private final double pivot;
+    private final double[] rightPivots;
+    private final int[] doubtfulLanes;
+    private final StripTally[] strips;
+    private int doubtful;
+
+    record Doubts(int[] lanes, StripTally[] strips) {}
+
+    /** @param rightPivots padded as a panel is */
+    CellAudit(TallyRules rules, MomentSums sums, int col, double pivot, double[] rightPivots) {
+        this.rules = rules;
+        this.sums = sums;
+        this.col = col;
+        this.pivot = pivot;
+        this.rightPivots = rightPivots;
+        this.doubtfulLanes = new int[Math.ceilDiv(sums.cells().cols(), LANES)];
+        this.strips = new StripTally[doubtfulLanes.length];
+    }
+
+    void doubt(int rightCol) {
+        doubtfulLanes[rightCol / LANES] |= 1 << (rightCol % LANES);
+        doubtful++;
+    }
+
+    boolean open() {
+        return doubtful > 0;
+    }
+
+    /**
+     * @param rowsSeen counts the panels' rows too
+     * @param rows scratch, of a panel's length, as is {@code factors}
+     */
+    void add(Panel left, Panel right, double[] weights, long rowsSeen, int[] rows, double[] factors) {
+        int count = 0;
+        for (int row = 0; row < left.rows(); row++) {
+            rows[count] = row;
+            factors[count] = weights[row] * (left.get(row, col) - pivot);
+            count += factors[count] != 0 ? 1 : 0;
+        }
+        for (int strip = 0; strip < strips.length; strip++) {
+            if (doubtfulLanes[strip] != 0) {
+                if (strips[strip] == null) {
+                    strips[strip] = new StripTally();
+                }
+                strips[strip].add(right, strip * LANES, rightPivots, rows, factors, count);
+                settle(strip, rowsSeen);
+            }
+        }
+    }
+
+    private void settle(int strip, long rowsSeen) {
+        for (int lanes = doubtfulLanes[strip]; lanes != 0; lanes &= lanes - 1) {
+            int lane = Integer.numberOfTrailingZeros(lanes);
+            int other = strip * LANES + lane;
+            TermSummary seen = strips[strip].tally(lane);
+            double peak = sums.peak(col, pivot, other, rightPivots[other]);
+            double leastMass = Math.abs(sums.about(col, pivot, other, rightPivots[other]));
+            if (rules.surelyVaries(seen, rowsSeen) && TallyRules.surelySpread(seen, 2 * peak, leastMass)) {
+                doubtfulLanes[strip] &= ~(1 << lane);
+                doubtful--;
+            }
+        }
+        if (doubtfulLanes[strip] == 0) {
+            strips[strip] = null;
+        }
+    }
+
+    Doubts doubts() {
+        return new Doubts(doubtfulLanes, strips);
+    }
+
+    /** Adds the same audit of other rows. */
+    void merge(Doubts other) {
+        doubtful = 0;
+        for (int strip = 0; strip < strips.length; strip++) {
+            doubtfulLanes[strip] &= other.lanes()[strip];
+            doubtful += Integer.bitCount(doubtfulLanes[strip]);
+            if (strips[strip] == null) {
+                strips[strip] = other.strips()[strip];
+            } else if (other.strips()[strip] != null) {
+                strips[strip].merge(other.strips()[strip]);
+            }
+        }
+    }
+
+    /** Reports the cells that fail, once every row has been added. */
+    void close(long rows, Suppression suppression) {
+        IntStream.range(0, sums.cells().cols())
+                .filter(other -> (doubtfulLanes[other / LANES] >> (other % LANES) & 1) != 0)
+                .filter(other -> !rules.passes(strips[other / LANES].tally(other % LANES), rows))
+                .forEach(other -> suppression.cellFails(col, other));
+    }
+}

@@ -1,0 +1,126 @@
+package org.larkspur.gate;
+
+import org.larkspur.kernels.scan.CarefulSum;
+import org.larkspur.kernels.scan.Lanes;
+import org.larkspur.kernels.scan.Magnitudes;
+
+/** One cell's sum, and all that the rules ask about its terms, counted exactly. */
+public final class CellEvidence {
+    private final Variety variety;
+    private final Magnitudes tile = new Magnitudes();
+    private final CarefulSum sum = new CarefulSum();
+    private long contributing;
+    private long solid;
+    private long undefined;
+    private long aboveAll;
+    private long belowAll;
+    private double mass;
+    private double largest;
+    private double second;
+
+    public CellEvidence(int threshold) {
+        variety = new Variety(threshold);
+    }
+
+    /** Adds the first {@code count} terms, and returns their plain sum. */
+    public double add(double[] terms, int count) {
+        variety.add(terms, 0, 1, count);
+        tile.measure(terms, count, second);
+        sum.add(tile.sum());
+        contributing += count - tile.zeros();
+        solid += count - tile.faint();
+        if (Double.isFinite(tile.mass())) {
+            mass += tile.mass();
+            for (int i = 0; i < count && tile.notable() > 0; i++) {
+                rank(Math.abs(terms[i]));
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                weigh(terms[i]);
+            }
+        }
+        return tile.sum();
+    }
+
+    private void weigh(double term) {
+        if (Double.isFinite(term)) {
+            mass += Math.abs(term);
+            rank(Math.abs(term));
+        } else if (Double.isNaN(term)) {
+            undefined++;
+        } else if (term > 0) {
+            aboveAll++;
+        } else {
+            belowAll++;
+        }
+    }
+
+    private void rank(double magnitude) {
+        if (magnitude > second) {
+            second = Math.min(magnitude, largest);
+            largest = Math.max(magnitude, largest);
+        }
+    }
+
+    /** Adds what was counted on other rows. */
+    public void merge(CellEvidence other) {
+        variety.merge(other.variety);
+        sum.merge(other.sum);
+        contributing += other.contributing;
+        solid += other.solid;
+        undefined += other.undefined;
+        aboveAll += other.aboveAll;
+        belowAll += other.belowAll;
+        mass += other.mass;
+        rank(other.largest);
+        rank(other.second);
+    }
+
+    /** The rows whose term is not zero. */
+    public long contributing() {
+        return contributing;
+    }
+
+    /** The sum of the finite terms' magnitudes. */
+    public double mass() {
+        return mass;
+    }
+
+    public double twoLargest() {
+        return largest + second;
+    }
+
+    public Variety variety() {
+        return variety;
+    }
+
+    public boolean finite() {
+        return undefined + aboveAll + belowAll == 0;
+    }
+
+    /** How large the sum would be if its terms' signs were random. Its rounding errors are in proportion to that. */
+    double likelySize() {
+        return contributing == 0 ? 0 : mass / Math.sqrt((double) contributing);
+    }
+
+    double sum() {
+        return sum.value();
+    }
+
+    /** The rows whose term is not under {@link Lanes#FAINT}. */
+    long solid() {
+        return solid;
+    }
+
+    long undefined() {
+        return undefined;
+    }
+
+    long aboveAll() {
+        return aboveAll;
+    }
+
+    long belowAll() {
+        return belowAll;
+    }
+}

@@ -1,0 +1,175 @@
+package org.larkspur.gate;
+
+import org.larkspur.kernels.scan.ColumnRanges;
+import org.larkspur.kernels.scan.Lanes;
+import org.larkspur.kernels.scan.RunningSums;
+
+/**
+ * Proves that cells of a stacked product obey rules 3 to 5, from bounds that cost next to nothing. A cell's terms are
+ * {@code (x - shift) * r}. Where the operand shifts the dataset's column, the unshifted cell must obey rules 3 and 4 too,
+ * since the one follows from the other. A certificate never refuses: a cell that it cannot prove is counted exactly.
+ */
+public final class Certificate {
+    /** In place of a number of rows: nothing could be proved. */
+    static final long IN_DOUBT = -1;
+
+    /** More than the relative rounding error of a batch's plain sum. */
+    private static final double ROUNDING = 0x1p-40;
+
+    private static final double COMFORT = 1.25;
+
+    /** A shift is taken off each batch's sum, and may cancel so much of it. Beyond that, each term is shifted by itself. */
+    private static final double MOST_CANCELLATION = 1 << 12;
+
+    private final Rules rules;
+    private final SideEvidence side;
+    private final ColumnRanges ranges;
+    private final StackedEvidence stack;
+    private final PanelColumns columns;
+    private final CellEvidence weights;
+    private final long rows;
+
+    public Certificate(Rules rules, SideEvidence side, StackedEvidence stack) {
+        if (side.rows() != stack.rows()) {
+            throw new IllegalArgumentException("the evidence is of different rows");
+        }
+        this.rules = rules;
+        this.side = side;
+        this.ranges = side.ranges();
+        this.stack = stack;
+        this.columns = stack.columns();
+        this.weights = stack.weights();
+        this.rows = stack.rows();
+    }
+
+    /** Whether the cell would still be proved if its largest terms were somewhat larger, as they may be next time. */
+    public boolean comfortable(int column) {
+        return contributing(column, COMFORT) != IN_DOUBT;
+    }
+
+    /** A lower bound on the rows behind the cell, which is zero only if there are none, or {@link #IN_DOUBT}. */
+    long contributing(int column) {
+        return contributing(column, 1);
+    }
+
+    /** The cell's sum, if it is not in doubt. */
+    double value(int column) {
+        int col = columns.positions()[column];
+        double scale = columns.scales()[column];
+        if (rows == 0) {
+            return 0;
+        } else if (col < 0) {
+            return scale * weights.sum();
+        } else if (constant(col)) {
+            return scale * (ranges.least(col) - columns.shifts()[col]) * weights.sum();
+        }
+        return scale * stack.sums().sum(col);
+    }
+
+    /** As {@link CellEvidence#likelySize}, but from the batches' sums, which makes it several times too small. */
+    double likelySize(int column) {
+        int col = columns.positions()[column];
+        double scale = Math.abs(columns.scales()[column]);
+        if (rows == 0 || col < 0) {
+            return scale * weights.likelySize();
+        }
+        return scale * stack.sums().mass(col) / Math.sqrt((double) rows);
+    }
+
+    private long contributing(int column, double margin) {
+        int col = columns.positions()[column];
+        double scale = columns.scales()[column];
+        if (rows == 0) {
+            return 0;
+        } else if (!weights.finite()) {
+            return IN_DOUBT;
+        } else if (col < 0) {
+            return ofConstant(scale);
+        }
+        double shift = columns.shifts()[col];
+        double rawShift = columns.rawShifts()[col];
+        double largestSum = (reach(col, 0) + Math.abs(shift) + Math.abs(rawShift)) * weights.mass();
+        if (!(largestSum < 1 / Lanes.FAINT)) {
+            return IN_DOUBT;
+        } else if (weights.contributing() == 0) {
+            return 0;
+        } else if (constant(col)) {
+            boolean rawProved = shift == rawShift || ofConstant(ranges.least(col) - rawShift) != IN_DOUBT;
+            return rawProved ? ofConstant(scale * (ranges.least(col) - shift)) : IN_DOUBT;
+        }
+        RunningSums sums = stack.sums();
+        if (!spread(col, shift, sums.mass(col), margin)) {
+            return IN_DOUBT;
+        } else if (shift == rawShift) {
+            return ofUnshifted(col);
+        } else if (margin * Math.abs(shift) * weights.mass() > MOST_CANCELLATION * sums.mass(col)) {
+            return IN_DOUBT;
+        }
+        boolean rawProved =
+                rawContributing(col) >= rules.threshold() && spread(col, rawShift, sums.rawMass(col), margin);
+        return rawProved && variedByWitness(col) ? rules.threshold() : IN_DOUBT;
+    }
+
+    /** The terms are the weights times a constant, so the weights' own exact evidence decides. */
+    private long ofConstant(double constant) {
+        double magnitude = Math.abs(constant);
+        if (magnitude == 0 || (Double.isFinite(magnitude) && weights.contributing() == 0)) {
+            return 0;
+        }
+        boolean tame = magnitude >= Lanes.FAINT && magnitude * weights.mass() < 1 / Lanes.FAINT;
+        boolean lawful =
+                weights.solid() >= rules.threshold() && rules.judge(weights).isEmpty();
+        return tame && lawful ? weights.solid() : IN_DOUBT;
+    }
+
+    /** Terms of which enough are zero, and enough are not, are varied whichever value is the commonest. */
+    private long ofUnshifted(int col) {
+        long contributing = rawContributing(col);
+        if (variedByWitness(col)) {
+            return Math.max(contributing, rules.threshold());
+        }
+        long zeros = Math.max(pivoted(col) ? 0 : ranges.zeros(col), rows - weights.contributing());
+        return Math.min(contributing, zeros) >= rules.threshold() ? contributing : IN_DOUBT;
+    }
+
+    /**
+     * Each pair of unequal terms holds one that is not the commonest value, and one that is not zero. A varied column
+     * stays varied under a constant weight.
+     */
+    private boolean variedByWitness(int col) {
+        return stack.unequalPairs(col) >= rules.threshold()
+                || (weights.variety().constant()
+                        && weights.solid() == rows
+                        && side.variety(col).varied()
+                        && faint(col) == (pivoted(col) ? 0 : ranges.zeros(col)));
+    }
+
+    /** Rule 3: rows in which neither factor is faint contribute, and so does one row of every batch that is not zero. */
+    private long rawContributing(int col) {
+        return Math.max(weights.solid() - faint(col), stack.sums().hits(col));
+    }
+
+    /** Rule 4: the two largest terms are at most the column's reach times the two largest weights. */
+    private boolean spread(int col, double shift, double batchMass, double margin) {
+        double twoLargest = reach(col, shift) * weights.twoLargest() * (1 + ROUNDING);
+        double noise = (reach(col, 0) + Math.abs(shift)) * weights.mass() * ROUNDING;
+        return twoLargest >= Lanes.FAINT && !Rules.dominated(margin * twoLargest, batchMass - noise);
+    }
+
+    private double reach(int col, double shift) {
+        return Math.max(Math.abs(ranges.least(col) - shift), Math.abs(ranges.greatest(col) - shift));
+    }
+
+    private boolean constant(int col) {
+        return ranges.least(col) == ranges.greatest(col);
+    }
+
+    /** A pivot is taken only from a column whose every cell is far from zero. */
+    private boolean pivoted(int col) {
+        return columns.rawShifts()[col] != 0;
+    }
+
+    private long faint(int col) {
+        return pivoted(col) ? 0 : ranges.faint(col);
+    }
+}

@@ -1,0 +1,30 @@
+package org.larkspur.gate;
+
+import java.util.OptionalLong;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Partial;
+
+/** An aggregate that has passed the rules. Nothing outside this package can make one. */
+public final class Cleared implements Verdict {
+    private final Partial partial;
+    private final OptionalLong minRows;
+
+    Cleared(Partial partial, OptionalLong minRows) {
+        this.partial = partial;
+        this.minRows = minRows;
+    }
+
+    public Partial partial() {
+        return partial;
+    }
+
+    /** A verified lower bound on the rows behind any cell that has some. Empty where no cell has any. */
+    public OptionalLong minRows() {
+        return minRows;
+    }
+
+    @Override
+    public Answer answer() {
+        return partial;
+    }
+}

@@ -1,0 +1,52 @@
+package org.larkspur.gate;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.MomentTable;
+
+/** Releases what may leave of a table of moments. */
+public final class MomentGate {
+    private MomentGate() {}
+
+    /**
+     * @param unshifted for operands that shift a dataset's columns, the release of the same table without the shifts.
+     *     Undoing a shift takes no skill, so what is withheld there is withheld here.
+     */
+    public static Cleared release(MomentAudit audit, Optional<MomentTable> unshifted) {
+        Suppression suppression = audit.conclude();
+        MomentTable table = audit.table();
+        int rows = table.cells().rows();
+        int cols = table.cells().cols();
+        double[] cells = table.cells().values().clone();
+        double[] others = unshifted.orElse(table).cells().values();
+        boolean whole = true;
+        for (int i = 0; i < rows; i++) {
+            for (int j = 0; j < cols; j++) {
+                if (suppression.hides(i, j) || !Double.isFinite(others[i * cols + j])) {
+                    cells[i * cols + j] = Double.NaN;
+                    whole = false;
+                }
+            }
+        }
+        boolean anyRows = audit.sums().left().rows() > 0 && !Double.isNaN(cells[cells.length - 1]);
+        MomentTable released = whole ? table : withheld(table, new Matrix(rows, cols, cells));
+        return new Cleared(
+                new MomentTable(
+                        released.leftPivot(),
+                        released.rightPivot(),
+                        released.cells(),
+                        MomentSizes.of(audit.sums(), released)),
+                anyRows ? OptionalLong.of(audit.rules().threshold()) : OptionalLong.empty());
+    }
+
+    /** A pivot tells of its column's mean, so it goes with the column's sum. */
+    private static MomentTable withheld(MomentTable table, Matrix cells) {
+        double[] left = table.leftPivot().values().clone();
+        double[] right = table.rightPivot().values().clone();
+        Arrays.setAll(left, i -> Double.isNaN(cells.get(i, right.length)) ? 0 : left[i]);
+        Arrays.setAll(right, j -> Double.isNaN(cells.get(left.length, j)) ? 0 : right[j]);
+        return new MomentTable(Matrix.row(left), Matrix.row(right), cells);
+    }
+}

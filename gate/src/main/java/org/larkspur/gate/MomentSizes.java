@@ -1,0 +1,48 @@
+package org.larkspur.gate;
+
+import java.util.Arrays;
+import java.util.Optional;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.MomentTable;
+
+/**
+ * Finds the released cells of a table that are far smaller than their terms make likely, and so have fewer digits than
+ * they show. What it tells of their columns is the exponent of a spread, on which the table's pivots depend already.
+ */
+final class MomentSizes {
+    private MomentSizes() {}
+
+    /** @return see {@link MomentTable#sizes} */
+    static Optional<Matrix> of(MomentSums sums, MomentTable released) {
+        if (sums.symmetric() && sums.weights().level() && sums.weights().peak() == 1) {
+            // The diagonal tells the coordinator as much.
+            return Optional.empty();
+        }
+        double[] left = sizesOf(sums.left(), released.leftPivot());
+        double[] right = sizesOf(sums.right(), released.rightPivot());
+        double[] told = new double[left.length + right.length];
+        boolean any = false;
+        for (int i = 0; i < left.length; i++) {
+            for (int j = 0; j < right.length; j++) {
+                double cell = Math.abs(released.cells().get(i, j));
+                if (cell > 0 && cell < ReleaseGate.CANCELLED * left[i] * right[j]) {
+                    told[i] = left[i];
+                    told[left.length + j] = right[j];
+                    any = true;
+                }
+            }
+        }
+        return any ? Optional.of(Matrix.row(told)) : Optional.empty();
+    }
+
+    /** Terms of random signs add up to the product of two columns' norms over the root of the rows. */
+    private static double[] sizesOf(MomentSide side, Matrix pivots) {
+        double[] sizes = new double[side.ones() + 1];
+        Arrays.setAll(sizes, col -> {
+            double squares = side.unsignedSquares(col, col == side.ones() ? 0 : pivots.get(0, col));
+            double size = Math.sqrt(Math.abs(squares) / Math.sqrt((double) side.rows()));
+            return size > 0 && Double.isFinite(size) ? Math.scalb(1.0, Math.getExponent(size * Math.sqrt(2))) : 0;
+        });
+        return sizes;
+    }
+}

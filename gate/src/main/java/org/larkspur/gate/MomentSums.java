@@ -1,0 +1,51 @@
+package org.larkspur.gate;
+
+import org.larkspur.algebra.Matrix;
+
+/**
+ * A table of moments as a pass leaves it, before the gate has seen it. It is laid out as a {@link MomentTable}, but about
+ * pivots that were taken from single rows. If it is symmetric, its two sides are one object.
+ */
+public record MomentSums(MomentSide left, MomentSide right, WeightProfile weights, Matrix cells) {
+    public boolean symmetric() {
+        return left == right;
+    }
+
+    /** The cell about other pivots. */
+    public double about(int i, double leftPivot, int j, double rightPivot) {
+        double leftStep = left.pivots()[i] - leftPivot;
+        double rightStep = right.pivots()[j] - rightPivot;
+        if (leftStep == 0 && rightStep == 0) {
+            return cells.get(i, j);
+        }
+        // Every operation is commutative in i and j, so a symmetric table stays so to the last bit.
+        return cells.get(i, j)
+                + (leftStep * right.sums()[j] + rightStep * left.sums()[i])
+                + leftStep * rightStep * left.sums()[left.ones()];
+    }
+
+    /** Whether the sums alone show that no row contributes to a cell. */
+    boolean surelyEmpty(int i, int j) {
+        return left.profile().nonZero(i) == 0
+                || right.profile().nonZero(j) == 0
+                || (cells.get(i, j) == 0 && left.pivots()[i] == 0 && right.pivots()[j] == 0 && oneSigned(i, j));
+    }
+
+    /** Whether all the rows with a weight have the same term. */
+    boolean level(int i, int j) {
+        return weights.level() && left.profile().constant(i) && right.profile().constant(j);
+    }
+
+    /** An upper bound on the magnitude of a cell's terms about these pivots. */
+    double peak(int i, double leftPivot, int j, double rightPivot) {
+        return weights.peak()
+                * left.profile().reach(i, leftPivot)
+                * right.profile().reach(j, rightPivot);
+    }
+
+    private boolean oneSigned(int i, int j) {
+        return weights.oneSigned()
+                && left.profile().oneSigned(i)
+                && right.profile().oneSigned(j);
+    }
+}

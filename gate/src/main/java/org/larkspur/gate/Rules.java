@@ -1,0 +1,57 @@
+package org.larkspur.gate;
+
+import java.util.Optional;
+import org.larkspur.algebra.fragment.Refusal;
+
+/**
+ * The disclosure rules, numbered as in {@code journal/0004}. A cell of an aggregate is a sum with one term for each row
+ * of the cohort.
+ *
+ * @param threshold the fewest rows that may be told apart from the rest
+ */
+public record Rules(int threshold) {
+    /** Rule 4: the share of a cell's magnitude that its two largest terms must stay under. */
+    public static final double DOMINANT_SHARE = 0.9;
+
+    /** Whether so many rows are some, but too few to hide among. */
+    public boolean few(long rows) {
+        return rows > 0 && rows < threshold;
+    }
+
+    /** Rule 4, given the two largest magnitudes added together, and the sum of all the magnitudes. */
+    public static boolean dominated(double twoLargest, double mass) {
+        return twoLargest > 0 && !(twoLargest < DOMINANT_SHARE * mass);
+    }
+
+    /** Rule 5: a filter takes no rows or enough, and leaves no rows or enough. */
+    public boolean narrow(long taken, long rows) {
+        return few(taken) || few(rows - taken);
+    }
+
+    /** Rule 5: most rows of a summed vector share one value, and only a few differ. */
+    public boolean nearlyConstant(Variety values) {
+        long exceptions = values.exceptions();
+        return few(exceptions) && exceptions < values.rows() - exceptions;
+    }
+
+    /** Rules 3, 4 and 5, for one cell. */
+    public Optional<Refusal> judge(CellEvidence cell) {
+        Optional<Refusal> refusal = judgeTerms(cell);
+        return refusal.isEmpty() && nearlyConstant(cell.variety()) ? Optional.of(Refusal.NEARLY_CONSTANT) : refusal;
+    }
+
+    /** Rules 3 and 4. An infinite or undefined sum is the work of its non-finite terms alone. */
+    public Optional<Refusal> judgeTerms(CellEvidence cell) {
+        if (few(cell.contributing()) || few(cell.undefined()) || few(cell.aboveAll()) || few(cell.belowAll())) {
+            return Optional.of(Refusal.FEW_ROWS_IN_CELL);
+        }
+        return cell.finite() && dominated(cell.twoLargest(), cell.mass())
+                ? Optional.of(Refusal.DOMINATED_CELL)
+                : Optional.empty();
+    }
+
+    /** Rule 6: a minimum or maximum leaves only if enough rows share it. */
+    public Optional<Refusal> judgeExtreme(long sharing) {
+        return few(sharing) ? Optional.of(Refusal.RARE_EXTREME) : Optional.empty();
+    }
+}

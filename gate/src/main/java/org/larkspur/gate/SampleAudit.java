@@ -1,0 +1,77 @@
+package org.larkspur.gate;
+
+import static org.larkspur.kernels.gram.Panel.LANES;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.kernels.gram.StripTally;
+import org.larkspur.kernels.gram.TermSummary;
+
+/**
+ * Clears one column of a cross product from a few of its rows and a bound on the terms of all the others. It can only
+ * clear: where it has doubts, the product must be judged in a pass.
+ */
+public final class SampleAudit {
+    private static final int[] EVERY_ROW = IntStream.range(0, Panel.ROWS).toArray();
+
+    private final TallyRules rules;
+    private final double[] unseenTwoLargest;
+    private final double[] leastMass;
+    private final double[] noPivots;
+    private final StripTally[] strips;
+    private final BitSet doubtful = new BitSet();
+    private long rowsSeen;
+
+    /**
+     * @param unseenTwoLargest for each cell, an upper bound on any two terms of rows that are not outliers, in magnitude
+     * @param leastMass for each cell, a lower bound on the sum of the magnitudes of all its terms
+     */
+    public SampleAudit(Rules rules, double[] unseenTwoLargest, double[] leastMass) {
+        this.rules = new TallyRules(rules);
+        this.unseenTwoLargest = unseenTwoLargest;
+        this.leastMass = leastMass;
+        this.noPivots = new double[Panel.widthFor(leastMass.length)];
+        this.strips = new StripTally[Math.ceilDiv(leastMass.length, LANES)];
+        Arrays.setAll(strips, _ -> new StripTally());
+        doubtful.set(0, leastMass.length);
+    }
+
+    /** Adds the terms {@code panel[row, cell] * factors[row]}. No row may be added twice. */
+    public void add(Panel panel, double[] factors) {
+        rowsSeen += panel.rows();
+        for (int cell = doubtful.nextSetBit(0); cell >= 0; cell = doubtful.nextSetBit((cell / LANES + 1) * LANES)) {
+            strips[cell / LANES].add(panel, cell / LANES * LANES, noPivots, EVERY_ROW, factors, panel.rows());
+        }
+    }
+
+    /** Whether every cell is sure to pass. To be asked only once all the outliers have been added. */
+    public boolean settle() {
+        for (int cell = doubtful.nextSetBit(0); cell >= 0; cell = doubtful.nextSetBit(cell + 1)) {
+            TermSummary seen = strips[cell / LANES].tally(cell % LANES);
+            if (rules.surelyVaries(seen, rowsSeen)
+                    && TallyRules.surelySpread(seen, seen.twoLargest() + unseenTwoLargest[cell], leastMass[cell])) {
+                doubtful.clear(cell);
+            }
+        }
+        return doubtful.isEmpty();
+    }
+
+    /** The product, if the audit of each of its columns is settled. */
+    public static Optional<Cleared> clear(Matrix product, List<SampleAudit> columns) {
+        if (columns.size() != product.cols() || !columns.stream().allMatch(audit -> audit.doubtful.isEmpty())) {
+            return Optional.empty();
+        }
+        OptionalLong minRows = columns.stream()
+                .filter(audit -> audit.strips.length > 0)
+                .mapToLong(audit -> audit.rules.rules().threshold())
+                .min();
+        return Optional.of(new Cleared(new Cells(product), minRows));
+    }
+}

@@ -1,0 +1,58 @@
+package org.larkspur.gate;
+
+import java.util.Arrays;
+import org.larkspur.kernels.scan.ColumnRanges;
+import org.larkspur.kernels.scan.RowPanel;
+
+/**
+ * What a cohort's rows show of each column of a product's wide side: its range, its zeros and its variety. For a
+ * dataset it is the same in every iteration, so it is gathered once.
+ */
+public final class SideEvidence {
+    private final ColumnRanges ranges;
+    private final Variety[] varieties;
+    private long rows;
+
+    public SideEvidence(Rules rules, int cols) {
+        ranges = new ColumnRanges(cols);
+        varieties = new Variety[cols];
+        Arrays.setAll(varieties, _ -> new Variety(rules.threshold()));
+    }
+
+    /** @param ofTile the ranges of these very rows */
+    public void add(RowPanel panel, int[] panelRows, int count, ColumnRanges ofTile) {
+        rows += count;
+        ranges.merge(ofTile);
+        for (int col = 0; col < varieties.length; col++) {
+            Variety variety = varieties[col];
+            if (ofTile.least(col) == ofTile.greatest(col)) {
+                variety.add(ofTile.least(col), count);
+            } else {
+                for (int i = 0; i < count && !variety.varied(); i++) {
+                    variety.add(panel.get(panelRows[i], col), 1);
+                }
+            }
+        }
+    }
+
+    /** Adds what was counted on other rows. */
+    public void merge(SideEvidence other) {
+        rows += other.rows;
+        ranges.merge(other.ranges);
+        for (int col = 0; col < varieties.length; col++) {
+            varieties[col].merge(other.varieties[col]);
+        }
+    }
+
+    public Variety variety(int col) {
+        return varieties[col];
+    }
+
+    ColumnRanges ranges() {
+        return ranges;
+    }
+
+    public long rows() {
+        return rows;
+    }
+}

@@ -1,0 +1,96 @@
+package org.larkspur.gate.view;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.bounds.SafeRange;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.RowExpr;
+
+/**
+ * An expression whose every column is {@code scale * (a column of one dataset - shift)}, or a constant: any nest of
+ * selections, concatenations and arithmetic with constants. Products with a view can be taken on the raw rows, so jobs
+ * with different columns, standardization and intercepts stack. The arrays are for reading only.
+ *
+ * @param dataset empty if every column is constant
+ * @param columns for each column of the view, the dataset's column or {@link #CONSTANT}
+ * @param scales finite, and not zero; for a constant column, its value, whatever that is
+ * @param exactShifts false if a shift is the rounded sum or quotient of the script's constants. Its error is then the
+ *     same in every row, and beside a cell that is close to the shift it may be large.
+ * @param rescaled whether some step multiplies or divides
+ */
+public record ColumnView(
+        Optional<DatasetName> dataset,
+        int[] columns,
+        double[] shifts,
+        double[] scales,
+        boolean exactShifts,
+        boolean rescaled) {
+    public static final int CONSTANT = -1;
+
+    /** The view that an expression amounts to, if any. */
+    public static Optional<ColumnView> of(RowExpr expr) {
+        return ViewFinder.find(expr);
+    }
+
+    public int cols() {
+        return columns.length;
+    }
+
+    /** Views of at most one dataset, joined from left to right. */
+    public static ColumnView sideBySide(List<ColumnView> parts) {
+        if (parts.size() == 1) {
+            return parts.getFirst();
+        }
+        return new ColumnView(
+                parts.stream().flatMap(part -> part.dataset.stream()).findFirst(),
+                parts.stream().flatMapToInt(part -> Arrays.stream(part.columns)).toArray(),
+                parts.stream()
+                        .flatMapToDouble(part -> Arrays.stream(part.shifts))
+                        .toArray(),
+                parts.stream()
+                        .flatMapToDouble(part -> Arrays.stream(part.scales))
+                        .toArray(),
+                parts.stream().allMatch(ColumnView::exactShifts),
+                parts.stream().anyMatch(ColumnView::rescaled));
+    }
+
+    public ColumnView select(int[] chosen) {
+        return new ColumnView(
+                dataset,
+                Arrays.stream(chosen).map(column -> columns[column]).toArray(),
+                Arrays.stream(chosen).mapToDouble(column -> shifts[column]).toArray(),
+                Arrays.stream(chosen).mapToDouble(column -> scales[column]).toArray(),
+                exactShifts,
+                rescaled);
+    }
+
+    /** The same columns and scales, as the gate wants to see them. */
+    public ColumnView unshifted() {
+        return new ColumnView(dataset, columns, new double[cols()], scales, true, rescaled);
+    }
+
+    /**
+     * Whether its values are the script's up to the last bits, so that it may be computed in place of the script's steps.
+     * That takes exact shifts, and cells that none of those steps could have made overflow or underflow.
+     */
+    public boolean isFaithful(Datasets datasets) {
+        if (dataset.isEmpty() || !rescaled) {
+            return exactShifts;
+        }
+        return exactShifts
+                && Arrays.stream(columns)
+                        .allMatch(col -> col == CONSTANT
+                                || SafeRange.contains(
+                                        datasets.statistics(dataset.get(), col).size()));
+    }
+
+    public boolean shifted() {
+        for (double shift : shifts) {
+            if (shift != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

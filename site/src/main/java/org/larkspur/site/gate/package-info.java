@@ -1,6 +1,0 @@
-/**
- * The only way out of a site. {@link org.larkspur.site.gate.Rules} says what may leave, the evidence classes count
- * what the rules ask about, and {@link org.larkspur.site.gate.ReleaseGate} puts the two together. A refusal always
- * rests on exact counts, and a clearance on exact counts or a sound bound.
- */
-package org.larkspur.site.gate;
