@@ -43,7 +43,7 @@ public final class Evaluator implements AutoCloseable {
     private final RowMemory memory;
     private final SharedScan scan;
     private final Scan passes;
-    private final PlainAggregates plain;
+    private final SharedAggregates aggregates;
     private final MomentService moments;
     private final Map<AttemptId, KeptValues> attempts = new ConcurrentHashMap<>();
     private volatile boolean closed;
@@ -62,7 +62,8 @@ public final class Evaluator implements AutoCloseable {
         this.memory = memory;
         scan = new SharedScan(threads, memory);
         passes = workers.apply(scan);
-        plain = new PlainAggregates(passes);
+        PlainAggregates plain = new PlainAggregates(passes);
+        aggregates = new SharedAggregates(plain);
         moments = new MomentService(passes, plain, memory.work());
     }
 
@@ -98,7 +99,7 @@ public final class Evaluator implements AutoCloseable {
     /** Sends each fragment on its way. The plain aggregates of one cohort go together. */
     private CompletableFuture<Void> start(
             Request request, List<Fragment> fragments, List<Inspection> inspections, Verdict[] verdicts) {
-        Map<Cohort, List<Integer>> parties = new LinkedHashMap<>();
+        Map<Cohort, List<Integer>> byCohort = new LinkedHashMap<>();
         List<CompletableFuture<?>> running = new ArrayList<>();
         for (int i = 0; i < verdicts.length; i++) {
             int index = i;
@@ -110,11 +111,12 @@ public final class Evaluator implements AutoCloseable {
             } else if (fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct) {
                 running.add(fromMoments(request, fragment).thenAccept(verdict -> verdicts[index] = verdict));
             } else {
-                parties.computeIfAbsent(fragment.cohort(), _ -> new ArrayList<>())
+                byCohort.computeIfAbsent(fragment.cohort(), _ -> new ArrayList<>())
                         .add(i);
             }
         }
-        parties.forEach((cohort, indices) -> running.add(plain.evaluate(
+        byCohort.forEach((cohort, indices) -> running.add(aggregates
+                .evaluate(
                         request,
                         cohort,
                         indices.stream()

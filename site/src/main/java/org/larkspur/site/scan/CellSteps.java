@@ -1,6 +1,8 @@
 package org.larkspur.site.scan;
 
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowFold;
@@ -23,12 +25,32 @@ final class CellSteps {
 
     static Step gather(Table table, ColumnView view, double[] out) {
         if (view.cols() > 1 || view.columns()[0] == ColumnView.CONSTANT) {
-            return new GatherStep(table, view, out);
+            return gatherRows(table, view, out);
         }
         int col = view.columns()[0];
         double shift = view.shifts()[0];
         double scale = view.scales()[0];
         return tile -> VectorFunctions.standardize(tile.column(table, col), shift, scale, out, tile.count());
+    }
+
+    /** A constant column is a one, times its scale. */
+    private static Step gatherRows(Table table, ColumnView view, double[] out) {
+        int[] columns = view.columns();
+        RowFormula.Runs runs = RowFormula.Runs.of(Arrays.stream(columns).map(col -> Math.max(col, 0)));
+        int[] constants = IntStream.range(0, columns.length)
+                .filter(j -> columns[j] == ColumnView.CONSTANT)
+                .toArray();
+        return tile -> {
+            MemorySegment block = tile.cells(table);
+            for (int i = 0; i < tile.count(); i++) {
+                int at = i * columns.length;
+                DerivedTable.read(block, (long) tile.rows()[i] * table.cols(), runs, out, at);
+                for (int j : constants) {
+                    out[at + j] = 1;
+                }
+                VectorFunctions.standardize(out, at, view.shifts(), view.scales());
+            }
+        };
     }
 
     static void gatherColumn(Tile tile, Table table, ColumnView view, int col, double[] out) {

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.scan.Lanes;
@@ -26,9 +25,6 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
 
     /** What a cell of element-wise work costs, in the flops of a stacked product. */
     private static final int FLOPS_PER_CELL = 3;
-
-    /** As many short rows are taken at once as fill a register of this size, which keeps all in the first cache. */
-    private static final int CELLS_AT_ONCE = 384;
 
     /** Empty unless the expression has a {@link RowFormula}. */
     public static Optional<DerivedTable> of(RowExpr expr, Request request) {
@@ -55,33 +51,22 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
     }
 
     int rowsAtOnce() {
-        return Math.max(1, CELLS_AT_ONCE / cols());
+        return formula.rowsAtOnce();
     }
 
     /** One thread's registers. */
     public final class Reader {
         private final Instruction[] code = formula.code().toArray(Instruction[]::new);
         private final double[][] registers = new double[code.length][];
-        private final int[][][] runs = new int[code.length][][];
         private final Table[] sources = new Table[code.length];
 
         public Reader() {
-            for (int i = 0; i < code.length; i++) {
-                int cols = code[i].cols();
-                registers[i] = new double[Lanes.padded(rowsAtOnce() * cols)];
-                switch (code[i]) {
-                    case Instruction.Fill fill -> Arrays.setAll(registers[i], cell -> fill.values()[cell % cols]);
-                    case Instruction.Read read -> {
-                        runs[i] = new int[][] {runsOf(read.columns())};
-                        sources[i] = tables.get(read.dataset());
-                    }
-                    case Instruction.Join join ->
-                        runs[i] = Arrays.stream(join.places())
-                                .map(DerivedTable::runsOf)
-                                .toArray(int[][]::new);
-                    case Instruction.Unary _, Instruction.Binary _, Instruction.Choose _ -> {}
-                }
-            }
+            Arrays.setAll(
+                    registers,
+                    i -> code[i] instanceof Instruction.Fill fill
+                            ? fill.register()
+                            : new double[Lanes.padded(rowsAtOnce() * code[i].cols())]);
+            Arrays.setAll(sources, i -> code[i] instanceof Instruction.Read read ? tables.get(read.dataset()) : null);
         }
 
         /** The tile's i-th row, at the start of an array that is for reading only, until the next call. */
@@ -97,32 +82,30 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
         double[] rows(Function<Table, MemorySegment> blocks, int[] rows, int from, int count, int first) {
             for (int i = 0; i < code.length; i++) {
                 double[] out = registers[i];
-                int cells = count * code[i].cols();
                 switch (code[i]) {
                     case Instruction.Fill _ -> {}
-                    case Instruction.Unary unary ->
-                        VectorFunctions.map(unary.function(), registers[unary.in()], out, cells);
-                    case Instruction.Binary binary ->
+                    case Instruction.Unary step ->
+                        VectorFunctions.map(step.function(), registers[step.in()], out, count * step.cols());
+                    case Instruction.Binary step ->
                         VectorFunctions.zip(
-                                binary.function(), registers[binary.left()], registers[binary.right()], out, cells);
-                    case Instruction.Choose choose ->
-                        VectorFunctions.choose(
-                                registers[choose.condition()],
-                                registers[choose.ifTrue()],
-                                registers[choose.ifFalse()],
+                                step.function(),
+                                registers[step.left()],
+                                registers[step.right()],
                                 out,
-                                cells);
-                    case Instruction.Join join -> join(join, runs[i], count, out);
-                    case Instruction.Read read -> {
+                                count * step.cols());
+                    case Instruction.Choose step ->
+                        VectorFunctions.choose(
+                                registers[step.condition()],
+                                registers[step.ifTrue()],
+                                registers[step.ifFalse()],
+                                out,
+                                count * step.cols());
+                    case Instruction.Join step -> join(step, count, out);
+                    case Instruction.Read step -> {
                         MemorySegment block = blocks.apply(sources[i]);
                         for (int row = 0; row < count; row++) {
-                            read(
-                                    block,
-                                    (long) (first + rows[from + row]) * sources[i].cols(),
-                                    read.columns(),
-                                    runs[i][0],
-                                    out,
-                                    row * read.cols());
+                            long firstCell = (long) (first + rows[from + row]) * sources[i].cols();
+                            read(block, firstCell, step.columns(), out, row * step.cols());
                         }
                     }
                 }
@@ -130,27 +113,26 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
             return registers[code.length - 1];
         }
 
-        private void join(Instruction.Join join, int[][] runsOfParts, int count, double[] out) {
-            for (int part = 0; part < runsOfParts.length; part++) {
-                int[] places = join.places()[part];
-                int[] starts = runsOfParts[part];
+        private void join(Instruction.Join join, int count, double[] out) {
+            for (int part = 0; part < join.parts().length; part++) {
+                double[] in = registers[join.parts()[part]];
+                int[] places = join.places()[part].columns();
+                int[] starts = join.places()[part].starts();
                 for (int row = 0; row < count; row++) {
                     for (int run = 0; run + 1 < starts.length; run++) {
-                        System.arraycopy(
-                                registers[join.parts()[part]],
-                                row * places.length + starts[run],
-                                out,
-                                row * join.cols() + places[starts[run]],
-                                starts[run + 1] - starts[run]);
+                        int to = row * join.cols() + places[starts[run]];
+                        System.arraycopy(in, row * places.length + starts[run], out, to, starts[run + 1] - starts[run]);
                     }
                 }
             }
         }
     }
 
-    private static void read(MemorySegment block, long firstCell, int[] columns, int[] starts, double[] out, int at) {
+    /** Copies some columns of the row that starts at a cell of the block. */
+    static void read(MemorySegment block, long firstCell, RowFormula.Runs runs, double[] out, int at) {
+        int[] starts = runs.starts();
         for (int run = 0; run + 1 < starts.length; run++) {
-            long from = (firstCell + columns[starts[run]]) * Double.BYTES;
+            long from = (firstCell + runs.columns()[starts[run]]) * Double.BYTES;
             int length = starts[run + 1] - starts[run];
             if (length == 1) {
                 out[at + starts[run]] = block.get(CELL, from);
@@ -158,12 +140,5 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
                 MemorySegment.copy(block, CELL, from, out, at + starts[run], length);
             }
         }
-    }
-
-    /** Where each run of neighbouring columns starts, and then their number. */
-    private static int[] runsOf(int[] columns) {
-        return IntStream.rangeClosed(0, columns.length)
-                .filter(j -> j == 0 || j == columns.length || columns[j] != columns[j - 1] + 1)
-                .toArray();
     }
 }

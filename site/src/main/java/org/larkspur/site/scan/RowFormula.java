@@ -17,6 +17,7 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.scan.Lanes;
 import org.larkspur.kernels.scan.VectorFunctions;
 
 /**
@@ -26,9 +27,12 @@ import org.larkspur.kernels.scan.VectorFunctions;
  *
  * @param code each instruction has a register of its own, at its index. The last holds the result.
  */
-record RowFormula(Lineage lineage, List<Instruction> code) {
+record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> code) {
     /** Narrower expressions are faster a column at a time. */
     static final int FEWEST_COLUMNS = 17;
+
+    /** As many short rows are taken at once as fill a register of this size, which keeps all in the first cache. */
+    private static final int CELLS_AT_ONCE = 384;
 
     private static final int MOST_COLUMNS = 1 << 11;
     private static final int MOST_INSTRUCTIONS = 96;
@@ -36,16 +40,17 @@ record RowFormula(Lineage lineage, List<Instruction> code) {
 
     private static final Cache<Lineage, RowFormula> KNOWN = Caffeine.newBuilder()
             .maximumWeight(MOST_CELLS_REMEMBERED)
-            .<Lineage, RowFormula>weigher((_, formula) -> formula.cells())
+            .<Lineage, RowFormula>weigher((_, formula) -> formula.rowsAtOnce * formula.cells())
             .executor(Runnable::run)
             .build();
 
     sealed interface Instruction {
         int cols();
 
-        record Read(int cols, DatasetName dataset, int[] columns) implements Instruction {}
+        record Read(int cols, DatasetName dataset, Runs columns) implements Instruction {}
 
-        record Fill(int cols, double[] values) implements Instruction {}
+        /** @param register filled once, for as many rows as are taken at a time, and shared by all threads */
+        record Fill(int cols, double[] register) implements Instruction {}
 
         record Unary(int cols, UnaryOp function, int in) implements Instruction {}
 
@@ -54,7 +59,19 @@ record RowFormula(Lineage lineage, List<Instruction> code) {
         record Choose(int cols, int condition, int ifTrue, int ifFalse) implements Instruction {}
 
         /** @param places for each part, where its columns go */
-        record Join(int cols, int[] parts, int[][] places) implements Instruction {}
+        record Join(int cols, int[] parts, Runs[] places) implements Instruction {}
+    }
+
+    /** @param starts the index at which each run of neighbouring columns starts, and then their number */
+    record Runs(int[] columns, int[] starts) {
+        static Runs of(IntStream chosen) {
+            int[] columns = chosen.toArray();
+            return new Runs(
+                    columns,
+                    IntStream.rangeClosed(0, columns.length)
+                            .filter(j -> j == 0 || j == columns.length || columns[j] != columns[j - 1] + 1)
+                            .toArray());
+        }
     }
 
     /** Empty if the expression is narrow, is very long, or needs more than the row's cells and constants. */
@@ -79,10 +96,6 @@ record RowFormula(Lineage lineage, List<Instruction> code) {
                 || op instanceof RowOp.Unary
                 || op instanceof RowOp.Binary
                 || op instanceof RowOp.Choose;
-    }
-
-    int cols() {
-        return code.getLast().cols();
     }
 
     /** In all its registers, for one row. */
@@ -142,14 +155,16 @@ record RowFormula(Lineage lineage, List<Instruction> code) {
     private static final class Compiler {
         private final List<Instruction> code = new ArrayList<>();
         private final Map<List<Column>, Integer> registers = new HashMap<>();
+        private int rowsAtOnce;
         private int begun;
 
         /** Null if it takes too many instructions. */
         RowFormula compile(RowExpr expr) {
+            rowsAtOnce = Math.max(1, CELLS_AT_ONCE / expr.cols());
             registerOf(IntStream.range(0, expr.cols())
                     .mapToObj(col -> Column.of(expr, col))
                     .toList());
-            return begun > MOST_INSTRUCTIONS ? null : new RowFormula(expr.lineage(), code);
+            return begun > MOST_INSTRUCTIONS ? null : new RowFormula(expr.lineage(), expr.cols(), rowsAtOnce, code);
         }
 
         private int registerOf(List<Column> columns) {
@@ -172,14 +187,12 @@ record RowFormula(Lineage lineage, List<Instruction> code) {
 
         private Instruction join(List<Column> columns, List<List<Integer>> kinds) {
             int[] parts = new int[kinds.size()];
-            int[][] places = new int[kinds.size()][];
+            Runs[] places = new Runs[kinds.size()];
             Arrays.setAll(
                     parts,
                     part -> registerOf(
                             kinds.get(part).stream().map(columns::get).toList()));
-            Arrays.setAll(
-                    places,
-                    part -> kinds.get(part).stream().mapToInt(Integer::intValue).toArray());
+            Arrays.setAll(places, part -> Runs.of(kinds.get(part).stream().mapToInt(Integer::intValue)));
             return new Instruction.Join(columns.size(), parts, places);
         }
 
@@ -188,16 +201,18 @@ record RowFormula(Lineage lineage, List<Instruction> code) {
             return switch (columns.getFirst().node().op()) {
                 case RowOp.Source source ->
                     new Instruction.Read(
-                            cols,
-                            source.dataset(),
-                            columns.stream().mapToInt(Column::index).toArray());
+                            cols, source.dataset(), Runs.of(columns.stream().mapToInt(Column::index)));
                 case RowOp.Unary(UnaryOp function) -> new Instruction.Unary(cols, function, input(columns, 0));
                 case RowOp.Binary(BinaryOp function) -> binary(function, input(columns, 0), columns);
                 case RowOp.Choose _ ->
                     new Instruction.Choose(cols, input(columns, 0), input(columns, 1), input(columns, 2));
                 default ->
                     new Instruction.Fill(
-                            cols, columns.stream().mapToDouble(Column::constant).toArray());
+                            cols,
+                            IntStream.range(0, Lanes.padded(rowsAtOnce * cols))
+                                    .mapToDouble(
+                                            cell -> columns.get(cell % cols).constant())
+                                    .toArray());
             };
         }
 

@@ -17,7 +17,7 @@ public enum ServiceClass {
     HEAVY;
 
     /** The arithmetic that takes as long as reading a cell from memory, on the usual processors. */
-    static final int FLOPS_PER_CELL_IN_MEMORY = 80;
+    static final int FLOPS_PER_CELL_IN_MEMORY = 100;
 
     private static final int STEPS_OF_A_SHORT_JOB = 20;
 

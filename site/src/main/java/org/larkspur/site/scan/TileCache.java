@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.BlockBuffer;
@@ -18,9 +19,9 @@ final class TileCache implements AutoCloseable {
     private static final int COLUMN_STEP = 40;
 
     private final List<Slot> slots = new ArrayList<>();
-    /** The most recently used first. A job and its perturbed run may each have a table, and the third is for a fallback. */
+    /** The most recently used first. A job and two perturbed runs may each have a table, and one is for a fallback. */
     private final List<DerivedPanel> derived =
-            new ArrayList<>(List.of(new DerivedPanel(), new DerivedPanel(), new DerivedPanel()));
+            new ArrayList<>(Stream.generate(DerivedPanel::new).limit(4).toList());
 
     private final RowPanel scratch = new RowPanel(Tile.ROWS);
     private final int[] missing = new int[Tile.ROWS];

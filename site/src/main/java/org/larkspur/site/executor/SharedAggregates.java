@@ -1,0 +1,125 @@
+package org.larkspur.site.executor;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.Cleared;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Verdict;
+import org.larkspur.site.scan.PlainAggregates;
+import org.larkspur.site.scan.Request;
+
+/**
+ * Gives all the jobs that ask for the same counts, means or spreads the same bits. Two passes add in different orders,
+ * so jobs that impute with a mean would otherwise each have a dataset of their own, and could share nothing from there on
+ * ({@code journal/0241}). Only what the gate has cleared is shared, and each job's release is logged as any other.
+ */
+final class SharedAggregates {
+    private static final int MOST_CELLS = 1 << 19;
+    private static final int MOST_CELLS_OF_ONE = 1 << 13;
+    private static final int CELLS_OF_AN_ENTRY = 64;
+
+    private final PlainAggregates plain;
+
+    /** A verdict is here from the moment that its pass is asked for. */
+    private final Cache<Key, CompletableFuture<Verdict>> known = Caffeine.newBuilder()
+            .maximumWeight(MOST_CELLS)
+            .<Key, CompletableFuture<Verdict>>weigher((key, _) -> key.cells() + CELLS_OF_AN_ENTRY)
+            .executor(Runnable::run)
+            .build();
+
+    private record Key(DataVersion version, Lineage fragment, Rules rules, int cells) {}
+
+    SharedAggregates(PlainAggregates plain) {
+        this.plain = plain;
+    }
+
+    /** As {@link PlainAggregates#evaluate}. */
+    CompletableFuture<List<Verdict>> evaluate(Request request, Cohort cohort, List<Fragment> fragments) {
+        List<Slot> slots =
+                fragments.stream().map(fragment -> slotFor(request, fragment)).toList();
+        CompletableFuture<Void> own = inOnePass(
+                request, cohort, slots.stream().filter(slot -> slot.own).toList());
+        CompletableFuture<?>[] everyVerdict =
+                slots.stream().map(slot -> slot.verdict).toArray(CompletableFuture[]::new);
+        // Another job's pass may have been cancelled, or refused for something else that it asked.
+        return own.thenCompose(_ -> CompletableFuture.allOf(everyVerdict))
+                .thenCompose(_ -> inOnePass(
+                        request,
+                        cohort,
+                        slots.stream().filter(Slot::takeOverUnlessCleared).toList()))
+                .thenApply(_ -> slots.stream().map(slot -> slot.verdict.join()).toList());
+    }
+
+    private Slot slotFor(Request request, Fragment fragment) {
+        Slot slot = new Slot(fragment, keyOf(request, fragment));
+        slot.key.map(key -> known.asMap().putIfAbsent(key, slot.verdict)).ifPresent(earlier -> {
+            slot.verdict = earlier;
+            slot.own = false;
+        });
+        return slot;
+    }
+
+    private CompletableFuture<Void> inOnePass(Request request, Cohort cohort, List<Slot> slots) {
+        if (slots.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return plain.evaluate(
+                        request,
+                        cohort,
+                        slots.stream().map(slot -> slot.fragment).toList())
+                .thenAccept(verdicts -> {
+                    for (int i = 0; i < slots.size(); i++) {
+                        Slot slot = slots.get(i);
+                        if (!(verdicts.get(i) instanceof Cleared)) {
+                            slot.key.ifPresent(key -> known.asMap().remove(key, slot.verdict));
+                        }
+                        slot.verdict.complete(verdicts.get(i));
+                    }
+                });
+    }
+
+    /** Empty if the fragment depends on a model, which no other job has, or on its attempt's kept values. */
+    private static Optional<Key> keyOf(Request request, Fragment fragment) {
+        long cells = (long) fragment.resultRows() * fragment.resultCols();
+        boolean common = cells <= MOST_CELLS_OF_ONE
+                && RowExpr.inputsFirst(fragment.roots()).stream()
+                        .map(RowExpr::op)
+                        .noneMatch(op ->
+                                op instanceof RowOp.Product || op instanceof RowOp.Keep || op instanceof RowOp.Recall);
+        return common
+                ? Optional.of(new Key(request.snapshot().version(), fragment.lineage(), request.rules(), (int) cells))
+                : Optional.empty();
+    }
+
+    /** One fragment of a step, and the verdict that it waits for. */
+    private static final class Slot {
+        final Fragment fragment;
+        final Optional<Key> key;
+        CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+
+        /** Whether the verdict is to come from a pass of this step. */
+        boolean own = true;
+
+        Slot(Fragment fragment, Optional<Key> key) {
+            this.fragment = fragment;
+            this.key = key;
+        }
+
+        boolean takeOverUnlessCleared() {
+            if (own || verdict.join() instanceof Cleared) {
+                return false;
+            }
+            verdict = new CompletableFuture<>();
+            return true;
+        }
+    }
+}
