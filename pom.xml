@@ -15,6 +15,7 @@
     <module>language</module>
     <module>planner</module>
     <module>accuracy</module>
+    <module>prediction</module>
     <module>protocol</module>
     <module>gate</module>
     <module>site</module>
@@ -54,6 +55,11 @@
       <dependency>
         <groupId>org.larkspur</groupId>
         <artifactId>larkspur-accuracy</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.larkspur</groupId>
+        <artifactId>larkspur-prediction</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

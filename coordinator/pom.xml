@@ -34,6 +34,10 @@
     </dependency>
     <dependency>
       <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-prediction</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
       <artifactId>larkspur-protocol</artifactId>
     </dependency>
     <dependency>

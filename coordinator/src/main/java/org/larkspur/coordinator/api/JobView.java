@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.jobs.AttemptReport;
 import org.larkspur.coordinator.jobs.Failure;
 import org.larkspur.coordinator.jobs.JobRequest;
@@ -20,7 +19,7 @@ record JobView(
         List<String> outputs,
         Map<String, Double> estimatedError,
         List<String> printed,
-        Federation.Traffic stats,
+        AttemptReport.Stats stats,
         Failure error,
         String script,
         Map<String, Object> args,

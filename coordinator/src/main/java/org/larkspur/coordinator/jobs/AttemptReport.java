@@ -10,6 +10,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.recovery.RecoveryLog;
+import org.larkspur.prediction.runtime.LoopProgress;
 
 /**
  * What an attempt has to show: so far, while it runs, and for good once the ledger holds it.
@@ -17,16 +18,21 @@ import org.larkspur.coordinator.recovery.RecoveryLog;
  * @param error null unless the job has failed
  */
 public record AttemptReport(
-        SortedMap<String, String> versions,
-        Federation.Traffic stats,
-        List<Output> outputs,
-        List<String> printed,
-        Failure error) {
+        SortedMap<String, String> versions, Stats stats, List<Output> outputs, List<String> printed, Failure error) {
 
     static final AttemptReport BLANK =
-            new AttemptReport(new TreeMap<>(), new Federation.Traffic(0, 0, 0), List.of(), List.of(), null);
+            new AttemptReport(new TreeMap<>(), new Stats(0, 0, 0, 0, 0, 0), List.of(), List.of(), null);
 
     private static final int MAX_PRINTED_CHARACTERS = 200_000;
+
+    /** The last three are those of {@link LoopProgress.Figures}. */
+    public record Stats(
+            long roundTrips,
+            long bytesFromSites,
+            long bytesToSites,
+            int predictionPasses,
+            int predictionEvaluations,
+            int predictedIterations) {}
 
     /** @param firstCell its place among the cells of all the job's outputs */
     public record Output(String name, int rows, int cols, AxisNames names, double estimatedError, long firstCell) {
@@ -36,7 +42,16 @@ public record AttemptReport(
     }
 
     static AttemptReport of(RecoveryLog log) {
-        return new AttemptReport(log.versions(), log.traffic(), List.of(), List.of(), null);
+        Federation.Traffic traffic = log.traffic();
+        LoopProgress.Figures loops = log.loops().figures();
+        Stats stats = new Stats(
+                traffic.roundTrips(),
+                traffic.bytesFromSites(),
+                traffic.bytesToSites(),
+                loops.passes(),
+                loops.evaluations(),
+                loops.iterations());
+        return new AttemptReport(log.versions(), stats, List.of(), List.of(), null);
     }
 
     AttemptReport completed(JobResult result) {

@@ -68,14 +68,14 @@ class MaskedRowsTest {
     }
 
     @Test
-    void aLoopThatCouldOverflowAsksEachTimeAndStillSkipsRows() throws InterruptedException {
+    void aLoopThatCouldOverflowOnTheOtherRowsKeepsThem() throws InterruptedException {
         scripts.assertRight(DESCENT.replace("STEP", "t(X) %*% (m * (exp(z) - abs(y)))"));
 
         assertThat(consortium.roundTrips).isEqualTo(31);
-        assertThat(received().filter(fragment -> Bound.countedBy(fragment).isPresent()))
-                .hasSizeGreaterThanOrEqualTo(30);
-        assertThat(received().filter(Fragment.Cross.class::isInstance))
-                .allMatch(fragment -> fragment.cohort().filters().size() == 1);
+        assertThat(received().filter(fragment -> fragment.cohort().filters().isEmpty()))
+                .hasSizeGreaterThanOrEqualTo(29)
+                .filteredOn(fragment -> Bound.countedBy(fragment).isPresent())
+                .hasSizeLessThanOrEqualTo(2);
     }
 
     private Stream<Fragment> received() {

@@ -73,6 +73,12 @@ final class MemoryConsortium implements Consortium {
         return this;
     }
 
+    void forget() {
+        received.clear();
+        mostKept = 0;
+        largestRecipe = 0;
+    }
+
     /** They are numbered from the smallest. */
     static SiteId lender(int number) {
         return new SiteId("lender-" + number);

@@ -143,11 +143,32 @@ public final class Bilinear {
      * @param patched the value of each patch's fragment
      */
     public Optional<Matrix> evaluate(List<GramTable> tables, Map<Patch, Matrix> patched) {
+        double[] squares = new double[leftCols];
+        double[] cells = contract(tables, patched, squares);
+        for (int i = 0; i < cells.length; i++) {
+            if (!Double.isFinite(cells[i]) || (sumOfSquares && Math.abs(cells[i]) * WORST_CANCELLATION < squares[i])) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(
+                switch (part) {
+                    case WHOLE -> new Matrix(leftCols, rightCols, symmetric ? mirrored(cells) : cells);
+                    case DIAGONAL -> Matrix.row(cells);
+                    case TRACE -> Matrix.scalar(Arrays.stream(cells).sum());
+                });
+    }
+
+    /** The whole product, with NaN in the cells that rest on a withheld one. */
+    Matrix cellsWithGaps(List<GramTable> tables) {
+        return new Matrix(leftCols, rightCols, contract(tables, Map.of(), new double[leftCols]));
+    }
+
+    /** @param squares receives what each sum of squares would be if its parts did not cancel */
+    private double[] contract(List<GramTable> tables, Map<Patch, Matrix> patched, double[] squares) {
         Map<Integer, Matrix> fromRows = new HashMap<>();
         patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
         double[] cells = new double[part == Part.WHOLE ? leftCols * rightCols : leftCols];
         double[] inexact = new double[cells.length];
-        double[] squares = new double[leftCols];
         Iterator<GramTable> unpatched = tables.iterator();
         for (int b = 0; b < blocks.size(); b++) {
             Block block = blocks.get(b);
@@ -170,18 +191,10 @@ public final class Bilinear {
             }
         }
         for (int i = 0; i < cells.length; i++) {
-            if (!Double.isFinite(cells[i]) || (sumOfSquares && Math.abs(cells[i]) * WORST_CANCELLATION < squares[i])) {
-                return Optional.empty();
-            }
             // A pivot rounds away the digits of much smaller cells, and may leave a whole number that looks exact.
             cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
         }
-        return Optional.of(
-                switch (part) {
-                    case WHOLE -> new Matrix(leftCols, rightCols, symmetric ? mirrored(cells) : cells);
-                    case DIAGONAL -> Matrix.row(cells);
-                    case TRACE -> Matrix.scalar(Arrays.stream(cells).sum());
-                });
+        return cells;
     }
 
     /** A script may rely on X'X being symmetric to the last bit. */

@@ -67,6 +67,9 @@ public final class PushFilter implements Rule {
                 found = union(found, filters.of(operand));
             }
         }
+        if (needsEveryScore(fragment, found)) {
+            return fragment;
+        }
         Cohort cohort = fragment.cohort().and(found);
         return fragment.with(
                 cohort,
@@ -88,6 +91,13 @@ public final class PushFilter implements Rule {
                 .computeIfAbsent(
                         cohort.filters(), taken -> new RowMemo<>((node, inputs) -> simplify(taken, node, inputs)))
                 .of(expr);
+    }
+
+    /** To confirm that the rows may be skipped, the sites would then do most of the work on them anyway. */
+    private boolean needsEveryScore(Fragment fragment, Set<RowExpr> masks) {
+        return skippedRows.premises(fragment, List.copyOf(masks)).stream()
+                .map(Bound::value)
+                .anyMatch(value -> value.cols() == 1 && traits.of(value).fitted());
     }
 
     private boolean isCheapAnyway(Fragment fragment) {

@@ -1,0 +1,122 @@
+package org.larkspur.prediction.runtime;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.larkspur.accuracy.Asker;
+import org.larkspur.accuracy.Combined;
+import org.larkspur.accuracy.Round;
+import org.larkspur.accuracy.Total;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.planner.Question;
+import org.larkspur.prediction.model.ScoreAggregate;
+import org.larkspur.prediction.surrogate.RowDistribution;
+import org.larkspur.prediction.surrogate.Vectors;
+
+/**
+ * Answers a perturbed run at an iterate that a {@link StabilityTest} has cleared: with the own run's reply, plus what the
+ * prior makes of the difference in the coefficients.
+ *
+ * <p>A perturbed run's rows differ too, in their rounding and in any constants that the script has computed. The effect of
+ * that is measured, by having the sites evaluate its rows at coefficients where the own run's true reply is known. It
+ * is carried as an error of every reply.
+ */
+final class Linearization {
+    /** A perturbed run that is further away than this, relatively, is asked at the sites. */
+    private static final double NEAR = 1e-6;
+
+    /** The difference is stretched by this much, so that the prior's own rounding does not show in it. */
+    private static final double STRETCH = 256;
+
+    private final Map<Model, Prediction.Predicted> anchors = new HashMap<>();
+    private final Map<Lineage, double[]> measured = new HashMap<>();
+    private final Map<Model, Map<Asker, double[]>> errors = new HashMap<>();
+
+    /** A perturbed run's request, and the own run's point in the same round that it is near to. */
+    record Neighbour(Round.Request request, ScoreAggregate.Instance instance, Model.Point own) {
+        static Optional<Neighbour> of(Round.Request request, Model.Point own) {
+            double limit = NEAR * Vectors.norm(own.coefficients());
+            return own.model()
+                    .aggregate
+                    .match(request.question())
+                    .filter(instance ->
+                            Vectors.norm(Vectors.plus(instance.coefficients(), -1, own.coefficients())) <= limit)
+                    .map(instance -> new Neighbour(request, instance, own));
+        }
+    }
+
+    /** Offers a true reply at which to measure. It is taken if its scores are much larger than those of the last. */
+    void offer(Prediction.Predicted truth) {
+        RowDistribution rows = truth.point().model().design.rows();
+        anchors.merge(
+                truth.point().model(),
+                truth,
+                (old, _) -> rows.sizeOf(truth.point().coefficients())
+                                > 2 * rows.sizeOf(old.point().coefficients())
+                        ? truth
+                        : old);
+    }
+
+    /** Measures what has not been measured yet, and returns those of the neighbours that can then be answered. */
+    List<Neighbour> measure(List<Neighbour> neighbours, Trips trips) throws InterruptedException {
+        Map<Lineage, Question> open = new LinkedHashMap<>();
+        Map<Lineage, Model> models = new HashMap<>();
+        List<Lineage> variants = new ArrayList<>();
+        for (Neighbour neighbour : neighbours) {
+            Model model = neighbour.own.model();
+            Question variant = model.aggregate.withCoefficientsOf(
+                    neighbour.instance, anchors.get(model).point().instance());
+            Lineage name = variant.fragment().lineage();
+            variants.add(name);
+            if (neighbour.instance.isOwn()) {
+                measured.put(name, new double[model.aggregate.cells()]);
+            } else if (!measured.containsKey(name)) {
+                open.put(name, variant);
+                models.put(name, model);
+            }
+        }
+        Iterator<Combined> replies = trips.ask(List.copyOf(open.values())).iterator();
+        for (Lineage name : open.keySet()) {
+            double[] own = anchors.get(models.get(name)).reply().total().sum().values();
+            measured.put(
+                    name,
+                    Exchange.totalOf(replies.next())
+                            .map(total -> Vectors.plus(total.sum().values(), -1, own))
+                            .orElse(null));
+        }
+        List<Neighbour> answerable = new ArrayList<>();
+        for (int i = 0; i < neighbours.size(); i++) {
+            Neighbour neighbour = neighbours.get(i);
+            double[] difference = measured.get(variants.get(i));
+            if (difference != null) {
+                Model model = neighbour.own.model();
+                errors.computeIfAbsent(model, _ -> new HashMap<>())
+                        .compute(
+                                neighbour.request.asker(),
+                                (_, old) ->
+                                        model.errorBound(old == null ? List.of(difference) : List.of(difference, old)));
+                answerable.add(neighbour);
+            }
+        }
+        return answerable;
+    }
+
+    Combined answer(Neighbour neighbour, Combined.Summed own) {
+        Model model = neighbour.own.model();
+        double[] coefficients = neighbour.own.coefficients();
+        double[] deviation = Vectors.plus(neighbour.instance.coefficients(), -1, coefficients);
+        double[] here = model.prior.at(coefficients).cells();
+        double[] there =
+                model.prior.at(Vectors.plus(coefficients, STRETCH, deviation)).cells();
+        Matrix sum = own.total().sum();
+        double[] cells = Vectors.plus(sum.values(), 1 / STRETCH, Vectors.plus(there, -1, here));
+        return new Combined.Summed(new Total(
+                        new Matrix(sum.rows(), sum.cols(), cells), own.total().magnitudes()))
+                .withError(errors.get(model).get(neighbour.request.asker()));
+    }
+}

@@ -1,0 +1,355 @@
+package org.larkspur.prediction.runtime;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.accuracy.Combined;
+import org.larkspur.accuracy.Total;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.language.value.Space;
+import org.larkspur.planner.Question;
+import org.larkspur.prediction.surrogate.Features;
+import org.larkspur.prediction.surrogate.Vectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One try at running the rest of a loop at the centre. The script is run against surrogates, the sites evaluate the
+ * iterates that those know least about, and so on until a pass of iterates that they have not seen agrees with them.
+ */
+final class Prediction implements PredictedRun.Answers {
+    private static final Logger LOG = LoggerFactory.getLogger(Prediction.class);
+
+    private static final int MOST_PASSES = 24;
+
+    /** Each pass should gain a digit or two. Less than this factor in two passes means that none will. */
+    private static final double LEAST_GAIN = 2;
+
+    /** The loop's other aggregates, and its guards, show themselves within so many rounds. */
+    private static final int OPENING_ROUNDS = 8;
+
+    /** The novelty that is usually needed, and the evaluations that it takes for each that the first path would. */
+    private static final double USUAL_NOVELTY = 1e-9;
+
+    private static final double EVALUATIONS_PER_RANK = 1.6;
+
+    /** Sites would hardly confirm a smooth range that ends within so many deviations of the mean score. */
+    private static final double LEAST_DEVIATIONS = 3;
+
+    private final LoopShortcuts.Context context;
+    private final Loop loop;
+    private final Optional<LoopPrices> prices;
+    private final Trips trips;
+    private final Map<Model, Surrogate> surrogates = new LinkedHashMap<>();
+    private final Map<Lineage, Combined> known = new HashMap<>();
+    private final Map<Design, Curvature> curvatures = new LinkedHashMap<>();
+    private final Map<Model, Double> tolerable = new HashMap<>();
+    private final List<Double> excesses = new ArrayList<>();
+    private final Repeats repeats = new Repeats();
+    private boolean unstable;
+
+    /** A predicted reply, which may be off by the errors that it carries. */
+    record Predicted(Model.Point point, Combined.Summed reply) {}
+
+    /** @param anchors a true evaluation on the path for each model */
+    record Accepted(List<Predicted> replies, List<Predicted> anchors, int iterations) {}
+
+    /** The try ends, and the loop is stepped. The message says why, for the log. */
+    private static final class GiveUp extends Exception {
+        GiveUp(String reason) {
+            super(reason, null, false, false);
+        }
+    }
+
+    /** @param prices empty if the loop is to be predicted whatever that costs */
+    Prediction(LoopShortcuts.Context context, Loop loop, Optional<LoopPrices> prices, Trips trips) {
+        this.context = context;
+        this.loop = loop;
+        this.prices = prices;
+        this.trips = trips;
+        context.past().forEach(round -> {
+            repeats.in(round.stream().map(Exchange::question).toList(), _ -> false);
+            round.forEach(exchange -> known.put(exchange.question().fragment().lineage(), exchange.reply()));
+        });
+    }
+
+    Optional<Accepted> run() throws InterruptedException {
+        try {
+            PredictedRun run = firstRun();
+            while (true) {
+                Map<Surrogate, Double> errors = new LinkedHashMap<>();
+                surrogates.values().stream()
+                        .sorted(Comparator.comparing(
+                                surrogate -> !surrogate.model().isGradient()))
+                        .forEach(surrogate -> errors.put(surrogate, tolerableErrorOf(surrogate)));
+                Pass pass = new Pass(run, errors, context.random());
+                if (excesses.isEmpty()) {
+                    int rank = pass.rankDownTo(USUAL_NOVELTY, Features.COUNT);
+                    requireToPay(run, LoopPrices.USUAL_PASSES, EVALUATIONS_PER_RANK * rank);
+                }
+                Optional<Accepted> accepted = evaluate(run, pass);
+                if (accepted.isPresent()) {
+                    return accepted;
+                }
+                requireProgress(run);
+                run = predictedRun();
+            }
+        } catch (GiveUp reason) {
+            LOG.info("stepping a loop after {} passes of prediction: {}", excesses.size(), reason.getMessage());
+            return Optional.empty();
+        } finally {
+            Space.current().hold(this, 0);
+        }
+    }
+
+    /** Whether the loop was found to amplify errors, so that no bound will spare it a perturbed run either. */
+    boolean foundInstability() {
+        return unstable;
+    }
+
+    @Override
+    public void expect(int round, List<Question> questions) throws InterruptedException {
+        if (round < OPENING_ROUNDS && tolerable.isEmpty()) {
+            repeats.in(questions, question -> loop.ownPoint(question).isEmpty()).forEach(loop::adopt);
+            List<Question> guards = questions.stream()
+                    .filter(question -> known(question).isEmpty()
+                            && Bound.countedBy(question.fragment()).isPresent())
+                    .toList();
+            List<Combined> replies = trips.ask(guards);
+            IntStream.range(0, guards.size())
+                    .forEach(i -> known.put(guards.get(i).fragment().lineage(), replies.get(i)));
+        }
+    }
+
+    @Override
+    public Optional<Combined> known(Question question) {
+        return Optional.ofNullable(known.get(question.fragment().lineage()));
+    }
+
+    @Override
+    public Optional<PredictedRun.Iterate> predict(int round, Question question) {
+        return loop.ownPoint(question)
+                .flatMap(point -> Optional.ofNullable(surrogates.computeIfAbsent(point.model(), this::surrogateOf))
+                        .map(surrogate -> new PredictedRun.Iterate(round, point, surrogate.at(point.coefficients()))));
+    }
+
+    /** Null if the own run has had no true reply to it. */
+    private Surrogate surrogateOf(Model model) {
+        return truePoints(model)
+                .map(truth -> new Surrogate(truth.point, truth.reply.total()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private Stream<Predicted> truePoints(Model model) {
+        return context.past().reversed().stream()
+                .limit(OPENING_ROUNDS)
+                .flatMap(List::stream)
+                .flatMap(exchange -> loop
+                        .ownPoint(exchange.question())
+                        .filter(point -> point.model() == model)
+                        .flatMap(point -> Exchange.totalOf(exchange.reply())
+                                .map(total -> new Predicted(point, new Combined.Summed(total))))
+                        .stream());
+    }
+
+    /** The priors' path. It costs no pass, and shows whether the loop is stable and how exact its replies must be. */
+    private PredictedRun firstRun() throws InterruptedException, GiveUp {
+        PredictedRun run = predictedRun();
+        require(
+                run.iterates().stream().allMatch(iterate -> iterate.point().seemsInRange(LEAST_DEVIATIONS)),
+                "its link is not smooth along the path");
+        for (Design design : loop.designs()) {
+            List<Model.Point> path = run.gradientsOf(design);
+            require(!path.isEmpty(), "it has ended");
+            double size = path.stream()
+                    .mapToDouble(point -> design.rows().sizeOf(point.coefficients()))
+                    .max()
+                    .orElseThrow();
+            double scale = Math.min(2 * size, path.getFirst().model().survey.scale());
+            Features features = new Features(design.rows(), path.getFirst().coefficients(), scale, context.random());
+            surrogates.values().stream()
+                    .filter(surrogate -> surrogate.model().design == design)
+                    .forEach(surrogate -> {
+                        surrogate.use(features);
+                        truePoints(surrogate.model())
+                                .forEach(truth -> surrogate.learn(truth.point.coefficients(), truth.reply.total()));
+                    });
+            Curvature.ofLinks(design, loop.gradientsOf(design)).ifPresent(bound -> curvatures.put(design, bound));
+        }
+        if (curvatures.size() < loop.designs().size() || !isStable(run, List.copyOf(curvatures.values()))) {
+            curvatures.clear();
+            unstable = true;
+            List<Curvature> expected = loop.designs().stream()
+                    .map(design -> Curvature.expected(design, run.gradientsOf(design)))
+                    .toList();
+            require(isStable(run, expected), "it may amplify errors");
+        }
+        return run;
+    }
+
+    private PredictedRun predictedRun() throws InterruptedException, GiveUp {
+        PredictedRun run = PredictedRun.of(context.start(), context.past(), this);
+        require(run.isFinite(), "its predicted path is not finite");
+        require(
+                4 * run.placeholders() < run.iterations(),
+                "it has too few iterations, or aggregates that are not smooth");
+        return run;
+    }
+
+    /** Has the sites evaluate the pass. The path is accepted if that was a check and it held; if not, the surrogates learn. */
+    private Optional<Accepted> evaluate(PredictedRun run, Pass pass) throws InterruptedException, GiveUp {
+        List<PredictedRun.Iterate> iterates = pass.iterates();
+        Premises premises = new Premises();
+        if (excesses.isEmpty() || pass.isCheck()) {
+            iterates.forEach(iterate -> premises.add(iterate.point()));
+        }
+        // By now the path has nearly settled, and little is lost if the curvature turns out too great.
+        if (curvatures.isEmpty() && !excesses.isEmpty()) {
+            measureCurvatures(run, premises);
+        }
+        List<Question> questions = Stream.concat(
+                        iterates.stream().map(iterate -> iterate.point().question()), premises.questions().stream())
+                .toList();
+        List<Combined> replies = trips.ask(questions);
+        context.progress().evaluated(iterates.size());
+        require(
+                Premises.hold(replies.subList(iterates.size(), replies.size())),
+                "some rows are outside the link's smooth range");
+
+        Map<Model, List<double[]>> misses = new LinkedHashMap<>();
+        List<Predicted> truths = new ArrayList<>();
+        for (int i = 0; i < iterates.size(); i++) {
+            // The script might never reach a point that is refused. Stepping leaves that for the gate to say.
+            Total truth = Exchange.totalOf(replies.get(i))
+                    .orElseThrow(() -> new GiveUp("an iterate was refused, or is not finite"));
+            PredictedRun.Iterate iterate = iterates.get(i);
+            truths.add(new Predicted(iterate.point(), new Combined.Summed(truth)));
+            misses.computeIfAbsent(iterate.point().model(), _ -> new ArrayList<>())
+                    .add(Vectors.plus(
+                            truth.sum().values(),
+                            -1,
+                            iterate.reply().total().sum().values()));
+        }
+        excesses.add(excessOf(misses, pass));
+        if (pass.isCheck() && excesses.getLast() <= 1) {
+            require(isStable(run, List.copyOf(curvatures.values())), "its final path may amplify errors");
+            return Optional.of(accept(run, misses, truths));
+        }
+        truths.forEach(
+                truth -> surrogates.get(truth.point.model()).learn(truth.point.coefficients(), truth.reply.total()));
+        return Optional.empty();
+    }
+
+    private void measureCurvatures(PredictedRun run, Premises premises) throws InterruptedException, GiveUp {
+        for (Design design : loop.designs()) {
+            require(!run.gradientsOf(design).isEmpty(), "it has ended");
+            curvatures.put(
+                    design,
+                    Curvature.measured(design, run.gradientsOf(design), context.survey(), premises, trips)
+                            .orElseThrow(() -> new GiveUp("its curvature was withheld")));
+        }
+        require(isStable(run, List.copyOf(curvatures.values())), "its measured curvature may amplify errors");
+    }
+
+    /** How many times the tolerable error the worst of the misses is. */
+    private double excessOf(Map<Model, List<double[]>> misses, Pass pass) {
+        double excess = 0;
+        for (Surrogate surrogate : surrogates.values()) {
+            OptionalDouble error = misses.getOrDefault(surrogate.model(), List.of()).stream()
+                    .mapToDouble(Vectors::norm)
+                    .max();
+            if (error.isPresent()) {
+                surrogate.noteError(error.getAsDouble(), pass.noveltyFor(surrogate));
+                excess = Math.max(excess, error.getAsDouble() / tolerableErrorOf(surrogate));
+            }
+        }
+        return excess;
+    }
+
+    private Accepted accept(PredictedRun run, Map<Model, List<double[]>> misses, List<Predicted> truths) {
+        Map<Model, double[]> errors = new HashMap<>();
+        misses.forEach((model, samples) -> errors.put(model, model.errorBound(samples)));
+        List<Predicted> replies = run.iterates().stream()
+                .map(iterate -> new Predicted(
+                        iterate.point(),
+                        iterate.reply().withError(errors.get(iterate.point().model()))))
+                .toList();
+        return new Accepted(replies, truths, run.iterations());
+    }
+
+    /** Also notes how exact each gradient must be. */
+    private boolean isStable(PredictedRun run, List<Curvature> bounds) throws InterruptedException {
+        double reach = run.iterates().stream()
+                .mapToDouble(iterate -> Vectors.norm(iterate.point().coefficients()))
+                .max()
+                .orElseThrow();
+        StabilityTest test = new StabilityTest(loop, bounds, reach, context.start(), context.random());
+        int cleared = 0;
+        while (cleared < run.rounds().size() && test.follow(run.rounds().get(cleared))) {
+            cleared++;
+        }
+        int needed = run.iterates().stream()
+                .filter(iterate -> iterate.point().model().isGradient())
+                .mapToInt(PredictedRun.Iterate::round)
+                .max()
+                .orElseThrow();
+        boolean stable = !test.hasFailed() && cleared > needed;
+        for (Curvature bound : stable ? bounds : List.<Curvature>of()) {
+            bound.slopes()
+                    .keySet()
+                    .forEach(model -> tolerable.put(
+                            model, test.tolerableError(model, context.tolerance(), run.iterations(), run.result())));
+        }
+        test.close();
+        return stable;
+    }
+
+    private double tolerableErrorOf(Surrogate surrogate) {
+        return tolerable.getOrDefault(surrogate.model(), surrogate.tolerableError(context.tolerance()));
+    }
+
+    private void requireProgress(PredictedRun run) throws GiveUp {
+        int passes = excesses.size();
+        require(
+                passes < MOST_PASSES
+                        && surrogates.values().stream()
+                                .allMatch(surrogate -> 3 * surrogate.nodes() < 2 * Features.COUNT),
+                "it needs too many evaluations");
+        if (passes > 2 && excesses.getLast() > 1) {
+            require(excesses.get(passes - 3) > LEAST_GAIN * excesses.getLast(), "its errors have stopped falling");
+            double more = Math.log(excesses.getLast()) / Math.log(excesses.getFirst() / excesses.getLast());
+            int nodes = surrogates.values().stream()
+                    .mapToInt(Surrogate::nodes)
+                    .max()
+                    .orElseThrow();
+            requireToPay(run, more * passes, more * nodes);
+        }
+    }
+
+    private void requireToPay(PredictedRun run, double passes, double evaluations) throws GiveUp {
+        require(
+                surrogates.values().stream()
+                        .allMatch(surrogate -> surrogate.roundingError() <= tolerableErrorOf(surrogate)),
+                "its replies would have to be exact");
+        require(
+                prices.stream()
+                        .allMatch(known -> known.predicting(run.rounds().size(), passes, evaluations)
+                                < known.stepping(run.iterations())),
+                "stepping is cheaper");
+    }
+
+    private static void require(boolean condition, String otherwise) throws GiveUp {
+        if (!condition) {
+            throw new GiveUp(otherwise);
+        }
+    }
+}
