@@ -1,7 +1,7 @@
 // Draws a plan: the sites on the left, the coordinator on the right, and what crosses the WAN between them.
 
 import { html, svg } from "./dom.js";
-import { count, plural, shape } from "./format.js";
+import { count, duration, plural, shape } from "./format.js";
 import { CENTRE, SITES, WAN, stepsOf } from "./steps.js";
 
 const WIDTH = 1100;
@@ -89,7 +89,9 @@ function repeats(operators) {
 
 function describe(operator) {
   const sites = operator.sites.length ? ` at ${operator.sites.join(", ")}` : "";
-  return `${operator.name}: ${shape(operator.shape)}, ${operator.place}, ${repeats([operator])}${sites}`;
+  const facts = [operator.shape && shape(operator.shape), operator.place, repeats([operator]) + sites];
+  const seconds = operator.estimate?.seconds > 0 && `about ${duration(operator.estimate.seconds)}`;
+  return `${operator.name}: ${[...facts, seconds].filter(Boolean).join(", ")}`;
 }
 
 function arrow({ from, to }, steps) {
