@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from itertools import count
 
 from ...harness.api import Api
+from ...harness.error import TOLERANCE, worst_error
 from .pairs import Pair
 
 CHOSEN, NAIVE = "chosen", "naive"
@@ -45,6 +46,11 @@ class Timing:
     def ratio(self) -> float:
         return self.chosen.median / min(runs.median for runs in self.forced.values())
 
+    @property
+    def lead(self) -> float:
+        """The chosen plan's sure lead over every forced one."""
+        return min(min(runs.seconds) for runs in self.forced.values()) / max(self.chosen.seconds)
+
     def winner(self) -> tuple[str, float]:
         """The fastest of the planner's alternatives, and its sure lead: any other's best run over its own worst."""
         rivals = {name: runs for name, runs in self.forced.items() if name != NAIVE}
@@ -54,13 +60,14 @@ class Timing:
 
 
 def time_plans(api: Api, pair: Pair, repeats: int) -> Timing:
-    """The plans take turns, after a round that warms the nodes and does not count."""
+    """The plans take turns, after a round that does not count. It warms the nodes, and has all plans answer for the same rows."""
     plans = {CHOSEN: Runs({})} | {name: Runs(force) for force in _applicable(api, pair) for name in force.values()}
     order = deque(plans.items())
-    patience = 600.0
+    patience, first_args, answer = 600.0, _args(pair), None
     for turn in range(repeats + 1):
         for name, runs in order:
-            outcome = api.run(pair.script, _args(pair), timeout=600 if name == CHOSEN else patience, force=runs.force)
+            args = _args(pair) if turn > 0 else first_args
+            outcome = api.run(pair.script, args, timeout=600 if name == CHOSEN else patience, force=runs.force)
             assert outcome.job["state"] != "FAILED", f"{pair.title}, {name}: {outcome.error}"
             if name == CHOSEN:
                 assert outcome.completed, f"{pair.title} did not end"
@@ -68,6 +75,9 @@ def time_plans(api: Api, pair: Pair, repeats: int) -> Timing:
             if turn > 0:
                 runs.seconds.append(outcome.seconds)
                 runs.cancelled += not outcome.completed
+            elif outcome.completed:
+                answer = answer or outcome.outputs
+                assert worst_error(outcome.outputs, answer) <= 2 * TOLERANCE, f"{pair.title}: {name} gives another answer"
         # The nodes are still getting faster, so no plan may always go first.
         order.rotate(-1)
     return Timing(_explained(api, pair), plans.pop(CHOSEN), plans)
