@@ -178,7 +178,7 @@ def test_two_sparse_columns_meet_if_they_share_enough_rows(joined):
     expect.matches(outcome, s=X[:, 6:].T @ TABLES["flagged"])
     lines = masked_lines(joined, outcome.job["id"])
     assert {line["what"] for line in lines} == {"indicators", "bits", "block"}
-    assert 0 < sum(line["bytes"] for line in lines) - price["masked_bytes"] <= price["most_count_bytes"]
+    assert 1 < sum(line["bytes"] for line in lines) / price["masked_bytes"] < 3
 
 
 @pytest.mark.parametrize(

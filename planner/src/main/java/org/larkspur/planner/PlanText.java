@@ -37,11 +37,7 @@ final class PlanText {
                     "%nIt first builds masked products: %s between the sites, and %.2f s on the busiest link.%n",
                     new ByteSize(plan.estimate().maskedBytes()),
                     plan.estimate().maskedSeconds()));
-            text.append(String.format(
-                    Locale.ROOT,
-                    "If flags, filters or sparse columns need a secret count, that adds at most %s and %.2f s.%n",
-                    new ByteSize(plan.estimate().mostCountBytes()),
-                    plan.estimate().mostCountSeconds()));
+            text.append("Each flag that meets a flag or a filter of the other side's adds about two columns to that.\n");
         }
         for (Explanation.Choice choice : plan.choices().stream()
                 .filter(any -> any.alternatives().size() > 1)

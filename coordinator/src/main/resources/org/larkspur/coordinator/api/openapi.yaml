@@ -466,8 +466,6 @@ components:
         memory_bytes: {type: integer, description: At the busiest site.}
         masked_bytes: {type: integer, description: Between the sites; for the masked products that are not built yet.}
         masked_seconds: {type: number, description: Their wire time on the busiest link. It is part of the seconds.}
-        most_count_bytes: {type: integer, description: An upper bound on what secret counts add to the masked bytes.}
-        most_count_seconds: {type: number, description: Its wire time. It is no part of the seconds.}
         seconds: {type: number}
 
     Dataset:

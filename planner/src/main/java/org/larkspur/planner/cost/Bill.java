@@ -28,7 +28,6 @@ public final class Bill {
     private final Set<TableKey> atSites = new HashSet<>();
     private final List<Item> round = new ArrayList<>();
     private final MaskedTraffic masked = new MaskedTraffic();
-    private final MaskedTraffic counts = new MaskedTraffic();
     private Estimate total = Estimate.ZERO;
     private long mostRows;
     private double latency;
@@ -122,7 +121,6 @@ public final class Bill {
         Optional<MaskedProduct> product = costs.maskedProductOf(table.extent());
         if (product.isPresent() && !costs.holds(table.extent(), product.get())) {
             masked.add(product.get());
-            counts.addCountOf(product.get());
         }
         Load load = product.map(
                         built -> Load.ofTable(table.extent(), built.callers()).confirmed())
@@ -184,8 +182,6 @@ public final class Bill {
                 memory,
                 formalities * latency + wireTime,
                 masked.bytes(),
-                wireTime,
-                counts.bytes(),
-                counts.seconds(costs::ratesOf)));
+                wireTime));
     }
 }

@@ -6,8 +6,6 @@ package org.larkspur.planner.cost;
  * @param passes and {@code memoryBytes} are those of the busiest site
  * @param maskedBytes between the sites, for the masked products that are not built yet
  * @param maskedSeconds their wire time, which is part of {@code seconds}
- * @param mostCountBytes an upper bound on what those products' secret counts add to {@code maskedBytes}
- * @param mostCountSeconds its wire time, which is no part of {@code seconds}
  */
 public record Estimate(
         long roundTrips,
@@ -17,17 +15,15 @@ public record Estimate(
         long memoryBytes,
         double seconds,
         long maskedBytes,
-        double maskedSeconds,
-        long mostCountBytes,
-        double mostCountSeconds) {
+        double maskedSeconds) {
     public static final Estimate ZERO = of(0, 0, 0);
 
     public static Estimate of(long roundTrips, long passes, double seconds) {
-        return new Estimate(roundTrips, 0, 0, passes, 0, seconds, 0, 0, 0, 0);
+        return new Estimate(roundTrips, 0, 0, passes, 0, seconds, 0, 0);
     }
 
     public static Estimate ofTraffic(long bytesFromSites, long bytesToSites, double seconds) {
-        return new Estimate(0, bytesFromSites, bytesToSites, 0, 0, seconds, 0, 0, 0, 0);
+        return new Estimate(0, bytesFromSites, bytesToSites, 0, 0, seconds, 0, 0);
     }
 
     public Estimate plus(Estimate other) {
@@ -47,8 +43,6 @@ public record Estimate(
                 memoryBytes + sign * other.memoryBytes,
                 seconds + sign * other.seconds,
                 maskedBytes + sign * other.maskedBytes,
-                maskedSeconds + sign * other.maskedSeconds,
-                mostCountBytes + sign * other.mostCountBytes,
-                mostCountSeconds + sign * other.mostCountSeconds);
+                maskedSeconds + sign * other.maskedSeconds);
     }
 }

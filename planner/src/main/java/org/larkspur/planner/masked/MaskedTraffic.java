@@ -3,7 +3,6 @@ package org.larkspur.planner.masked;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.LongUnaryOperator;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.id.SiteId;
@@ -17,16 +16,11 @@ public final class MaskedTraffic {
     private final Map<SiteId, Long> received = new HashMap<>();
 
     public void add(MaskedProduct product) {
-        exchange(
-                product,
-                rows -> rows * product.callerSide().resultRows() * CELL_BYTES,
-                rows -> rows * product.hostSide().resultRows() * CELL_BYTES);
-    }
-
-    /** Adds the most that its secret count can take. */
-    public void addCountOf(MaskedProduct product) {
-        CountBound bound = CountBound.of(product);
-        exchange(product, bound::callerBytes, bound::hostBytes);
+        for (Holding caller : product.callers().holdings()) {
+            long column = caller.rows() * CELL_BYTES;
+            carry(caller.site(), product.host(), column * product.callerSide().resultRows());
+            carry(product.host(), caller.site(), column * product.hostSide().resultRows());
+        }
     }
 
     public long bytes() {
@@ -41,14 +35,6 @@ public final class MaskedTraffic {
             seconds = Math.max(seconds, bytes / rates.apply(site).linkBytesPerSecond());
         }
         return seconds;
-    }
-
-    /** Each side's bytes go by the caller's rows. */
-    private void exchange(MaskedProduct product, LongUnaryOperator callers, LongUnaryOperator hosts) {
-        for (Holding caller : product.callers().holdings()) {
-            carry(caller.site(), product.host(), callers.applyAsLong(caller.rows()));
-            carry(product.host(), caller.site(), hosts.applyAsLong(caller.rows()));
-        }
     }
 
     private void carry(SiteId from, SiteId to, long bytes) {
