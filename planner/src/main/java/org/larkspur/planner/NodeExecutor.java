@@ -24,8 +24,6 @@ import org.larkspur.planner.physical.PlanNode.Guard;
 
 /** Runs the nodes of one run's aggregates. A node that needs the sites yields a step, and goes on when they have replied. */
 final class NodeExecutor {
-    private static final int PROBES_REMEMBERED = 256;
-
     /**
      * @param questions empty if the centre can answer by itself
      * @param then settles the demand, or gives the next step
@@ -36,7 +34,6 @@ final class NodeExecutor {
     private final Replanner replanner;
     private final PremiseChecks premises;
     private final TableCache tables = new TableCache();
-    private final Lru<Coverage, Boolean> gaps = new Lru<>(PROBES_REMEMBERED);
     private boolean reordered;
 
     NodeExecutor(Rounding rounding, Replanner replanner, PremiseChecks premises) {
@@ -86,7 +83,6 @@ final class NodeExecutor {
                     boolean futile = replanner.hasFailed(origin, next.risk()) && needsTheSites(next.input());
                     yield futile ? fail(Failure.lackOfDigits(List.of())) : run(next.input());
                 }
-                case PlanNode.Probe probe -> probe(probe);
                 case PlanNode.Assemble assemble -> Optional.of(assemble(assemble));
                 case PlanNode.Contract contract -> Optional.of(contract(contract));
                 case PlanNode.Refuse refuse -> fail(new Failure(refuse.reason(), List.of()));
@@ -105,21 +101,6 @@ final class NodeExecutor {
             return node instanceof PlanNode.Table table
                     ? tables.find(table.need()).isEmpty()
                     : node instanceof PlanNode.Combine || node.inputs().stream().anyMatch(this::needsTheSites);
-        }
-
-        /** The reply is one site's table, and so is never part of a value. */
-        private Optional<Step> probe(PlanNode.Probe probe) {
-            PlanNode.Table sample = probe.sample();
-            Optional<Boolean> hasGaps = needsTheSites(sample) ? gaps.find(sample.need()) : Optional.of(false);
-            if (hasGaps.isPresent()) {
-                return hasGaps.get() ? fail(Failure.lackOfDigits(List.of())) : run(probe.input());
-            }
-            return Optional.of(ask(List.of(sample.source()), replies -> {
-                Optional<GramTable> table =
-                        TableCache.Entry.of(sample.extent(), replies.getFirst()).table();
-                gaps.keep(sample.need(), table.isPresent() && table.get().hasGapsIn(sample.need()));
-                return probe(probe);
-            }));
         }
 
         private Step assemble(PlanNode.Assemble assemble) {

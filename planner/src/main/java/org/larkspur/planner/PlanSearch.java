@@ -223,7 +223,7 @@ final class PlanSearch {
         GramDecision decision = grams.getOrDefault(aggregate.origin(), GramDecision.SCAN);
         return routes.computeIfAbsent(
                 List.of(specimen, decision.place(), rows.fuses()),
-                _ -> new Router(lowering, rows.stagesAmong(forcing.stages()), costs::isWorthProbing)
+                _ -> new Router(lowering, rows.stagesAmong(forcing.stages()))
                         .route(aggregate, decision));
     }
 

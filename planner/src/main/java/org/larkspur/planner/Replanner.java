@@ -161,7 +161,7 @@ final class Replanner {
     }
 
     PlanNode.Result route(Aggregate aggregate) {
-        Router router = new Router(lowering, stages, memory.costs::isWorthProbing);
+        Router router = new Router(lowering, stages);
         Plan.CallSitePlan planned = plan.at(aggregate.origin());
         GramDecision decision = planned.gram().orElse(GramDecision.SCAN);
         boolean couldMove = aggregate.allows(GramPlace.CENTRE) && aggregate.allows(GramPlace.SCAN);

@@ -212,7 +212,7 @@ class StampsTest {
     }
 
     @Test
-    void aTableThatOnlyAScoutHasSentIsNotShared() throws Exception {
+    void aTableThatOnlyOneSiteHasSentIsNotShared() throws Exception {
         Federation job = world.open("job", LOANS);
         world.finish(world.begin(() -> job.exchange(Map.of(world.lender1.id, TABLE))));
         assertThat(world.hub().shares(MOMENTS)).isFalse();

@@ -92,7 +92,7 @@ final class PossibleFragments {
                         .filter(lowering::canConfirm)
                         .forEach(aggregate.premises()::add);
             }
-            Router router = new Router(lowering, stages, _ -> false);
+            Router router = new Router(lowering, stages);
             decisions.forEach(decision -> collect(router.route(aggregate, decision), fragments));
         }
         return fragments;

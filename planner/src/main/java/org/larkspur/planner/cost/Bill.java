@@ -67,24 +67,6 @@ public final class Bill {
                 round.add(new Item(passes.next(), combine.partials(), node));
             }
             case PlanNode.Table table -> build(table);
-            case PlanNode.Probe probe -> {
-                if (!atCentre.contains(probe.sample().extent().key())) {
-                    add(
-                            node,
-                            Estimate.of(
-                                    1,
-                                    0,
-                                    costs.ratesOf(
-                                                    probe.sample()
-                                                            .source()
-                                                            .partials()
-                                                            .map()
-                                                            .getFirst(),
-                                                    0)
-                                            .secondsOfATrip()));
-                }
-                charge(probe.input(), passes);
-            }
             default -> {
                 node.inputs().forEach(input -> charge(input, passes));
                 double cells = node instanceof PlanNode.Contract contract

@@ -19,9 +19,6 @@ import org.larkspur.planner.rewrite.SiteGroups;
 
 /** The prices that a {@link Bill} is made with. It remembers the conditions as it first saw them, so that bills compare. */
 public final class CostModel {
-    /** A probe's round trip is well spent where the table that it may spare takes this many on the wire. */
-    private static final double TRIPS_WORTH_A_PROBE = 16;
-
     private static final int TABLES_REMEMBERED = 1 << 14;
 
     private final SiteGroups groups;
@@ -40,15 +37,6 @@ public final class CostModel {
         bill.charge(node, passes.iterator());
         bill.endRound();
         return bill.seconds();
-    }
-
-    /** Whether the table has yet to cross the link, and will take long to. */
-    public boolean isWorthProbing(Coverage table) {
-        GroupRates group = ratesOf(groups.mapOf(table.fragment()).getFirst(), 0);
-        double wireTime = group.sites() * table.cells() * Double.BYTES * group.secondsPerByte();
-        return group.sites() > 1
-                && wireTime > TRIPS_WORTH_A_PROBE * group.secondsOfATrip()
-                && loadOf(table).cellsOut() > 0;
     }
 
     Load loadOf(Coverage table) {

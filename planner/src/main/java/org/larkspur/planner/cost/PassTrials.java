@@ -86,7 +86,7 @@ public final class PassTrials {
         Trial(Materialization choice) {
             this.choice = choice;
             this.used = choice.stagesAmong(stages);
-            this.router = new Router(lowering, used, _ -> false);
+            this.router = new Router(lowering, used);
         }
 
         Outcome run(List<Round> trips) {

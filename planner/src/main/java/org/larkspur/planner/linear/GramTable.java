@@ -7,7 +7,6 @@ import org.larkspur.algebra.fragment.MomentTable;
 
 /** The consortium's table of moments for two atoms, from which products of their linear forms are read. */
 public final class GramTable {
-    private final Coverage coverage;
     private final double[] cells;
     private final int width;
     private final Axis left;
@@ -15,7 +14,6 @@ public final class GramTable {
     private final boolean symmetric;
 
     public GramTable(Coverage coverage, MomentTable table) {
-        this.coverage = coverage;
         this.cells = usableCells(table);
         this.width = table.cells().cols();
         this.left = Axis.of(coverage.left(), table.leftPivot());
@@ -37,17 +35,6 @@ public final class GramTable {
             }
         }
         return usable;
-    }
-
-    public Coverage coverage() {
-        return coverage;
-    }
-
-    /** Whether a cell among these columns was withheld, or is spoiled by a missing value. */
-    public boolean hasGapsIn(Coverage need) {
-        return need.left().stream()
-                .anyMatch(row -> need.right().stream()
-                        .anyMatch(col -> Double.isNaN(cells[left.position[row] * width + right.position[col]])));
     }
 
     interface CellSink {

@@ -140,12 +140,6 @@ public sealed interface PlanNode {
     record Guard(Risk risk, PlanNode input, Function<Failure, PlanNode> fallback) implements Wrapper {}
 
     /**
-     * Before a costly table is sent, has the smallest site send its own. If the gate withholds a cell there, the
-     * consortium's table would be of no use either, and the guard around this node takes its fallback at once.
-     */
-    record Probe(Table sample, PlanNode input) implements Wrapper {}
-
-    /**
      * Has the sites confirm what rewrites took for granted, in a round trip that is made anyway. The script does not wait
      * for that, so if they do not, its values are in doubt and it starts again.
      */

@@ -43,14 +43,11 @@ public final class Router {
     private final Lowering lowering;
     private final SiteGroups groups;
     private final Set<Stage> stages;
-    private final Predicate<Coverage> worthProbing;
 
-    /** @param worthProbing whether a table takes so long to send that it pays to try the smallest site's first */
-    public Router(Lowering lowering, Set<Stage> stages, Predicate<Coverage> worthProbing) {
+    public Router(Lowering lowering, Set<Stage> stages) {
         this.lowering = lowering;
         this.groups = lowering.groups;
         this.stages = stages;
-        this.worthProbing = worthProbing;
     }
 
     /** Where the decision is not legal for this aggregate, the nearest place that is. */
@@ -77,11 +74,8 @@ public final class Router {
         if (!aggregate.allows(GramPlace.SCAN)) {
             return new Guard(Risk.JOINED_TABLES, contract, failure -> patched(contract, failure));
         }
-        Table largest = contract.tables().get(bilinear.needs().indexOf(bilinear.largestNeed()));
-        boolean probes = worthProbing.test(largest.extent()) && aggregate.allows(GramPlace.SITES);
         // If the gate withholds a cell, the sites have built their tables by then, and may as well use them.
-        return new Guard(
-                Risk.TABLES, probes ? new Probe(ofSmallestSite(largest), contract) : contract, _ -> atSites(aggregate));
+        return new Guard(Risk.TABLES, contract, _ -> atSites(aggregate));
     }
 
     /** The blocks whose tables lack a cell go to their own sites, and the rest still comes from the centre. */
@@ -188,13 +182,6 @@ public final class Router {
         }
         List<SiteId> sites = MaskedProduct.of(moments, groups).orElseThrow().sites();
         return new Table(need, extent, new Combine(new Scan(moments, groups.mapOf(moments)), sites));
-    }
-
-    private static Table ofSmallestSite(Table table) {
-        PlanNode.Partials partials = table.source().partials();
-        Holding smallest =
-                Collections.min(partials.map().getFirst().holdings(), Comparator.comparingLong(Holding::rows));
-        return new Table(table.need(), table.extent(), new Combine(partials, List.of(smallest.site())));
     }
 
     private Combine multiply(Fragment product, List<Coverage> kept) {
