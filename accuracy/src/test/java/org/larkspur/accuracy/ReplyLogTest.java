@@ -20,7 +20,6 @@ import org.larkspur.planner.physical.CallSite;
 
 class ReplyLogTest {
     private final List<Question> reachedTheSource = new ArrayList<>();
-    private final Map<ReplyLog.Key, Combined> heard = new HashMap<>();
 
     /** Each reply is a new number, so a question that is asked twice shows. */
     private final ReplySource counting = round -> round.requests().stream()
@@ -32,34 +31,24 @@ class ReplyLogTest {
 
     @Test
     void onlyWhatIsNewReachesTheSource() throws InterruptedException {
-        ReplyLog log = new ReplyLog(counting, 1 << 20, heard::putAll);
+        ReplyLog log = new ReplyLog(counting, 1 << 20);
         assertThat(ask(log, sumOf(1, "north"), sumOf(2, "north"))).containsExactly(1.0, 2.0);
         assertThat(ask(log, sumOf(3, "north"), sumOf(1, "north"))).containsExactly(3.0, 1.0);
-        assertThat(heard).hasSize(3);
+        assertThat(reachedTheSource).hasSize(3);
     }
 
     @Test
     void theSameFragmentAtOtherSitesIsAnotherQuestion() throws InterruptedException {
-        ReplyLog log = new ReplyLog(counting, 1 << 20, ReplyLog.Listener.NONE);
+        ReplyLog log = new ReplyLog(counting, 1 << 20);
         ask(log, sumOf(1, "north"));
         assertThat(ask(log, sumOf(1, "south"))).containsExactly(2.0);
     }
 
     @Test
-    void aFullLogKeepsItsOldestEntriesAndStillTellsOfTheRest() throws InterruptedException {
-        ReplyLog log = new ReplyLog(counting, 100, heard::putAll);
+    void aFullLogKeepsItsOldestEntries() throws InterruptedException {
+        ReplyLog log = new ReplyLog(counting, 100);
         ask(log, sumOf(1, "north"), sumOf(2, "north"));
-        assertThat(heard).hasSize(2);
         assertThat(ask(log, sumOf(1, "north"), sumOf(2, "north"))).containsExactly(1.0, 3.0);
-    }
-
-    @Test
-    void aLogThatIsRestoredReplaysWithoutItsSource() throws InterruptedException {
-        ask(new ReplyLog(counting, 1 << 20, heard::putAll), sumOf(1, "north"), sumOf(2, "north"));
-        ReplyLog restored = new ReplyLog(counting, 0, ReplyLog.Listener.NONE);
-        heard.forEach(restored::restore);
-        assertThat(ask(restored, sumOf(2, "north"), sumOf(1, "north"))).containsExactly(2.0, 1.0);
-        assertThat(reachedTheSource).hasSize(2);
     }
 
     private static Question sumOf(double constant, String site) {
