@@ -1,7 +1,6 @@
 package org.larkspur.accuracy;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.larkspur.algebra.Lineage;

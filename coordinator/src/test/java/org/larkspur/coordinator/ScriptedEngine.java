@@ -40,7 +40,7 @@ import org.larkspur.planner.cost.Estimate;
  * attempt alone can be resumed; the rest fail in their several ways.
  */
 public final class ScriptedEngine implements Engine {
-    public static final Estimate ESTIMATE = new Estimate(3, 100, 50, 1, 64, 0.25, 0, 0, 0, 0);
+    public static final Estimate ESTIMATE = new Estimate(3, 100, 50, 1, 64, 0.25, 0, 0);
 
     public final List<AttemptId> started = new CopyOnWriteArrayList<>();
     public final List<AttemptId> interrupted = new CopyOnWriteArrayList<>();

@@ -223,8 +223,7 @@ final class PlanSearch {
         GramDecision decision = grams.getOrDefault(aggregate.origin(), GramDecision.SCAN);
         return routes.computeIfAbsent(
                 List.of(specimen, decision.place(), rows.fuses()),
-                _ -> new Router(lowering, rows.stagesAmong(forcing.stages()))
-                        .route(aggregate, decision));
+                _ -> new Router(lowering, rows.stagesAmong(forcing.stages())).route(aggregate, decision));
     }
 
     private LoopStrategy strategyAt(CallSite origin) {

@@ -37,7 +37,8 @@ final class PlanText {
                     "%nIt first builds masked products: %s between the sites, and %.2f s on the busiest link.%n",
                     new ByteSize(plan.estimate().maskedBytes()),
                     plan.estimate().maskedSeconds()));
-            text.append("Each flag that meets a flag or a filter of the other side's adds about two columns to that.\n");
+            text.append(
+                    "Each flag that meets a flag or a filter of the other side's adds about two columns to that.\n");
         }
         for (Explanation.Choice choice : plan.choices().stream()
                 .filter(any -> any.alternatives().size() > 1)

@@ -156,14 +156,7 @@ public final class Bill {
         int formalities = needsVouching ? 2 : 1;
         double wireTime = masked.seconds(costs::ratesOf);
         long memory = scans ? mostRows * columnsKept * Double.BYTES : 0;
-        return total.plus(new Estimate(
-                formalities,
-                0,
-                0,
-                0,
-                memory,
-                formalities * latency + wireTime,
-                masked.bytes(),
-                wireTime));
+        return total.plus(
+                new Estimate(formalities, 0, 0, 0, memory, formalities * latency + wireTime, masked.bytes(), wireTime));
     }
 }

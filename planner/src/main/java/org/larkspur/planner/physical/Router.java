@@ -1,14 +1,10 @@
 package org.larkspur.planner.physical;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.bounds.Bound;
-import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.Cohort;
@@ -25,7 +21,6 @@ import org.larkspur.planner.physical.PlanNode.Guard;
 import org.larkspur.planner.physical.PlanNode.KeptTable;
 import org.larkspur.planner.physical.PlanNode.Multiply;
 import org.larkspur.planner.physical.PlanNode.Premise;
-import org.larkspur.planner.physical.PlanNode.Probe;
 import org.larkspur.planner.physical.PlanNode.Refuse;
 import org.larkspur.planner.physical.PlanNode.Result;
 import org.larkspur.planner.physical.PlanNode.Risk;
