@@ -23,7 +23,6 @@ class ReplayTest {
             "for (i in 1:40) { B = B - 0.3 * t(X) %*% (1 / (1 + exp(-X %*% B)) - y) / nrow(X) }\n";
     private static final String CARRIED =
             "v = y; for (i in 1:40) { B = B + t(X) %*% v / nrow(X); v = tanh(v - X %*% B / 10) }\n";
-    private static final String RIDGE = "for (i in 1:3) { B = B - 0.1 * t(X) %*% (X %*% B - y) / nrow(X) }\n";
     private static final String WIDE_TABLE =
             "W = read('W'); for (i in 1:5) { u = t(W) %*% (W %*% matrix(sum(B) + i, 100, 1)); B = B + u[1:8, ] / 1e5 }\n";
 
@@ -63,16 +62,16 @@ class ReplayTest {
     @Test
     void theReplayKeepsThePlanThoughTheConditionsHaveChanged() throws Exception {
         consortium.rates = new SiteRates(1e-6, 1e3, 1e12, 1e12, 64L << 20, 0);
-        Matrix undisturbed = scripts.run(RIDGE + DESCENT, STEPPED);
+        Matrix undisturbed = scripts.run(WIDE_TABLE + DESCENT, STEPPED);
         int trips = consortium.roundTrips;
-        loseTheLeader(RIDGE + DESCENT, new RecoveryLog(), 30);
+        loseTheLeader(WIDE_TABLE + DESCENT, new RecoveryLog(), 30);
 
         consortium.rates = SiteRates.ASSUMED;
         consortium.sharesTables = true;
 
-        assertThat(run(RIDGE + DESCENT, resumed(-1))).isEqualTo(undisturbed);
+        assertThat(run(WIDE_TABLE + DESCENT, resumed(-1))).isEqualTo(undisturbed);
         assertThat(consortium.roundTrips).isEqualTo(trips - 30);
-        scripts.run(RIDGE + DESCENT, STEPPED);
+        scripts.run(WIDE_TABLE + DESCENT, STEPPED);
         assertThat(consortium.roundTrips)
                 .as("round trips of the plan for the new conditions")
                 .isLessThan(trips);

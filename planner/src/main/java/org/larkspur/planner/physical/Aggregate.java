@@ -7,8 +7,6 @@ import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
-import org.larkspur.planner.rewrite.KeepGramAtSites;
-import org.larkspur.planner.rewrite.SeparateSites;
 
 /**
  * One of the script's aggregates after the logical rewrites, with the legal ways to answer it.

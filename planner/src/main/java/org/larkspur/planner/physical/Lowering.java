@@ -26,7 +26,6 @@ import org.larkspur.planner.masked.SplitTerms;
 import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
 import org.larkspur.planner.rewrite.Rules;
-import org.larkspur.planner.rewrite.SeparateSites;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.planner.rewrite.Stage;
 

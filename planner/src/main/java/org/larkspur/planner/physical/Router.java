@@ -26,7 +26,6 @@ import org.larkspur.planner.physical.PlanNode.Result;
 import org.larkspur.planner.physical.PlanNode.Risk;
 import org.larkspur.planner.physical.PlanNode.Scan;
 import org.larkspur.planner.physical.PlanNode.Table;
-import org.larkspur.planner.rewrite.SeparateSites;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.planner.rewrite.Stage;
 

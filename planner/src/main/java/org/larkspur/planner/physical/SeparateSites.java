@@ -1,5 +1,7 @@
-package org.larkspur.planner.rewrite;
+package org.larkspur.planner.physical;
 
+import org.larkspur.planner.rewrite.RowMemo;
+import org.larkspur.planner.rewrite.SiteGroups;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,5 +1,6 @@
-package org.larkspur.planner.rewrite;
+package org.larkspur.planner.physical;
 
+import org.larkspur.planner.rewrite.Factors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
