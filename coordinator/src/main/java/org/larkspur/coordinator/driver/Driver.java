@@ -64,8 +64,7 @@ public final class Driver implements Engine {
             Conditions conditions = recovery.conditions(consortium);
             Planner planner = plannerOf(script, submission, federation.catalog(), conditions);
             rehearsed.take(submission).ifPresent(planner::learnFrom);
-            ReplyLog log = new ReplyLog(
-                    recovery.replies(new SiteReplies(federation, combine)), MOST_BYTES_LOGGED);
+            ReplyLog log = new ReplyLog(recovery.replies(new SiteReplies(federation, combine)), MOST_BYTES_LOGGED);
             long seed = Lineage.of("checks").add(attempt.job().name()).build().a();
             ShortcutRunner runner =
                     new ShortcutRunner(log, new SiteGroups(federation.catalog()), conditions, seed, recovery.loops());

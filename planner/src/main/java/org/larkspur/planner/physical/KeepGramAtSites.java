@@ -1,6 +1,5 @@
 package org.larkspur.planner.physical;
 
-import org.larkspur.planner.rewrite.Factors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.rewrite.Factors;
 
 /**
  * Recognizes {@code t(X) %*% (w * (X %*% p))}, which a site can answer from an X'X that never leaves it.

@@ -1,7 +1,5 @@
 package org.larkspur.planner.physical;
 
-import org.larkspur.planner.rewrite.RowMemo;
-import org.larkspur.planner.rewrite.SiteGroups;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +13,8 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.rewrite.RowMemo;
+import org.larkspur.planner.rewrite.SiteGroups;
 
 /**
  * Splits an aggregate over {@code cbind(X, Z)} into one fragment for each group of sites, where every cell needs the
