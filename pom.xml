@@ -223,10 +223,25 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
+              <!-- The newer way to call the compiler ignores -XDignore.symbol.file. -->
+              <forceLegacyJavacApi>true</forceLegacyJavacApi>
               <compilerArgs combine.children="append">
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -XepDisableAllWarnings -XepExcludedPaths:.*/target/.*</arg>
+                <arg>-Werror</arg>
+                <!-- The Vector API is incubating, and direct reads need an option from com.sun.nio.file. -->
+                <arg>-Xlint:-incubating</arg>
+                <arg>-XDignore.symbol.file</arg>
+                <!-- Every warning fails the build, but for these:
+                     ArrayRecordComponent    records carry large arrays of numbers, which must not be copied
+                     ByteBufferBackingArray  every such buffer is one that the same class allocated on the heap
+                     EnumOrdinal             ordinals index arrays, or number calls within one version of the protocol
+                     IdentityHashMapUsage,
+                     ReferenceEquality       nodes of a DAG are compared by identity, which is the point of sharing them
+                     LongDoubleConversion    counts of rows and cells are far below 2^53, and so exact as doubles
+                     MissingSummary          a comment that explains only a parameter needs no filler above it
+                     StringSplitter          its remedy is Guava, which is not a dependency -->
+                <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/.* -Xep:ArrayRecordComponent:OFF -Xep:ByteBufferBackingArray:OFF -Xep:EnumOrdinal:OFF -Xep:IdentityHashMapUsage:OFF -Xep:ReferenceEquality:OFF -Xep:LongDoubleConversion:OFF -Xep:MissingSummary:OFF -Xep:StringSplitter:OFF</arg>
               </compilerArgs>
               <annotationProcessorPaths combine.children="append">
                 <path>

@@ -4,7 +4,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Function;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.LeaderTerm;
@@ -36,8 +35,8 @@ final class LedgerRegister implements SiteRegister, AutoCloseable {
     @Override
     public CompletableFuture<Void> put(String key, byte[] value) {
         LeaderTerm current = leaderTerm;
-        return CompletableFuture.supplyAsync(() -> current.submit(new Command.Put(key, value)), writer)
-                .thenCompose(Function.identity());
+        return CompletableFuture.completedFuture(new Command.Put(key, value))
+                .thenComposeAsync(put -> current.submit(put), writer);
     }
 
     @Override

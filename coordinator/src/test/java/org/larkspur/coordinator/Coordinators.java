@@ -162,7 +162,7 @@ public final class Coordinators implements AutoCloseable {
         while (true) {
             try (ServerSocket probe =
                     new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-                return new InetSocketAddress("127.0.0.1", probe.getLocalPort());
+                return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), probe.getLocalPort());
             } catch (IOException _) {
                 // Taken, so on to the next.
             }

@@ -31,7 +31,7 @@ import org.larkspur.language.machine.Script;
 /** What the planner and the driver rely on, beyond right results. */
 class ExecutionTest {
     private static final RowExpr X = RowExpr.source(new DatasetName("X"), 6);
-    private static final LarkspurException REFUSAL = Refusal.NARROW_FILTER.by(new SiteId("lender-1"));
+    private final LarkspurException refusal = Refusal.NARROW_FILTER.by(new SiteId("lender-1"));
     private static final String HALVING = """
             X = read($X); limit = 8
             while (sum(X[, 1] > limit) == 0) limit = limit / 2
@@ -68,7 +68,7 @@ class ExecutionTest {
                 SmallConsortium.answer(demand);
             } else {
                 refused.add(demand);
-                demand.refuse(REFUSAL);
+                demand.refuse(refusal);
             }
         });
 
@@ -81,7 +81,7 @@ class ExecutionTest {
     void theRefusalOfAGuessedDemandCountsIfTheGuessIsRight() {
         Consumer<Demand> sites = demand -> {
             if (demand.speculative()) {
-                demand.refuse(REFUSAL);
+                demand.refuse(refusal);
             } else {
                 SmallConsortium.answer(demand);
             }
@@ -111,7 +111,7 @@ class ExecutionTest {
                 """);
         for (Demand demand : ((Progress.Waiting) execution.advance()).demands()) {
             if (demand.fragment() instanceof Fragment.Extremes) {
-                demand.refuse(REFUSAL);
+                demand.refuse(refusal);
             } else {
                 SmallConsortium.answer(demand);
             }

@@ -33,9 +33,11 @@ public class ScriptFuzzTest {
 
     @TestFactory
     Stream<DynamicTest> pastFindings() throws IOException {
-        return DynamicTest.stream(
-                Files.list(Path.of("src/test/resources/fuzz/script")).sorted(),
-                finding -> finding.getFileName().toString(),
-                finding -> fuzzerTestOneInput(Files.readAllBytes(finding)));
+        try (Stream<Path> findings = Files.list(Path.of("src/test/resources/fuzz/script"))) {
+            return DynamicTest.stream(
+                    findings.sorted().toList().stream(),
+                    finding -> finding.getFileName().toString(),
+                    finding -> fuzzerTestOneInput(Files.readAllBytes(finding)));
+        }
     }
 }

@@ -12,6 +12,8 @@ public final class ProgressLine {
     private static final String ERASE_LINE = "\r\033[K";
 
     private final PrintWriter screen;
+
+    @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again where there is no terminal.
     private final boolean terminal =
             System.console() != null && System.console().isTerminal();
 

@@ -223,6 +223,7 @@ final class Simulation implements AutoCloseable {
                 .toList();
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // Nothing depends on the yield.
     private void awaitJobs() {
         jobs.forEach((thread, task) -> {
             while (!task.isDone() && thread.getState() != Thread.State.WAITING) {

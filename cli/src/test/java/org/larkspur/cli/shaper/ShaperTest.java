@@ -138,7 +138,7 @@ class ShaperTest {
         try (TestNetwork network = new TestNetwork(10, 2000, "a")) {
             TestNetwork.Ends ends = network.connect("a");
             AtomicLong written = new AtomicLong();
-            inBackground(() -> {
+            var _ = inBackground(() -> {
                 while (true) {
                     ends.site().getOutputStream().write(new byte[MB]);
                     written.addAndGet(MB);
@@ -171,7 +171,7 @@ class ShaperTest {
         byte[] bytes = new byte[count];
         new SplittableRandom(count).nextBytes(bytes);
         long start = System.nanoTime();
-        inBackground(() -> {
+        var _ = inBackground(() -> {
             from.getOutputStream().write(bytes);
             return 0;
         });

@@ -21,7 +21,7 @@ final class Listener {
     /** A whole burst connects at once, and a dropped SYN costs a second. */
     private static final int BACKLOG = 2048;
 
-    private static final Duration IDLE = Duration.ofSeconds(120);
+    private static final Duration IDLE = Duration.ofMinutes(2);
 
     private Listener() {}
 

@@ -115,7 +115,7 @@ final class MaskedBuilds {
             Consumer<Pairing> follow = pairing -> {
                 Build build = join(pairing, attempt, analyst);
                 open.put(pairing, build);
-                build.outcome.whenComplete((_, _) -> ended.add(pairing));
+                var _ = build.outcome.whenComplete((_, _) -> ended.add(pairing));
             };
             largestFirst(products).forEach(follow);
             meanwhile.run();

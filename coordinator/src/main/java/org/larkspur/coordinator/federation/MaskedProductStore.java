@@ -63,7 +63,7 @@ final class MaskedProductStore {
             Stored oldest = products.pollFirstEntry().getValue();
             taken.clear(oldest.place);
             bytes -= oldest.bytes;
-            register.put(PREFIX + oldest.place, new byte[0]);
+            var _ = register.put(PREFIX + oldest.place, new byte[0]);
         }
         add(name, new Stored(taken.nextClearBit(0), table, value.length));
         return register.put(PREFIX + products.get(name).place, value);

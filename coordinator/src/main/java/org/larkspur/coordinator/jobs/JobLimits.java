@@ -13,5 +13,5 @@ import java.time.Duration;
 public record JobLimits(
         int running, int runningPerAnalyst, int unfinished, int unfinishedPerAnalyst, int attempts, Duration runTime) {
 
-    public static final JobLimits STANDARD = new JobLimits(1000, 250, 10_000, 1000, 20, Duration.ofHours(48));
+    public static final JobLimits STANDARD = new JobLimits(1000, 250, 10_000, 1000, 20, Duration.ofDays(2));
 }

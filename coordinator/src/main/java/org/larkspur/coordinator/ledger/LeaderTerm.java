@@ -103,12 +103,13 @@ public final class LeaderTerm {
     private CompletableFuture<Void> submit(Entry entry) {
         CompletableFuture<Void> write = new CompletableFuture<>();
         inFlight.add(write);
-        write.whenComplete((_, _) -> inFlight.remove(write));
+        @SuppressWarnings("CollectionUndefinedEquality") // Each write is equal only to itself.
+        var _ = write.whenComplete((_, _) -> inFlight.remove(write));
         if (over) {
             end();
             return write;
         }
-        replica.append(entry).whenComplete((_, failure) -> {
+        var _ = replica.append(entry).whenComplete((_, failure) -> {
             if (failure == null) {
                 write.complete(null);
             } else {

@@ -29,6 +29,7 @@ class JobMemoryTest {
     private final JobMemory memory = new JobMemory((long) CELLS * Double.BYTES);
 
     @Test
+    @SuppressWarnings("ThreadPriorityCheck") // The yield only mixes the threads more.
     void jobsThatAllGrowBeyondTheWholeTakeTurnsAndAllEnd() throws Exception {
         AtomicLong held = new AtomicLong();
         AtomicLong most = new AtomicLong();
@@ -62,7 +63,7 @@ class JobMemoryTest {
             for (int job = 0; job < 8; job++) {
                 int number = job;
                 JobMemory.Account account = memory.open();
-                threads.submit(() -> {
+                var _ = threads.submit(() -> {
                     try (account) {
                         account.hold(this, CELLS);
                         return served.add(number);

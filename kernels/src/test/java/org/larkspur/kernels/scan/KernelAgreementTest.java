@@ -285,6 +285,7 @@ class KernelAgreementTest {
         merged.merge(sums);
         assertThat(merged.rawMass(0)).isPositive().isEqualTo(merged.mass(0));
 
+        @SuppressWarnings("BigDecimalLiteralDouble") // The double nearest to 0.1 is what was summed.
         double exact = new BigDecimal(0.1).multiply(BigDecimal.valueOf(batches)).doubleValue();
         assertThat(Math.abs(plain - exact)).isGreaterThan(1000 * Math.ulp(exact));
         assertThat(merged.sum(0)).isEqualTo(exact);

@@ -65,7 +65,8 @@ public final class Disturbance {
             boolean exact = size < LARGEST_SURE_INTEGER && isWhole(size) && isWhole(cells[i]);
             if (exact || !(Math.abs(cells[i]) < CANCELLED * size)) {
                 continue;
-            } else if (cells[i] == 0) {
+            }
+            if (cells[i] == 0) {
                 cells[i] = rounding.cancelled(size);
             } else {
                 double place = Math.ulp(size - Math.abs(cells[i]));

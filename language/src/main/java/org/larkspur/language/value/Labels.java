@@ -21,7 +21,7 @@ public record Labels(List<Column> rows, List<Column> cols) {
     }
 
     public Labels turned() {
-        return isEmpty() ? this : new Labels(cols, rows);
+        return isEmpty() ? this : new Labels(/* rows= */ cols, /* cols= */ rows);
     }
 
     /** The one column of an n x 1 value, if it has a name. */

@@ -44,7 +44,7 @@ public final class FuseProducts implements Rule {
     /** @param regrouped the values whose coefficients were merged, anywhere in the node's recipe */
     private record Rewritten(Sum sum, Set<RowExpr> regrouped) {
         long cells() {
-            return regrouped.size() + (sum.product == null ? 0 : sum.product.factor.values().length);
+            return (long) regrouped.size() + (sum.product == null ? 0 : sum.product.factor.values().length);
         }
     }
 

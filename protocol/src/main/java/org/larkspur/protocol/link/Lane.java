@@ -12,6 +12,7 @@ public enum Lane {
 
     static final String SERVICE = "larkspur.Links";
 
+    @SuppressWarnings("ImmutableEnumChecker") // It is immutable, but gRPC does not say so in a way that is checked.
     private final MethodDescriptor<Wire.Frame, Wire.Frame> method;
 
     Lane(String name) {

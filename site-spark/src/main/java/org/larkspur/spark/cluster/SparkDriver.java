@@ -74,7 +74,7 @@ public final class SparkDriver implements Cluster {
                         ? done.complete(outcome.get())
                         : done.completeExceptionally(outcome.failed().get()),
                 ExecutionContext.fromExecutor(Runnable::run));
-        done.whenComplete((_, _) -> {
+        var _ = done.whenComplete((_, _) -> {
             if (done.isCancelled()) {
                 job.cancel();
             }

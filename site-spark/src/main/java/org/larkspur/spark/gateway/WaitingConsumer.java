@@ -46,7 +46,7 @@ record WaitingConsumer<F>(
 
     /** Ends the pass as one that the consumer takes itself. */
     void follow(CompletableFuture<PassResult> pass) {
-        pass.whenComplete((whole, failure) -> {
+        var _ = pass.whenComplete((whole, failure) -> {
             if (failure == null) {
                 done.complete(whole);
             } else {

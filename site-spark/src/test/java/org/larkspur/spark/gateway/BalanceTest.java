@@ -48,7 +48,7 @@ class BalanceTest {
         Random random = new Random(1);
         for (int trial = 0; trial < 500; trial++) {
             int shards = 1 + random.nextInt(20);
-            long rows = 1 + random.nextInt(1 << (10 + trial % 20));
+            long rows = 1L + random.nextInt(1 << (10 + trial % 20));
             Cut cut = Cut.forSpeeds(random.doubles(shards, 0.01, 1).toArray());
             int next = 0;
             for (int index = 0; index < shards; index++) {

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
@@ -50,7 +51,7 @@ public final class BoundaryLog implements AutoCloseable {
     private boolean rotating;
     private volatile LogHead head;
     private volatile boolean failing;
-    private volatile long commits;
+    private final AtomicLong commits = new AtomicLong();
 
     /** @throws IOException if lines are lost from both copies, in which case the site must not serve */
     public static BoundaryLog open(SiteId site, Path folder, Path secondCopy) throws IOException {
@@ -116,7 +117,7 @@ public final class BoundaryLog implements AutoCloseable {
 
     /** How many groups of lines have been synced since the start. */
     public long commits() {
-        return commits;
+        return commits.get();
     }
 
     /** Finishes what was appended, and seals the head, so that an audit misses even the last line if it goes. */
@@ -237,7 +238,7 @@ public final class BoundaryLog implements AutoCloseable {
         }
         copies.forEach(LogCopy::commit);
         head = end;
-        commits++;
+        commits.incrementAndGet();
     }
 
     /** Both copies must be cut at the same lines, so a rotation that failed halfway is finished before any write. */

@@ -285,7 +285,7 @@ final class Attempts {
         } catch (RuntimeException e) {
             verdicts = CompletableFuture.failedFuture(e);
         }
-        verdicts.whenComplete((_, _) -> {
+        var _ = verdicts.whenComplete((_, _) -> {
             reading.close();
             admission.finish(need);
         });

@@ -63,16 +63,19 @@ final class MaskedSteps {
         running.put(attempt, assignment);
         BooleanSupplier wanted =
                 () -> assignment.equals(running.get(attempt)) && !lease.hasEnded() && !outbox.isClosed();
-        joins.multiply(assignment, verdicts.thenApply(List::getFirst), wanted).whenComplete((share, failure) -> {
-            boolean due = wanted.getAsBoolean();
-            running.remove(attempt, assignment);
-            if (!site.mayServe()) {
-                outbox.close();
-            } else if (due) {
-                outbox.post(
-                        failure == null ? Dispatch.share(coordinator, assignment, share) : excuse(assignment, failure));
-            }
-        });
+        var _ = joins.multiply(assignment, verdicts.thenApply(List::getFirst), wanted)
+                .whenComplete((share, failure) -> {
+                    boolean due = wanted.getAsBoolean();
+                    running.remove(attempt, assignment);
+                    if (!site.mayServe()) {
+                        outbox.close();
+                    } else if (due) {
+                        outbox.post(
+                                failure == null
+                                        ? Dispatch.share(coordinator, assignment, share)
+                                        : excuse(assignment, failure));
+                    }
+                });
     }
 
     private Dispatch excuse(Assignment assignment, Throwable failure) {

@@ -49,7 +49,7 @@ final class Outbox {
                     .mapToLong(release -> release.payload().length)
                     .sum();
             unsent.update(bytes, backlog());
-            log.append(dispatch.releases()).whenComplete((logged, failure) -> {
+            var _ = log.append(dispatch.releases()).whenComplete((logged, failure) -> {
                 if (failure == null) {
                     send(dispatch.lane(), logged);
                     unsent.update(-bytes, backlog());

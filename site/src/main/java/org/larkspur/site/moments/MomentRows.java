@@ -68,8 +68,8 @@ final class MomentRows {
         return program.tallies();
     }
 
-    Reader newReader() {
-        return new Reader();
+    MomentRows.Reader newReader() {
+        return new MomentRows.Reader();
     }
 
     /** For one thread. A side's row ends in a one and is padded for {@link Panel#add}; the next call overwrites it. */

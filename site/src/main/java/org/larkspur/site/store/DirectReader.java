@@ -112,9 +112,9 @@ public final class DirectReader implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        readings.values()
-                .forEach(reading ->
-                        reading.whole().whenComplete((_, _) -> reading.buffer().close()));
+        for (var reading : readings.values()) {
+            var _ = reading.whole().whenComplete((_, _) -> reading.buffer().close());
+        }
         readings.clear();
         spare.forEach(BlockBuffer::close);
         spare.clear();

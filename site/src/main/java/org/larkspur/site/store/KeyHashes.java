@@ -39,7 +39,8 @@ record KeyHashes(Path fingerprints, Secret secret) implements RowSource {
         Cipher aes = secret.blockHash("random folds");
         double[] hash = new double[1];
         try (InputStream in = Files.newInputStream(fingerprints)) {
-            for (byte[] rows; (rows = in.readNBytes(Table.BLOCK_ROWS * Fingerprints.ROW_BYTES)).length > 0; ) {
+            int blockBytes = Table.BLOCK_ROWS * Fingerprints.ROW_BYTES;
+            for (byte[] rows = in.readNBytes(blockBytes); rows.length > 0; rows = in.readNBytes(blockBytes)) {
                 ByteBuffer keys = ByteBuffer.wrap(rows);
                 for (int at = 0; at < rows.length; at += Fingerprints.ROW_BYTES) {
                     keys.putLong(at + Long.BYTES, 0);

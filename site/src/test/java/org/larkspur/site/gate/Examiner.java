@@ -51,7 +51,7 @@ final class Examiner implements AutoCloseable {
         lender = new Lender(
                 Map.of(
                         LOANS, Lender.table(ROWS, COLS, (row, col) -> cell(row, col, random)),
-                        LABELS, Lender.table(ROWS, 1, (_, _) -> random.nextInt(4) / 3)),
+                        LABELS, Lender.table(ROWS, 1, (_, _) -> random.nextInt(4) == 3 ? 1 : 0)),
                 spill);
     }
 

@@ -28,7 +28,10 @@ class MomentTableTest {
     private static final int ROWS = 5000;
 
     private final SplittableRandom random = new SplittableRandom(3);
-    private final IntToDoubleFunction normal = _ -> random.nextGaussian();
+
+    private double normal(int row) {
+        return random.nextGaussian();
+    }
 
     @TempDir
     Path folder;
@@ -39,7 +42,7 @@ class MomentTableTest {
         Arrays.setAll(kinds, col -> switch (col % 3) {
             case 0 -> _ -> Math.exp(random.nextGaussian());
             case 1 -> _ -> random.nextGaussian() / Math.sqrt((random.nextExponential() + random.nextExponential()) / 2);
-            default -> normal;
+            default -> this::normal;
         });
         MomentTable table = gramOf(columns(2000, kinds));
 
@@ -49,7 +52,7 @@ class MomentTableTest {
 
     @Test
     void aColumnWhoseMeanDwarfsItsSpreadCentresExactly() {
-        Matrix data = columns(ROWS, _ -> 1e6 + random.nextGaussian(), normal);
+        Matrix data = columns(ROWS, _ -> 1e6 + random.nextGaussian(), this::normal);
         MomentTable table = gramOf(data);
 
         assertThat(table.leftPivot().values()).containsExactly(1e6, 0);
@@ -94,13 +97,13 @@ class MomentTableTest {
     void aFaultyColumnIsWithheldWholeAndAlone() {
         MomentTable table = gramOf(columns(
                 ROWS,
-                normal,
+                this::normal,
                 row -> row == 77 ? Double.NaN : 1e6 + random.nextGaussian(),
                 row -> row % 1000 == 0 ? 1e6 + 1 : 1e6,
                 row -> row == 4321 ? 1e6 + 1000 : 1e6 + random.nextGaussian(),
                 row -> row % 200 == 0 ? 1 : 0,
                 row -> row == 9 ? Double.POSITIVE_INFINITY : 0.5,
-                normal));
+                this::normal));
 
         assertThat(withheldColumns(table)).containsExactly(1, 2, 3, 4, 5);
         assertThat(table.leftPivot().values()).containsOnly(0);
@@ -152,7 +155,7 @@ class MomentTableTest {
 
     @Test
     void aNarrowCohortOrWeightIsRefused() {
-        try (var site = new MomentSite(folder, columns(ROWS, row -> row, normal))) {
+        try (var site = new MomentSite(folder, columns(ROWS, row -> row, this::normal))) {
             RowExpr x = site.x();
             for (BinaryOp side : List.of(BinaryOp.LESS, BinaryOp.GREATER)) {
                 RowExpr filter = x.select(0).zip(side, RowExpr.constant(10));
@@ -166,7 +169,8 @@ class MomentTableTest {
 
     @Test
     void aWeightThatOneRowDominatesLeavesNothing() {
-        try (var site = new MomentSite(folder, columns(ROWS, row -> row == 5 ? 1e9 : random.nextDouble(), normal))) {
+        try (var site =
+                new MomentSite(folder, columns(ROWS, row -> row == 5 ? 1e9 : random.nextDouble(), this::normal))) {
             RowExpr column = site.x().select(1);
             MomentTable table = site.table(
                     new Fragment.Moments(ALL, column, column, site.x().select(0)));
@@ -178,7 +182,7 @@ class MomentTableTest {
 
     @Test
     void anEmptyCohortGivesZeros() {
-        try (var site = new MomentSite(folder, columns(ROWS, normal, normal))) {
+        try (var site = new MomentSite(folder, columns(ROWS, this::normal, this::normal))) {
             Cohort nobody = ALL.and(List.of(site.x().select(0).zip(BinaryOp.GREATER, RowExpr.constant(99))));
 
             assertThat(site.table(new Fragment.Moments(nobody, site.x(), site.x(), RowExpr.ONE))
@@ -190,7 +194,7 @@ class MomentTableTest {
 
     @Test
     void aTableOfThousandsOfColumnsIsRefused() {
-        try (var site = new MomentSite(folder, columns(100, normal))) {
+        try (var site = new MomentSite(folder, columns(100, this::normal))) {
             RowExpr wide = site.x().select(new int[2000]);
 
             assertThat(site.answer(new Fragment.Moments(ALL, wide, wide, RowExpr.ONE)))
@@ -204,7 +208,7 @@ class MomentTableTest {
         IntPredicate last = row -> row < 500;
         return columns(
                 ROWS,
-                normal,
+                this::normal,
                 row -> !third.test(row) && row % 2 == 0 ? 1 : 0,
                 row -> row % 2,
                 row -> third.test(row) ? 1 : 0,

@@ -155,7 +155,7 @@ public final class ScanBenchmark {
         for (int i = 0; i < gradients; i++) {
             fragments.addAll(evaluation(job, cohort, features, own));
         }
-        evaluator
+        var _ = evaluator
                 .evaluate(attempt(job), new AnalystId("a" + job), snapshot, THRESHOLD, new Work(fragments, Set.of()))
                 .thenAccept(verdicts -> {
                     if (!verdicts.stream().allMatch(Cleared.class::isInstance)) {

@@ -42,7 +42,7 @@ class TableTest {
             for (int row = 0; row < 2500; row++) {
                 MemorySegment block = table.read(row / 1024, buffer);
                 assertThat(block.address() % 64).isZero();
-                assertThat(block.getAtIndex(ValueLayout.JAVA_DOUBLE, row % 1024 * 2))
+                assertThat(block.getAtIndex(ValueLayout.JAVA_DOUBLE, row % 1024 * 2L))
                         .isEqualTo((double) row);
             }
         }

@@ -18,8 +18,11 @@ import org.larkspur.site.source.RowSource;
 /** Versions in which every row differs, though only a few borrowers' values do. */
 class VersionRuleTest {
     private static final int ROWS = 3000;
-    private static final LongUnaryOperator SAME_KEYS = row -> row;
-    private static final LongUnaryOperator NEW_KEYS = row -> 7919 * row % ROWS + 10_000;
+    private static final LongUnaryOperator SAME_KEYS = LongUnaryOperator.identity();
+
+    private static long newKey(long row) {
+        return 7919 * row % ROWS + 10_000;
+    }
 
     @TempDir
     Path root;
@@ -39,9 +42,12 @@ class VersionRuleTest {
     @Test
     void newKeysHideNoCorrection() throws Exception {
         try (SiteStore store = new Disks(root).open(table("a b", SAME_KEYS, 0))) {
-            assertRefused(store, table("a b", NEW_KEYS, 1), "1 rows, keys aside");
-            assertRefused(store, table("a b c", NEW_KEYS, 49), "49 rows of the columns that both have, keys aside");
-            publish(store, table("a b", NEW_KEYS, 0));
+            assertRefused(store, table("a b", VersionRuleTest::newKey, 1), "1 rows, keys aside");
+            assertRefused(
+                    store,
+                    table("a b c", VersionRuleTest::newKey, 49),
+                    "49 rows of the columns that both have, keys aside");
+            publish(store, table("a b", VersionRuleTest::newKey, 0));
             publish(store, table("a b", SAME_KEYS, 60));
         }
     }
