@@ -19,13 +19,13 @@ final class AccessLine {
     }
 
     /** Takes the line's next free stretch from {@code earliest} on, and returns when that ends. */
-    long book(long earliest, int count) {
+    synchronized long book(long earliest, int count) {
         bytes += count;
         freeAt = Math.max(freeAt, earliest) + nanosFor(count);
         return freeAt;
     }
 
-    long bytes() {
+    synchronized long bytes() {
         return bytes;
     }
 }

@@ -32,7 +32,7 @@ public final class ControlPort {
 
     private SortedMap<String, Traffic> send(Order order) throws IOException {
         try (Socket socket = new Socket()) {
-            socket.connect(ShapedLink.loopback(network.controlPort()), TIMEOUT_MS);
+            socket.connect(Shaper.loopback(network.controlPort()), TIMEOUT_MS);
             socket.setSoTimeout(TIMEOUT_MS);
             socket.getOutputStream().write(Json.MAPPER.writeValueAsBytes(order));
             socket.shutdownOutput();
@@ -42,7 +42,7 @@ public final class ControlPort {
 
     void serve(Shaper shaper) throws IOException {
         try (ServerSocket listener = new ServerSocket()) {
-            listener.bind(ShapedLink.loopback(network.controlPort()));
+            listener.bind(Shaper.loopback(network.controlPort()));
             while (true) {
                 try (Socket socket = listener.accept()) {
                     obey(socket, shaper);

@@ -1,166 +1,103 @@
 package org.larkspur.cli.shaper;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.SocketChannel;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.io.InputStream;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 
-/** One direction of a connection: reads at the link's pace, holds the bytes while they travel, and delivers them. */
+/**
+ * One direction of a connection. One thread reads at the link's pace, and another delivers the bytes when they arrive.
+ *
+ * <p>A sender passes a quantum at once and pays for it afterwards, by waiting out its booking on both lines. So it
+ * holds one booking at a time: busy connections take turns, and an idle one's message goes ahead of them all.
+ */
 final class Pipe {
-    private static final ByteBuffer END_OF_STREAM = ByteBuffer.allocate(0);
+    private static final int MIN_QUANTUM = 1500;
+    private static final int MAX_QUANTUM = 64 * 1024;
+    private static final int MIN_WINDOW = 256 * 1024;
+    private static final long QUANTUM_NANOS = 250_000;
 
-    /** A cap on one turn, so that a link with no rate to speak of cannot keep the thread to itself. */
-    private static final int MAX_READS_A_TURN = 32;
+    /** It reads a little ahead of a booking's end, since the bytes' arrival is reckoned from that end in any case. */
+    private static final long READ_AHEAD_NANOS = 1_000_000;
 
-    private final EventLoop loop;
-    private final ByteBuffer scratch;
-    private final RateLimiter pace;
-    private final SelectionKey source;
-    private final SelectionKey sink;
-    private final Runnable whenFinished;
-    private final Deque<Packet> travelling = new ArrayDeque<>();
-    private long travellingBytes;
-    private boolean silent;
-    private boolean awaitingTurn;
-    private boolean awaitingArrival;
-    private boolean sourceEnded;
-    private boolean finished;
+    /** How much of its own lateness the shaper makes up for, when its thread has had to wait for a core. */
+    private static final long CATCH_UP_NANOS = 20_000_000;
 
-    private record Packet(long arrival, ByteBuffer bytes) {}
-
-    Pipe(
-            EventLoop loop,
-            ByteBuffer scratch,
-            RateLimiter pace,
-            SelectionKey source,
-            SelectionKey sink,
-            Runnable whenFinished) {
-        this.loop = loop;
-        this.scratch = scratch;
-        this.pace = pace;
-        this.source = source;
-        this.sink = sink;
-        this.whenFinished = whenFinished;
+    /** Blocks for as long as the link is cut. A cut link moves nothing, not even the end of a stream, and loses nothing. */
+    interface Cut {
+        void await() throws InterruptedException;
     }
 
-    boolean isFinished() {
-        return finished;
+    /** @param bytes none at the end of the stream */
+    private record Packet(long arrival, byte[] bytes) {}
+
+    private final AccessLine sender;
+    private final AccessLine receiver;
+    private final long delayNanos;
+    private final Cut cut;
+    private final BlockingQueue<Packet> inFlight = new LinkedBlockingQueue<>();
+
+    /** The bytes that may yet be under way: enough to fill the link, beyond which the sender is made to wait. */
+    private final Semaphore window;
+
+    Pipe(AccessLine sender, AccessLine receiver, long delayNanos, Cut cut) {
+        this.sender = sender;
+        this.receiver = receiver;
+        this.delayNanos = delayNanos;
+        this.cut = cut;
+        this.window =
+                new Semaphore(Math.clamp(sender.bytesIn(delayNanos + CATCH_UP_NANOS), MIN_WINDOW, Integer.MAX_VALUE));
     }
 
-    /** A silent pipe moves nothing, not even the end of the stream, and loses nothing. */
-    void setSilent(boolean silent) {
-        this.silent = silent;
-        deliver();
-        watchSource();
-    }
-
-    void read() {
-        long now = System.nanoTime();
-        for (int reads = 0; reads < MAX_READS_A_TURN && mayRead(); reads++) {
-            if (pace.nextTurn() > now) {
-                awaitTurn();
-            } else if (!readQuantum(now)) {
-                break;
-            }
+    /** Returns once the end of the stream has been delivered. */
+    Void deliver(Socket sink) throws IOException, InterruptedException {
+        for (byte[] bytes = nextToArrive(); bytes.length > 0; bytes = nextToArrive()) {
+            sink.getOutputStream().write(bytes);
+            window.release(bytes.length);
         }
-        watchSource();
-        awaitArrival();
+        sink.shutdownOutput();
+        return null;
     }
 
-    private boolean mayRead() {
-        return !silent && !finished && !sourceEnded && !awaitingTurn && travellingBytes < pace.window();
+    private byte[] nextToArrive() throws InterruptedException {
+        Packet packet = inFlight.take();
+        sleepUntil(packet.arrival());
+        cut.await();
+        return packet.bytes();
     }
 
-    private void awaitTurn() {
-        awaitingTurn = true;
-        loop.at(pace.nextTurn(), () -> {
-            awaitingTurn = false;
-            read();
-        });
-    }
-
-    /** Returns whether the source may hold more. */
-    private boolean readQuantum(long now) {
+    /** Returns at the end of the stream. */
+    Void read(Socket source) throws InterruptedException {
+        byte[] quantum = new byte[Math.clamp(sender.bytesIn(QUANTUM_NANOS), MIN_QUANTUM, MAX_QUANTUM)];
+        long paidUpAt = System.nanoTime();
+        boolean backlogged = false;
         int count;
-        try {
-            count = channel(source).read(scratch.clear().limit(pace.quantum()));
-        } catch (IOException reset) {
-            count = -1;
-        }
-        if (count < 0) {
-            sourceEnded = true;
-            travelling.add(new Packet(pace.send(0, now), END_OF_STREAM));
-        } else if (count == 0) {
-            pace.drained();
-        } else {
-            ByteBuffer bytes = ByteBuffer.allocate(count).put(scratch.flip()).flip();
-            travelling.add(new Packet(pace.send(count, now), bytes));
-            travellingBytes += count;
-        }
-        return count == pace.quantum();
-    }
-
-    private void awaitArrival() {
-        if (awaitingArrival || silent || travelling.isEmpty()) {
-            return;
-        }
-        awaitingArrival = true;
-        loop.at(travelling.peek().arrival(), this::deliver);
-    }
-
-    void deliver() {
-        if (finished) {
-            return;
-        }
-        try {
-            boolean sinkIsFull = !silent && !writeArrived(System.nanoTime());
-            watch(sink, SelectionKey.OP_WRITE, sinkIsFull);
-            awaitingArrival = sinkIsFull;
-        } catch (IOException sinkIsGone) {
-            finish();
-        }
-        watchSource();
-        awaitArrival();
-    }
-
-    /** Returns whether the sink took all that has arrived. */
-    private boolean writeArrived(long now) throws IOException {
-        while (!travelling.isEmpty() && travelling.peek().arrival() <= now) {
-            ByteBuffer bytes = travelling.peek().bytes();
-            if (bytes == END_OF_STREAM) {
-                channel(sink).shutdownOutput();
-                finish();
-            } else {
-                travellingBytes -= channel(sink).write(bytes);
-                if (bytes.hasRemaining()) {
-                    return false;
-                }
-                travelling.remove();
+        do {
+            sleepUntil(paidUpAt - READ_AHEAD_NANOS);
+            boolean wasBacklogged = backlogged;
+            try {
+                InputStream in = source.getInputStream();
+                count = Math.max(0, in.read(quantum));
+                backlogged = count == quantum.length && in.available() > 0;
+            } catch (IOException reset) {
+                count = 0;
             }
-        }
-        return true;
+            window.acquire(count);
+            cut.await();
+            long now = System.nanoTime();
+            long start = Math.max(paidUpAt, wasBacklogged ? now - CATCH_UP_NANOS : now);
+            paidUpAt = Math.max(sender.book(start, count), receiver.book(start, count));
+            long arrival = Math.max(start, now) + sender.nanosFor(count) + delayNanos;
+            inFlight.add(new Packet(arrival, Arrays.copyOf(quantum, count)));
+        } while (count > 0);
+        return null;
     }
 
-    private void finish() {
-        finished = true;
-        travelling.clear();
-        watch(sink, SelectionKey.OP_WRITE, false);
-        whenFinished.run();
-    }
-
-    private void watchSource() {
-        watch(source, SelectionKey.OP_READ, mayRead());
-    }
-
-    private static void watch(SelectionKey key, int operation, boolean wanted) {
-        if (key.isValid()) {
-            key.interestOps(wanted ? key.interestOps() | operation : key.interestOps() & ~operation);
-        }
-    }
-
-    private static SocketChannel channel(SelectionKey key) {
-        return (SocketChannel) key.channel();
+    private static void sleepUntil(long nanoTime) throws InterruptedException {
+        Thread.sleep(Duration.ofNanos(nanoTime - System.nanoTime()));
     }
 }

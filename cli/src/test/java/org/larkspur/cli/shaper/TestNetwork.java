@@ -23,12 +23,12 @@ final class TestNetwork implements AutoCloseable {
 
     /** A node whose name starts with "peer" has a local link. */
     TestNetwork(double rttMs, double mbit, String... nodes) throws IOException {
-        hub.bind(ShapedLink.loopback(0));
+        hub.bind(Shaper.loopback(0));
         hub.setSoTimeout(TIMEOUT_MS);
         List<Network.Route> routes = new ArrayList<>();
         for (String node : nodes) {
             try (ServerSocket probe = new ServerSocket()) {
-                probe.bind(ShapedLink.loopback(0));
+                probe.bind(Shaper.loopback(0));
                 ports.put(node, probe.getLocalPort());
             }
             routes.add(new Network.Route(node, HUB, ports.get(node), hub.getLocalPort(), !node.startsWith("peer")));
@@ -38,7 +38,7 @@ final class TestNetwork implements AutoCloseable {
 
     Socket dial(String node) throws IOException {
         Socket socket = new Socket();
-        socket.connect(ShapedLink.loopback(ports.get(node)));
+        socket.connect(Shaper.loopback(ports.get(node)));
         return keep(socket);
     }
 
