@@ -48,11 +48,12 @@ public final class PredictedLoops implements LoopPredictor {
                     double evaluations = LoopPrices.usualEvaluations(rounds);
                     int trips = LoopPrices.USUAL_PASSES + LoopPrices.OTHER_TRIPS;
                     double share = evaluations / (2 * rounds);
-                    return Estimate.of(
-                                    trips,
-                                    trips,
-                                    prices.surveying()
-                                            + prices.predicting(rounds, LoopPrices.USUAL_PASSES, evaluations))
+                    // The plan's seconds leave out the other jobs' arithmetic, so only a ratio can be compared with
+                    // them.
+                    double ratio =
+                            (prices.surveying() + prices.predicting(rounds, LoopPrices.USUAL_PASSES, evaluations))
+                                    / prices.stepping(rounds);
+                    return Estimate.of(trips, trips, ratio * stepped.seconds())
                             .plus(Estimate.ofTraffic(
                                     (long) (share * stepped.bytesFromSites()),
                                     (long) (share * stepped.bytesToSites()),
