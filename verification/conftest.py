@@ -8,6 +8,8 @@ LANES = ["consortium", "accuracy", "small", "processes", "others"]
 
 def pytest_addoption(parser):
     parser.addoption("--rows", type=int, default=210_000, help="of the generated loans; the stand-in has 2100000")
+    parser.addoption("--credit-rows", type=int, default=200_000, help="to which the public credit data are resampled")
+    parser.addoption("--all-lenders", action="store_true", help="deal the credit data to 14 lenders, not to 4")
     parser.addoption("--rtt-ms", type=float, default=1, help="of the links; the stand-in has 80")
     parser.addoption("--sweep", type=int, default=120, help="jobs in the accuracy sweep; a whole one has 583")
     parser.addoption("--scripts", type=int, default=200, help="random scripts")

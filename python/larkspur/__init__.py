@@ -9,27 +9,43 @@
 """
 
 from . import errors
-from .catalog import Dataset, Holding
+from ._estimator import load
+from .catalog import Column, Dataset, Holding
 from .client import Client, connect
 from .errors import LarkspurError
+from .evidence import WeightOfEvidence
 from .job import Job, Result
-from .linear import LogisticRegression, Ridge
+from .linear import GLM, LogisticRegression, Ridge
+from .model_selection import CrossValidation, cross_validate
 from .pca import PCA
 from .plan import Plan
+from .scorecard import Scorecard
+from .stability import Stability
 from .status import Status
+from .validation import RegressionValidation, Validation
 
 __all__ = [
+    "GLM",
     "PCA",
     "Client",
+    "Column",
+    "CrossValidation",
     "Dataset",
     "Holding",
     "Job",
     "LarkspurError",
     "LogisticRegression",
     "Plan",
+    "RegressionValidation",
     "Result",
     "Ridge",
+    "Scorecard",
+    "Stability",
     "Status",
+    "Validation",
+    "WeightOfEvidence",
     "connect",
+    "cross_validate",
     "errors",
+    "load",
 ]

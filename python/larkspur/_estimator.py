@@ -1,25 +1,44 @@
 """What the estimators share: scikit-learn's conventions, and the way from a script in scripts/ to a job."""
 
 import inspect
+import json
+import math
+import os
 import re
-from collections.abc import Sequence
+import warnings
+from collections.abc import Mapping
+from dataclasses import dataclass
 from importlib import resources
-from typing import Any, Self
+from pathlib import Path
+from typing import Any, ClassVar, Self
 
 import numpy as np
-from numpy.typing import ArrayLike
 
-from ._labels import Matrix
-from ._selection import Selection
+from . import _dml, _encoders, errors
+from ._classing import Label
+from ._coding import coded_columns
+from ._encoders import Encoder, Numeric
+from ._labels import Matrix, table
+from ._preparation import Preparation
+from ._selection import Selection, Variable
+from ._survey import Survey, in_own_terms, optional, probe, together
+from .catalog import Column
 from .client import Arguments, Client, connect
 from .job import Result
 
-READS = re.compile(r"^X = read\(\$X\)\n(y = read\(\$Y\)\n)?", re.MULTILINE)
+READS = re.compile(r"^X = read\(\$X\)\n(y = read\(\$Y\)\n)?(weight = 1\noffset = 0\nwidths = .*\n)?", re.MULTILINE)
+FORMAT = 1
 
 
-class Estimator:
-    client: Client | None
-    tolerance: float | None
+@dataclass(kw_only=True, eq=False, repr=False)
+class Estimator(Preparation):
+    tolerance: float | None = None
+    client: Client | None = None
+
+    kinds: ClassVar[dict[str, type["Estimator"]]] = {}
+
+    def __init_subclass__(cls) -> None:
+        Estimator.kinds.setdefault(cls.__name__, cls)
 
     def get_params(self, deep: bool = True) -> dict[str, Any]:
         return {name: getattr(self, name) for name in inspect.signature(type(self)).parameters}
@@ -31,6 +50,32 @@ class Estimator:
             setattr(self, name, value)
         return self
 
+    def preprocess(self, X: Any) -> Any:
+        """The features that the model makes of one's own raw rows."""
+        features = self._features(X)
+        return table(
+            dict(zip(self.feature_names_, features.T)), X.index if hasattr(X, "iloc") else range(len(features))
+        )
+
+    @property
+    def transforms_(self) -> dict[str, str]:
+        """What is done to each column, in words."""
+        return {encoder.variable.name: _encoders.describe(encoder) for encoder in self._encoders}
+
+    def save(self, file: str | os.PathLike[str]) -> None:
+        """Writes the fitted model as JSON, for `larkspur.load`. It holds no token and no code."""
+        self._require_fit()
+        fitted = {name: value for name, value in vars(self).items() if name.endswith("_") and name != "result_"}
+        saved = {
+            "format": FORMAT,
+            "model": type(self).__name__,
+            "parameters": self.get_params() | {"client": None},
+            "encoders": [_encoders.to_plain(encoder) for encoder in self._encoders],
+            "offsets": [_encoders.to_plain(encoder) for encoder in self._offsets],
+            "fitted": fitted,
+        }
+        Path(file).write_text(json.dumps(_to_json(saved), indent=1, allow_nan=False), encoding="utf-8")
+
     def __repr__(self) -> str:
         defaults = inspect.signature(type(self)).parameters
         given = self.get_params().items()
@@ -41,30 +86,134 @@ class Estimator:
         """A saved model must not carry its analyst's token."""
         return self.__dict__ | {"client": None}
 
-    def _fit(
-        self, script: str, args: Arguments, X: str, y: str | None, columns: Sequence[str] | None, where: str | None
+    def _survey(self, dataset: str, where: str | None) -> Survey:
+        return Survey(self.client or connect(), dataset, where)
+
+    def _prepare(self, survey: Survey, variables: list[Variable], label: Label | None, chosen: bool) -> list[Encoder]:
+        """Columns that no site's gate would let into a fit are an error if they were chosen, and else are left out."""
+        for name in [name for name in vars(self) if name.endswith("_")]:
+            delattr(self, name)
+        self._offsets: list[Encoder] = []
+        encoders = survey.run(together(self._learn(survey, variable, label) for variable in variables))
+        encoders = [encoder for encoder in encoders if encoder.features]
+        spreads = survey.answer([optional(f"sum(colVars({_fitting_dml(survey.selection, e)}))") for e in encoders])
+        refused = [encoder for encoder, spread in zip(encoders, spreads) if np.isnan(spread)]
+        names = ", ".join(f"'{encoder.variable.name}'" for encoder in refused)
+        problem = f"at some lender, a few rows make up nearly all the variation in {names}"
+        remedy = (
+            'For a long tail, try winsorize=0.01, a logarithm or encoding="woe". Otherwise leave it out of `columns`.'
+        )
+        if refused and (chosen or refused == encoders):
+            raise errors.TooFewRows(problem, remedy)
+        if refused:
+            warnings.warn(f"left out of the model: {problem}", stacklevel=4)
+        if not encoders:
+            raise errors.TooFewRows("each column's levels had to be pooled into one", "Widen `where`.")
+        return [encoder for encoder in encoders if encoder not in refused]
+
+    def _pairs_are_common(self, survey: Survey, encoders: list[Encoder]) -> bool:
+        """Whether every site has enough rows, or none, in which two features are both other than zero.
+
+        X'X and a Hessian have a cell for each pair. The scripts centre their columns, after which every row adds to every
+        cell and the gate would pass it, although undoing the centring would lay bare the sum over a few rows.
+        """
+        if len(encoders) < 2 or all(isinstance(encoder, Numeric) and encoder.changes_nothing for encoder in encoders):
+            return True
+        selection = survey.selection
+        blocks = [selection.define(f"({_fitting_dml(selection, encoder)}) != 0") for encoder in encoders]
+        widths = [len(encoder.features) for encoder in encoders]
+        questions = []
+        for at in range(1, len(blocks)):
+            earlier = selection.define(_dml.cbind(blocks[:at]))
+            questions += [probe(f"{earlier} & {blocks[at]}[, {j + 1}]", sum(widths[:at])) for j in range(widths[at])]
+        return not np.isnan(np.concatenate(survey.answer(questions))).any()
+
+    def _run(
+        self, survey: Survey, script: str, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]
     ) -> Result:
-        """Runs a script from scripts/, with the chosen rows and columns in place of its reads."""
-        client = self.client or connect()
-        selection = Selection(client.datasets(), X, columns)
+        """Runs a script from scripts/, with the prepared columns and these `values` in place of its reads."""
+        selection = survey.selection
+        blocks = [_fitting_dml(selection, encoder) for encoder in encoders]
+        design = blocks[0] if len(blocks) == 1 else "cbind(" + ",\n          ".join(blocks) + ")"
+        lines = "".join(f"{name} = {dml}\n" for name, dml in {"X": design, **values}.items())
         text = (resources.files(__package__) / "scripts" / script).read_text(encoding="utf-8")
-        text = READS.sub(lambda _: selection.script(y, where), text, count=1)
-        self.result_ = client.run(text, args, tolerance=self.tolerance)
-        self.feature_names_in_ = np.array(selection.features(y), dtype=object)
+        with in_own_terms(selection):
+            text = READS.sub(lambda _: selection.script() + lines, text, count=1)
+            self.result_ = survey.client.run(text, args, tolerance=self.tolerance)
+        survey.require_same_data(self.result_.versions)
+        self._encoders = encoders
+        self.feature_names_in_ = np.array([column.name for column in self._inputs()], dtype=object)
         self.n_features_in_ = len(self.feature_names_in_)
+        self.feature_names_ = np.array([name for encoder in encoders for name in encoder.features], dtype=object)
+        self.provenance_ = {
+            "dataset": selection.dataset.name,
+            "where": selection.where,
+            "rows": survey.rows,
+            "job": self.result_.job_id,
+            "versions": self.result_.versions,
+        }
         return self.result_
 
     def _require_fit(self) -> None:
-        if not hasattr(self, "result_"):
+        if not hasattr(self, "provenance_"):
             raise ValueError(f"this {type(self).__name__} is not fitted yet")
 
-    def _local_rows(self, X: ArrayLike) -> Matrix:
-        """Rows that the analyst holds. A frame's columns are taken by name."""
+    def _inputs(self) -> list[Column]:
+        terms = [encoder.variable.term for encoder in self._encoders + self._offsets]
+        return list(dict.fromkeys(column for term in terms for column in term.columns()))
+
+    def _features(self, X: Any) -> Matrix:
         self._require_fit()
-        if isinstance(X, str):
-            raise TypeError("a value for each row cannot leave the sites: give an array or a frame of your own")
-        frame: Any = X
-        rows = np.asarray(frame[list(self.feature_names_in_)] if hasattr(X, "columns") else X, dtype=np.float64)
-        if rows.ndim != 2 or rows.shape[1] != self.n_features_in_:
-            raise ValueError(f"expected rows of {self.n_features_in_} columns, not the shape {rows.shape}")
-        return rows
+        return self._transformed(X, self._encoders)
+
+    def _transformed(self, X: Any, encoders: list[Encoder]) -> Matrix:
+        columns = coded_columns(X, self._inputs())
+        return np.hstack([encoder.transform(encoder.variable.term.values(columns)) for encoder in encoders])
+
+
+def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:
+    """Reads a model that `save` wrote. It needs a client only to be validated at the sites."""
+    try:
+        saved = json.loads(Path(file).read_text(encoding="utf-8"), object_hook=_from_json)
+        if saved["format"] != FORMAT:
+            raise ValueError(f"its format is {saved['format']}, and this client reads {FORMAT}")
+        model = Estimator.kinds[saved["model"]](**saved["parameters"] | {"client": client})
+        model._encoders = [_encoders.from_plain(plain) for plain in saved["encoders"]]
+        model._offsets = [_encoders.from_plain(plain) for plain in saved["offsets"]]
+        vars(model).update({name: value for name, value in saved["fitted"].items() if name.endswith("_")})
+    except (AttributeError, KeyError, TypeError, ValueError) as error:
+        raise ValueError(f"{file} is not a saved model: {error}") from None
+    return model
+
+
+def _fitting_dml(selection: Selection, encoder: Encoder) -> str:
+    return encoder.features_dml(selection.values(encoder.variable), fitting=True)
+
+
+def _to_json(value: Any) -> Any:
+    """JSON has no arrays of NumPy's, no infinities and no keys but strings."""
+    match value:
+        case np.ndarray():
+            return {"array": _to_json(value.tolist()), "dtype": value.dtype.str}
+        case np.generic():
+            return _to_json(value.item())
+        case float() if not math.isfinite(value):
+            return {"float": str(value)}
+        case Mapping() if not all(isinstance(key, str) for key in value):
+            return {"pairs": _to_json(list(value.items()))}
+        case Mapping():
+            return {key: _to_json(item) for key, item in value.items()}
+        case list() | tuple():
+            return [_to_json(item) for item in value]
+    return value
+
+
+def _from_json(plain: dict[str, Any]) -> Any:
+    match plain:
+        case {"array": list(cells), "dtype": str(dtype)}:
+            return np.array(cells, dtype=dtype)
+        case {"float": "inf" | "-inf" | "nan" as text}:
+            return float(text)
+        case {"pairs": list(pairs)}:
+            return dict(pairs)
+    return plain

@@ -1,6 +1,6 @@
 """pandas is used where it is installed, and never required."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -42,3 +42,13 @@ def labelled(values: Matrix, index: Sequence[Any] | None, columns: Sequence[Any]
     except ImportError:
         return _LabelledArray.of(values, index, columns)
     return pandas.DataFrame(values, index=index, columns=columns)
+
+
+def table(columns: Mapping[str, Any], index: Sequence[Any]) -> Any:
+    """A frame with these columns. Without pandas, an array of those that hold numbers."""
+    try:
+        import pandas
+    except ImportError:
+        numbers = {name: cells for name, cells in columns.items() if np.asarray(cells).dtype.kind in "fiub"}
+        return _LabelledArray.of(np.column_stack(list(numbers.values())).astype(float), index, list(numbers))
+    return pandas.DataFrame(columns, index=index)

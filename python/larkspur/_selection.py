@@ -1,112 +1,142 @@
 """Turns names of datasets and columns, and a cohort filter, into the DML that reads them."""
 
-import ast
-import math
+import json
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
 
-from .catalog import Dataset, suggestion
+from ._expressions import Term, parse
+from .catalog import Column, Dataset, suggestion
 
-ARITHMETIC = {ast.Add: "+", ast.Sub: "-", ast.Mult: "*", ast.Div: "/", ast.Pow: "^", ast.Mod: "%%"}
-COMPARISONS = {ast.Lt: "<", ast.LtE: "<=", ast.Gt: ">", ast.GtE: ">=", ast.Eq: "==", ast.NotEq: "!="}
-COLUMNS_ON_A_LINE = 6
+Columns = str | Sequence[str] | None
+
+
+@dataclass(frozen=True)
+class Variable:
+    """A column, or an expression of columns, under the name that the analyst gave."""
+
+    name: str
+    term: Term
+
+    @property
+    def kind(self) -> str:
+        return self.term.kind
+
+    @property
+    def levels(self) -> dict[float, str]:
+        """By their codes. Numbers and dates have none."""
+        if self.kind == "text":
+            return {code + 1.0: level for code, level in enumerate(self.term.operands[0].levels)}
+        return {0.0: "False", 1.0: "True"} if self.kind == "boolean" else {}
 
 
 class Selection:
-    """A column is named as `column` if it is in the main dataset, as `dataset.column`, or as a dataset that has one."""
+    """The rows of a dataset that pass a filter, and the lines of DML that define values on them.
 
-    def __init__(self, catalog: Mapping[str, Dataset], main: str, columns: Sequence[str] | None) -> None:
-        if not isinstance(main, str):
-            raise TypeError(f"the rows stay at the sites: give a dataset's name, not a {type(main).__name__}")
-        if main not in catalog:
-            raise ValueError(f"there is no dataset '{main}'{suggestion(main, catalog)}")
+    A column is named as `column` if it is in the main dataset, as `dataset.column`, or as a dataset that has one.
+    """
+
+    def __init__(self, catalog: Mapping[str, Dataset], dataset: str, where: str | None = None) -> None:
+        if not isinstance(dataset, str):
+            raise TypeError(f"the rows stay at the sites: give a dataset's name, not a {type(dataset).__name__}")
+        if dataset not in catalog:
+            raise ValueError(f"there is no dataset '{dataset}'{suggestion(dataset, catalog)}")
+        if not isinstance(where, str | None):
+            raise TypeError(f"where must be text such as 'age <= 30', not a {type(where).__name__}")
+        self.dataset = catalog[dataset]
+        self.where = where
         self._catalog = catalog
-        self._main = catalog[main]
-        self._columns = [columns] if isinstance(columns, str) else columns
-        self._variables: dict[str, str] = {}
+        self._names: dict[str, str] = {}
+        self._cohort = None if where is None else self._define(self._dml(self._filter(where)), "cohort")
 
-    def features(self, target: str | None) -> list[str]:
-        """By default, every column of the main dataset but the target."""
-        if self._columns is not None:
-            return list(self._columns)
-        taken = None if target is None else self._find(target)
-        return [column for column in self._main.columns if self._find(column) != taken]
+    def variable(self, name: str) -> Variable:
+        """Where a derived column is infinite, as after a division by zero, it counts as missing."""
+        if not isinstance(name, str):
+            raise TypeError(f"the rows stay at the sites: give a column's name, not a {type(name).__name__}")
+        dataset, _, column = name.partition(".")
+        plain = name.replace(" ", "_").isidentifier() and not {"not", "and", "or"} & set(name.split())
+        if plain or name in self.dataset.columns or name in self._catalog or self._holds(dataset, column):
+            return Variable(name, Term("column", (self._column(name),)))
+        term = parse(name, self._column)
+        unbounded = any(part.operator in ("Div", "FloorDiv", "Pow", "log", "exp") for part in term.terms())
+        return Variable(name, Term("Finite", (term,)) if unbounded and term.kind == "number" else term)
 
-    def script(self, target: str | None, where: str | None) -> str:
-        """Defines X, and y if there is a target."""
-        values = {"X": self._matrix(self.features(target))}
-        if target is not None:
-            values["y"] = self._matrix([target])
-        lines = [f"{name} = {value}" for name, value in values.items()]
-        if where is not None:
-            lines.append(f"cohort = {self._filter(where)}")
-            lines += [f'{name} = removeEmpty(target = {name}, margin = "rows", select = cohort)' for name in values]
-        reads = [f'{variable} = read("{dataset}")' for dataset, variable in self._variables.items()]
-        return "\n".join(reads + lines) + "\n"
-
-    def _find(self, name: str) -> tuple[str, int]:
-        dataset, dot, column = name.partition(".")
-        if name not in self._main.columns and dataset in self._catalog:
-            other = self._catalog[dataset]
-            if dot:
-                return dataset, other.position(column)
-            if len(other.columns) > 1:
-                raise ValueError(f"'{name}' has several columns: name one, as in '{name}.{other.columns[0]}'")
-            return dataset, 1
-        return self._main.name, self._main.position(name)
-
-    def _matrix(self, names: Sequence[str]) -> str:
-        runs: list[tuple[str, int, int]] = []
-        for dataset, position in map(self._find, names):
-            if runs and runs[-1][0] == dataset and runs[-1][2] == position - 1:
-                runs[-1] = (dataset, runs[-1][1], position)
-            else:
-                runs.append((dataset, position, position))
-        if not runs:
+    def variables(self, columns: Columns, but: Sequence[str | None] = ()) -> list[Variable]:
+        """By default, every column of the main dataset but those behind `but`, such as the label."""
+        if columns is None:
+            used = [column for name in but if name is not None for column in self.variable(name).term.columns()]
+            taken = {self._find(column.name) for column in used}
+            columns = [name for name in self.dataset.columns if self._find(name) not in taken]
+        names = [columns] if isinstance(columns, str) else list(columns)
+        if not names:
             raise ValueError("choose at least one column")
-        slices = [self._slice(*run) for run in runs]
-        if len(slices) == 1:
-            return slices[0]
-        lines = [", ".join(slices[at : at + COLUMNS_ON_A_LINE]) for at in range(0, len(slices), COLUMNS_ON_A_LINE)]
-        return "cbind(" + ",\n          ".join(lines) + ")"
+        variables = [self.variable(name) for name in names]
+        if repeated := next((name for name in names if names.count(name) > 1), None):
+            raise ValueError(f"the column '{repeated}' is chosen twice")
+        return variables
 
-    def _slice(self, dataset: str, first: int, last: int) -> str:
-        variable = self._variables.setdefault(dataset, f"data{len(self._variables) + 1}")
-        return f"{variable}[, {first}]" if first == last else f"{variable}[, {first}:{last}]"
+    def values(self, variable: Variable) -> str:
+        """The name, in the script, of a variable's values on the cohort."""
+        return self._on_cohort(self._dml(variable.term))
 
-    def _filter(self, where: str) -> str:
-        try:
-            return self._expression(ast.parse(where.strip(), mode="eval").body)
-        except SyntaxError:
-            raise ValueError(f"'{where}' is not a filter such as 'vintage <= 7 and grade in (1, 2)'") from None
+    def size(self) -> str:
+        return f"nrow({self._on_cohort(f'{self._read(self.dataset.name)}[, 1]')})"
 
-    def _expression(self, node: ast.expr) -> str:
-        match node:
-            case ast.Constant(value=int() | float() as number) if math.isfinite(number):
-                return repr(number + 0)
-            case ast.Name(id=name) | ast.Call(func=ast.Name(id="col"), args=[ast.Constant(value=str() as name)]):
-                return self._matrix([name])
-            case ast.Attribute(value=ast.Name(id=dataset), attr=column):
-                return self._matrix([f"{dataset}.{column}"])
-            case ast.UnaryOp(op=ast.Not() | ast.USub() as op, operand=operand):
-                return f"({'!' if isinstance(op, ast.Not) else '-'}{self._expression(operand)})"
-            case ast.BinOp(left=left, op=op, right=right) if type(op) in ARITHMETIC:
-                return _joined(ARITHMETIC[type(op)], [self._expression(left), self._expression(right)])
-            case ast.BoolOp(op=op, values=values):
-                return _joined("&" if isinstance(op, ast.And) else "|", [self._expression(value) for value in values])
-            case ast.Compare(left=left, ops=ops, comparators=rights):
-                return _joined("&", [self._comparison(*parts) for parts in zip([left, *rights], ops, rights)])
-        raise ValueError(
-            f"a filter cannot hold '{ast.unparse(node)}': use columns, numbers, arithmetic, comparisons, and, or, not"
-        )
+    def define(self, dml: str) -> str:
+        return self._define(dml, "value")
 
-    def _comparison(self, left: ast.expr, op: ast.cmpop, right: ast.expr) -> str:
-        if type(op) in COMPARISONS:
-            return _joined(COMPARISONS[type(op)], [self._expression(left), self._expression(right)])
-        if isinstance(op, ast.In | ast.NotIn) and isinstance(right, ast.Tuple | ast.List | ast.Set) and right.elts:
-            found = _joined("|", [self._comparison(left, ast.Eq(), member) for member in right.elts])
-            return found if isinstance(op, ast.In) else f"(!{found})"
-        raise ValueError("a filter compares with <, <=, >, >=, == or !=, or tests as in 'grade in (1, 2)'")
+    def script(self) -> str:
+        """Defines every name that has been given out."""
+        return "".join(f"{name} = {dml}\n" for dml, name in self._names.items())
 
+    def _on_cohort(self, dml: str) -> str:
+        kept = f'removeEmpty(target = {dml}, margin = "rows", select = {self._cohort})'
+        return self._define(dml if self._cohort is None else kept, "column")
 
-def _joined(operator: str, operands: list[str]) -> str:
-    return operands[0] if len(operands) == 1 else "(" + f" {operator} ".join(operands) + ")"
+    def _filter(self, where: str) -> Term:
+        term = parse(where, self._column)
+        if term.kind != "boolean" and (term.kind != "number" or term.operator != "column"):
+            raise ValueError(f"where must be a condition such as 'age <= 30' or 'fold(5, 7) != 1', not '{where}'")
+        return term
+
+    def _define(self, dml: str, prefix: str) -> str:
+        return self._names.setdefault(dml, f"{prefix}{len(self._names) + 1}")
+
+    def _read(self, dataset: str) -> str:
+        return self._define(f"read({json.dumps(dataset, ensure_ascii=False)})", "data")
+
+    def _dml(self, term: Term) -> str:
+        for column in term.columns():
+            self._require_same_coding(column)
+
+        def column_dml(name: str) -> str:
+            dataset, column = self._find(name)
+            return f"{self._read(dataset)}[, {self._catalog[dataset].position(column)}]"
+
+        return term.dml(column_dml, lambda: self._read(self.dataset.name))
+
+    def _require_same_coding(self, column: Column) -> None:
+        """A fitted model holds codes, which mean something else under another schema."""
+        found = self._column(column.name)
+        if (found.kind, tuple(found.levels)) != (column.kind, tuple(column.levels)):
+            raise ValueError(f"'{column.name}' has another kind or other levels in '{self.dataset.name}' than before")
+
+    def _holds(self, dataset: str, column: str) -> bool:
+        return dataset in self._catalog and column in self._catalog[dataset].columns
+
+    def _column(self, name: str) -> Column:
+        dataset, column = self._find(name)
+        return replace(self._catalog[dataset].schema[column], name=name)
+
+    def _find(self, name: str) -> tuple[str, str]:
+        dataset, _, column = name.partition(".")
+        if name in self.dataset.columns or (name not in self._catalog and dataset not in self._catalog):
+            holder, column = self.dataset, name
+        elif name in self._catalog:
+            holder = self._catalog[name]
+            if len(holder.columns) > 1:
+                raise ValueError(f"'{name}' has several columns: name one, as in '{name}.{holder.columns[0]}'")
+            column = holder.columns[0]
+        else:
+            holder = self._catalog[dataset]
+        holder.position(column)
+        return holder.name, column

@@ -1,7 +1,7 @@
 """What a consortium holds: names and sizes, never rows."""
 
 import difflib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,6 +16,15 @@ class Holding:
     version: str | None
 
 
+@dataclass(frozen=True)
+class Column:
+    """`kind` is "number", "boolean", "date" or "text". A script sees text as the position of its level, from 1."""
+
+    name: str
+    kind: str = "number"
+    levels: Sequence[str] = ()
+
+
 @dataclass(frozen=True, repr=False)
 class Dataset:
     name: str
@@ -23,6 +32,7 @@ class Dataset:
     columns: list[str]
     federation_map: list[Holding]
     same_keys_as: list[str]
+    schema: dict[str, Column]
 
     @staticmethod
     def from_reply(reply: dict[str, Any]) -> "Dataset":
@@ -30,7 +40,9 @@ class Dataset:
             Holding(held["site"], held["first_row"], held["rows"], held.get("version"))
             for held in reply["federation_map"]
         ]
-        return Dataset(reply["name"], reply["rows"], reply["columns"], holdings, reply.get("same_keys_as", []))
+        schema = {name: Column(name) for name in reply["columns"]}
+        schema |= {c["name"]: Column(c["name"], c["kind"], tuple(c.get("levels", ()))) for c in reply.get("schema", [])}
+        return Dataset(reply["name"], reply["rows"], reply["columns"], holdings, reply.get("same_keys_as", []), schema)
 
     def position(self, column: str) -> int:
         """Where a script finds the column, counting from 1."""

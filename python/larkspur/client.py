@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from . import evidence, stability, summaries, validation
 from ._coordinators import Coordinators
 from .catalog import Dataset
 from .job import Job, Progress, Result
@@ -55,6 +56,17 @@ class Client:
 
     A script is DML text, or the path of a .dml file. `args` says what each `$name` in it stands for.
     """
+
+    count = summaries.count
+    describe = summaries.describe
+    quantiles = summaries.quantiles
+    histogram = summaries.histogram
+    means = summaries.means
+    correlation = summaries.correlation
+    woe = evidence.woe
+    information_values = evidence.information_values
+    psi = stability.psi
+    validate = validation.validate
 
     def __init__(self, coordinators: Coordinators) -> None:
         self._coordinators = coordinators

@@ -4,7 +4,10 @@ from typing import Any, ClassVar
 
 
 class LarkspurError(Exception):
-    """`line` counts from 1 in the script, and `source` is the text of that line."""
+    """`line` counts from 1 in the script, and `source` is the text of that line.
+
+    If a site's gate refused, `refusal` has its "rule", the "site" and the "columns" that it concerns.
+    """
 
     code: ClassVar[str] = "ERROR"
 
@@ -15,6 +18,7 @@ class LarkspurError(Exception):
         line: int | None = None,
         source: str | None = None,
         job_id: str | None = None,
+        refusal: dict[str, Any] | None = None,
     ) -> None:
         super().__init__(message)
         self.message = message
@@ -22,6 +26,7 @@ class LarkspurError(Exception):
         self.line = line
         self.source = source
         self.job_id = job_id
+        self.refusal = refusal or {}
 
     def __str__(self) -> str:
         lines = [self.message]
@@ -37,7 +42,7 @@ def from_reply(error: dict[str, Any], script: str = "", job_id: str | None = Non
     kind = next((kind for kind in LarkspurError.__subclasses__() if kind.code == error["code"]), LarkspurError)
     line = error.get("line")
     source = dict(enumerate(script.split("\n"), start=1)).get(line or 0, "").strip()
-    return kind(error["message"], error.get("hint"), line, source or None, job_id)
+    return kind(error["message"], error.get("hint"), line, source or None, job_id, error.get("refusal"))
 
 
 class ScriptError(LarkspurError):

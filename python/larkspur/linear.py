@@ -1,132 +1,135 @@
-"""Ridge and logistic regression. Each gives the coefficients that scikit-learn's would give on the pooled rows."""
+"""Linear models. Each gives the coefficients that scikit-learn or statsmodels would give on the pooled features."""
 
-import math
-from collections.abc import Sequence
-from typing import Any, ClassVar, Self
+from collections.abc import Mapping
+from dataclasses import KW_ONLY, dataclass
+from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
 
-from ._estimator import Estimator
-from ._labels import Matrix, labelled
-from ._selection import Selection
-from .client import Arguments, Client, connect
-from .job import Result
+from . import _arguments, _dml
+from ._classing import Label
+from ._encoders import Encoder
+from ._linear_model import LinearModel
+from ._survey import Survey
+from .client import Arguments
 
-
-class _LinearModel(Estimator):
-    _prediction: ClassVar[str]
-    """In DML, from `score`."""
-
-    def summary(self) -> Any:
-        """The coefficients, with standard errors and two-sided tests by the normal law. The intercept comes last."""
-        self._require_fit()
-        estimate, error = self.result_["coefficients"].T
-        z = np.divide(estimate, error, out=np.full_like(estimate, np.nan), where=error > 0)
-        p = [math.erfc(abs(value) / math.sqrt(2)) for value in z]
-        return labelled(
-            np.column_stack([estimate, error, z, p]),
-            [*self.feature_names_in_, "intercept"],
-            ["coefficient", "std_error", "z", "p_value"],
-        )
-
-    def evaluate(
-        self, script: str, X: str, y: str, *, where: str | None = None, args: Arguments | None = None
-    ) -> Result:
-        """Runs DML in which `X`, `y` and this model's `prediction` for each row of the cohort are defined."""
-        self._require_fit()
-        client = self.client or connect()
-        *slopes, intercept = self.result_["coefficients"][:, 0].tolist()
-        text = (
-            f"# Evaluates a fitted {type(self).__name__}.\n"
-            + Selection(client.datasets(), X, list(self.feature_names_in_)).script(y, where)
-            + f'slopes = matrix("{" ".join(map(repr, slopes))}", rows = {len(slopes)}, cols = 1)\n'
-            + f"score = X %*% slopes + {intercept!r}\n"
-            + f"prediction = {self._prediction}\n"
-        )
-        return client.run(text + script, args, tolerance=self.tolerance)
-
-    def _scores(self, X: ArrayLike) -> Matrix:
-        rows = self._local_rows(X)
-        coefficients = self.result_["coefficients"][:, 0]
-        scores: Matrix = rows @ coefficients[:-1] + coefficients[-1]
-        return scores
+# Each family's power of the mean in its variance, and its links, of which the first is the default.
+FAMILIES: dict[str, tuple[float | None, tuple[str, ...]]] = {
+    "gaussian": (0, ("identity", "log", "inverse")),
+    "binomial": (None, ("logit", "probit", "cloglog")),
+    "quasibinomial": (None, ("logit", "probit", "cloglog")),
+    "poisson": (1, ("log", "identity", "sqrt")),
+    "gamma": (2, ("log", "inverse", "identity")),
+    "inverse_gaussian": (3, ("log", "inverse", "identity")),
+    "tweedie": (None, ("log", "identity")),
+}
 
 
-class Ridge(_LinearModel):
+@dataclass(eq=False, repr=False)
+class Ridge(LinearModel):
     """Least squares with an intercept, and the penalty `alpha * sum(coef_ ** 2)`.
 
-    After `fit`: `coef_`, `intercept_`, `coef_stderr_`, `intercept_stderr_`, and `result_`, the job behind them.
     With `alpha=0` the standard errors are those of ordinary least squares. Otherwise they leave out the penalty's bias.
     """
 
-    _prediction = "score"
+    alpha: float = 1.0
 
-    def __init__(self, alpha: float = 1.0, *, tolerance: float | None = None, client: Client | None = None) -> None:
-        self.alpha = alpha
-        self.tolerance = tolerance
-        self.client = client
+    _link = "identity"
+    _has_classes = False
 
-    def fit(self, X: str, y: str, *, columns: Sequence[str] | None = None, where: str | None = None) -> Self:
-        """`X` names a dataset, `y` a column, and `where` a cohort, as in "vintage <= 7 and grade in (1, 2)"."""
-        if not self.alpha >= 0:
-            raise ValueError(f"alpha must be 0 or more, not {self.alpha}")
-        table = self._fit("ridge.dml", {"alpha": float(self.alpha)}, X, y, columns, where)["coefficients"]
-        self.coef_, self.coef_stderr_ = table[:-1].T
-        self.intercept_, self.intercept_stderr_ = table[-1].tolist()
-        return self
+    def _arguments(self) -> Arguments:
+        _arguments.not_negative("alpha", self.alpha)
+        return {"family": "gaussian", "link": "identity", "power": 0, "l2": float(self.alpha)}
 
-    def predict(self, X: ArrayLike) -> Matrix:
-        return self._scores(X)
-
-    def score(self, X: str, y: str, *, where: str | None = None) -> float:
-        """R squared, computed at the sites."""
-        script = 'write(cbind(colSums((y - prediction) ^ 2), colSums((y - mean(y)) ^ 2)), "squares")'
-        residual, total = self.evaluate(script, X, y, where=where)["squares"][0]
-        return float(1 - residual / total)
+    def _solve_with_hessian(
+        self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]
+    ) -> None:
+        """ridge.dml needs only X'X, which jobs share and which partners can build by masked exchange."""
+        if (values["weight"], values["offset"]) == ("1", "0"):
+            self._run(survey, "ridge.dml", {"alpha": float(self.alpha)}, encoders, {"y": values["y"]})
+        else:
+            super()._solve_with_hessian(survey, args, encoders, values)
 
 
-class LogisticRegression(_LinearModel):
-    """For labels of 0 and 1, with an intercept, and the penalty `sum(coef_ ** 2) / (2 * C)`. `C=inf` has none.
+@dataclass(kw_only=True, eq=False, repr=False)
+class LogisticRegression(LinearModel):
+    """For a label of two classes, with an intercept that is not penalized. `C=inf` or `penalty=None` has no penalty."""
 
-    After `fit`: `coef_`, `intercept_`, `coef_stderr_`, `intercept_stderr_`, `n_iter_`, and `result_`, the job behind
-    them. The standard errors come from the inverse of the penalized Hessian.
+    C: float = 1.0
+    penalty: str | None = "l2"
+    l1_ratio: float | None = None
+    class_weight: str | Mapping[Any, float] | None = None
+
+    _link = "logit"
+    _has_classes = True
+
+    def predict(self, X: Any) -> Any:
+        return self.classes_[(self.decision_function(X) > 0).astype(int)]
+
+    def _arguments(self) -> Arguments:
+        _arguments.positive("C", self.C)
+        _arguments.one_of("penalty", self.penalty, ("l2", "l1", "elasticnet", None))
+        if self.penalty == "elasticnet" or self.l1_ratio is not None:
+            _arguments.between("l1_ratio", self.l1_ratio, 0, 1)
+        if not isinstance(self.class_weight, Mapping):
+            _arguments.one_of("class_weight, unless it is a dict,", self.class_weight, ("balanced", None))
+        ratio = 1.0 if self.penalty == "l1" else self.l1_ratio or 0.0
+        strength = 0.0 if self.penalty is None else 1 / self.C
+        return {"l1": strength * ratio, "l2": strength * (1 - ratio)}
+
+    def _weights(self, survey: Survey, label: Label, weights: str) -> str:
+        if self.class_weight is None:
+            return weights
+        no, yes = survey.rows / 2 / (survey.rows - label.events), survey.rows / 2 / label.events
+        if isinstance(self.class_weight, Mapping):
+            for name, weight in self.class_weight.items():
+                _arguments.one_of("a class in class_weight", name, label.classes)
+                _arguments.positive("a class's weight", weight)
+            no, yes = (self.class_weight.get(name, 1) for name in label.classes)
+        return f"{weights} * ({_dml.number(no)} + {_dml.number(yes - no)} * {label.values})"
+
+    def _keep(self, label: Label | None) -> None:
+        """scikit-learn's classifiers have a leading axis, for the classes."""
+        super()._keep(label)
+        for name in ("coef_", "coef_stderr_", "intercept_", "intercept_stderr_", "n_iter_"):
+            setattr(self, name, np.array([getattr(self, name)]))
+
+
+@dataclass(eq=False, repr=False)
+class GLM(LinearModel):
+    """A generalized linear model with an intercept.
+
+    It minimizes `deviance / (2 * n) + alpha * (l1_ratio * sum(abs(coef_)) + (1 - l1_ratio) * sum(coef_ ** 2) / 2)`.
+    `power` is that of the mean in the variance of the "tweedie" family.
     """
 
-    _prediction = "1 / (1 + exp(-score))"
+    family: str = "gaussian"
+    link: str | None = None
+    _: KW_ONLY
+    alpha: float = 0.0
+    l1_ratio: float = 0.0
+    power: float = 1.5
 
-    def __init__(
-        self, *, C: float = 1.0, max_iter: int = 50, tolerance: float | None = None, client: Client | None = None
-    ) -> None:
-        self.C = C
-        self.max_iter = max_iter
-        self.tolerance = tolerance
-        self.client = client
+    @property
+    def _link(self) -> str:
+        return self.link or FAMILIES[self.family][1][0]
 
-    def fit(self, X: str, y: str, *, columns: Sequence[str] | None = None, where: str | None = None) -> Self:
-        """`X` names a dataset, `y` a column, and `where` a cohort, as in "vintage <= 7 and grade in (1, 2)"."""
-        if not self.C > 0:
-            raise ValueError(f"C must be more than 0, not {self.C}")
-        result = self._fit("logistic.dml", {"reg": 1 / self.C, "max_iter": self.max_iter}, X, y, columns, where)
-        table = result["coefficients"]
-        self.coef_, self.coef_stderr_ = table[:-1].T[:, np.newaxis]
-        self.intercept_, self.intercept_stderr_ = table[-1:].T
-        self.classes_ = np.array([0, 1])
-        # Rounding may add an iteration without changing the fit, so the count is printed and is not an output.
-        self.n_iter_ = np.array([int(result.printed[-1].removeprefix("iterations: "))])
-        return self
+    @property
+    def _has_classes(self) -> bool:
+        return self.family == "binomial"
 
-    def decision_function(self, X: ArrayLike) -> Matrix:
-        return self._scores(X)
-
-    def predict_proba(self, X: ArrayLike) -> Matrix:
-        scores = self._scores(X)
-        probabilities: Matrix = np.exp(-np.logaddexp(0, np.column_stack([scores, -scores])))
-        return probabilities
-
-    def predict(self, X: ArrayLike) -> NDArray[np.int64]:
-        return (self._scores(X) > 0).astype(np.int64)
-
-    def score(self, X: str, y: str, *, where: str | None = None) -> float:
-        """The share of rows that `predict` gets right, computed at the sites."""
-        return self.evaluate('write(mean(score * (y - 0.5) > 0), "right")', X, y, where=where)["right"].item()
+    def _arguments(self) -> Arguments:
+        _arguments.one_of("family", self.family, FAMILIES)
+        power, links = FAMILIES[self.family]
+        _arguments.one_of(f"the link of the {self.family} family", self._link, links)
+        _arguments.not_negative("alpha", self.alpha)
+        _arguments.between("l1_ratio", self.l1_ratio, 0, 1)
+        _arguments.between("power", self.power, 1, 3)
+        return {
+            "family": self.family,
+            "link": self._link,
+            "power": float(self.power if power is None else power),
+            "l1": float(self.alpha * self.l1_ratio),
+            "l2": float(self.alpha * (1 - self.l1_ratio)),
+            "per_row": True,
+        }

@@ -1,15 +1,15 @@
 """Principal components."""
 
-from collections.abc import Sequence
+from dataclasses import KW_ONLY, dataclass
 from typing import Any, Self
 
-from numpy.typing import ArrayLike
-
+from . import _arguments, errors
 from ._estimator import Estimator
 from ._labels import Matrix, labelled
-from .client import Client
+from ._selection import Columns
 
 
+@dataclass(eq=False, repr=False)
 class PCA(Estimator):
     """scikit-learn's `StandardScaler` and then its `PCA`, or with `standardize=False` its `PCA` alone.
 
@@ -18,25 +18,26 @@ class PCA(Estimator):
     the fit fails with `NumericallyUnstable`: ask for fewer.
     """
 
-    def __init__(
-        self,
-        n_components: int | None = None,
-        *,
-        standardize: bool = True,
-        tolerance: float | None = None,
-        client: Client | None = None,
-    ) -> None:
-        self.n_components = n_components
-        self.standardize = standardize
-        self.tolerance = tolerance
-        self.client = client
+    n_components: int | None = None
+    _: KW_ONLY
+    standardize: bool = True
 
-    def fit(self, X: str, y: None = None, *, columns: Sequence[str] | None = None, where: str | None = None) -> Self:
+    def fit(self, X: str, y: None = None, columns: Columns = None, *, where: str | None = None) -> Self:
         """`X` names a dataset, and `where` a cohort, as in "vintage <= 7 and grade in (1, 2)"."""
         args: dict[str, int] = {"standardize": bool(self.standardize)}
         if self.n_components is not None:
+            _arguments.whole_number("n_components", self.n_components, 1)
             args["k"] = self.n_components
-        result = self._fit("pca.dml", args, X, None, columns, where)
+        survey = self._survey(X, where)
+        variables = survey.selection.variables(columns)
+        self._check_preparation(variables, has_classes=False)
+        encoders = self._prepare(survey, variables, None, chosen=columns is not None)
+        if not self._pairs_are_common(survey, encoders):
+            raise errors.TooFewRows(
+                "some lender has only a few rows in some pair of the columns' levels",
+                "Pool more levels with min_frequency, or leave out the text columns.",
+            )
+        result = self._run(survey, "pca.dml", args, encoders, {})
         self.components_ = result["components"]
         self.n_components_ = len(self.components_)
         self.explained_variance_ = result["variances"][:, 0]
@@ -44,12 +45,12 @@ class PCA(Estimator):
         self.mean_, self.scale_ = result["scaling"]
         return self
 
-    def transform(self, X: ArrayLike) -> Matrix:
-        scores: Matrix = (self._local_rows(X) - self.mean_) / self.scale_ @ self.components_.T
+    def transform(self, X: Any) -> Matrix:
+        scores: Matrix = (self._features(X) - self.mean_) / self.scale_ @ self.components_.T
         return scores
 
     def summary(self) -> Any:
         """Each column's weight in each component."""
         self._require_fit()
         names = [f"pc{number + 1}" for number in range(self.n_components_)]
-        return labelled(self.components_.T, list(self.feature_names_in_), names)
+        return labelled(self.components_.T, list(self.feature_names_), names)

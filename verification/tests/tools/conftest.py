@@ -2,7 +2,7 @@ import larkspur
 import pytest
 
 from ...harness.cluster import running_cluster
-from . import badly_scaled
+from . import badly_scaled, credit
 
 
 @pytest.fixture(scope="module")
@@ -18,3 +18,22 @@ def named(tmp_path_factory, request):
 @pytest.fixture(scope="module")
 def client(named):
     return larkspur.connect(named.folder)
+
+
+@pytest.fixture(scope="package")
+def credit_cluster(tmp_path_factory, request):
+    folder, option = tmp_path_factory.mktemp("credit"), request.config.getoption
+    book = credit.write(folder / "data", option("--credit-rows"), option("--all-lenders"))
+    with running_cluster(folder / "run", folder / "data", rtt_ms=option("--rtt-ms")) as cluster:
+        yield cluster, book
+        assert cluster.failed_audits() == {}
+
+
+@pytest.fixture(scope="package")
+def lenders(credit_cluster):
+    return larkspur.connect(credit_cluster[0].folder)
+
+
+@pytest.fixture(scope="package")
+def pooled(credit_cluster):
+    return credit_cluster[1]

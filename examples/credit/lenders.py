@@ -1,0 +1,45 @@
+"""Deals a public credit dataset to fourteen uneven lenders, as the CSV files that each would bring.
+
+    python3 examples/credit/lenders.py credit_data --rows 200000 --out lenders
+
+The rows are drawn with replacement, and are otherwise as their R package ships them: text, missing cells and all.
+"""
+
+import argparse
+import io
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+
+# Each dataset's R package. Debian has them as r-cran-modeldata and r-cran-aer.
+PACKAGES = {"credit_data": "modeldata", "lending_club": "modeldata", "HMDA": "AER"}
+PERCENT = [24, 16, 12, 9, 8, 6, 5, 5, 4, 3, 3, 2, 2, 1]
+
+
+def resampled(name: str, rows: int, seed: int = 1) -> pd.DataFrame:
+    export = f'data({name}, package = "{PACKAGES[name]}"); write.csv({name}, stdout(), row.names = FALSE)'
+    text = subprocess.run(["Rscript", "-e", export], check=True, stdout=subprocess.PIPE, text=True).stdout
+    original = pd.read_csv(io.StringIO(text))
+    return original.iloc[np.random.default_rng(seed).integers(len(original), size=rows)].reset_index(drop=True)
+
+
+def deal(frame: pd.DataFrame, name: str, folder: Path, percent=PERCENT) -> np.ndarray:
+    """Returns each row's lender."""
+    ends = np.cumsum(percent) * len(frame) // sum(percent)
+    lenders = np.searchsorted(ends, np.arange(len(frame)), side="right") + 1
+    for number, rows in frame.groupby(lenders):
+        (folder / f"lender-{number:02d}").mkdir(parents=True, exist_ok=True)
+        rows.to_csv(folder / f"lender-{number:02d}" / f"{name}.csv", index_label="key")
+    return lenders
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("datasets", nargs="+", choices=PACKAGES)
+    parser.add_argument("--rows", type=int, default=200_000)
+    parser.add_argument("--out", type=Path, required=True)
+    options = parser.parse_args()
+    for dataset in options.datasets:
+        deal(resampled(dataset, options.rows), dataset, options.out)

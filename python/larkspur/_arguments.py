@@ -1,0 +1,33 @@
+"""Checks of a caller's arguments, made before any job is submitted."""
+
+from collections.abc import Collection
+from numbers import Integral, Real
+from typing import Any
+
+from .catalog import suggestion
+
+
+def one_of(name: str, value: Any, choices: Collection[Any]) -> None:
+    if not any(value == choice for choice in choices):
+        hint = suggestion(str(value), map(str, choices))
+        raise ValueError(f"{name} must be one of {', '.join(map(repr, choices))}, not {value!r}{hint}")
+
+
+def whole_number(name: str, value: Any, least: int) -> None:
+    if not isinstance(value, Integral) or isinstance(value, bool) or value < least:
+        raise ValueError(f"{name} must be a whole number of {least} or more, not {value!r}")
+
+
+def between(name: str, value: Any, least: float, most: float) -> None:
+    if not isinstance(value, Real) or not least <= value <= most:
+        raise ValueError(f"{name} must be a number from {least:g} to {most:g}, not {value!r}")
+
+
+def not_negative(name: str, value: Any) -> None:
+    if not isinstance(value, Real) or not 0 <= value < float("inf"):
+        raise ValueError(f"{name} must be 0 or more, not {value!r}")
+
+
+def positive(name: str, value: Any) -> None:
+    if not isinstance(value, Real) or not value > 0:
+        raise ValueError(f"{name} must be more than 0, not {value!r}")

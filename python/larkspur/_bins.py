@@ -1,0 +1,102 @@
+"""Bins: sets of a variable's values, which can be tested at the sites and on one's own rows alike."""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from . import _dml
+from ._coding import date_text
+from ._labels import Matrix
+
+MISSING = "(missing)"
+
+
+@dataclass(frozen=True)
+class Bin:
+    """The numbers in (lower, upper], or some levels' codes. Either way, perhaps the missing cells too."""
+
+    lower: float = math.inf
+    upper: float = -math.inf
+    codes: tuple[float, ...] = ()
+    missing: bool = False
+
+    @property
+    def is_interval(self) -> bool:
+        return self.lower < self.upper
+
+    def holds(self, values: Matrix) -> Any:
+        within = (values > self.lower) & (values <= self.upper)
+        return within | np.isin(values, self.codes) | (np.isnan(values) & self.missing)
+
+    def overlaps(self, other: "Bin") -> bool:
+        numbers = max(self.lower, other.lower) < min(self.upper, other.upper)
+        return numbers or bool(set(self.codes) & set(other.codes)) or (self.missing and other.missing)
+
+    def label(self, kind: str, levels: Mapping[float, str]) -> str:
+        parts = [levels[code] for code in self.codes]
+        if self.is_interval:
+            lower, upper = (_edge(value, kind) for value in (self.lower, self.upper))
+            parts.append(f"({lower}, {upper}{']' if self.upper < math.inf else ')'}")
+        return " | ".join(parts + [MISSING] * self.missing)
+
+
+ONLY_MISSING = Bin(missing=True)
+EVERYTHING = Bin(-math.inf, math.inf, missing=True)
+
+
+def union(bins: Iterable[Bin]) -> Bin:
+    """Intervals must be adjacent."""
+    bins = list(bins)
+    return Bin(
+        min(part.lower for part in bins),
+        max(part.upper for part in bins),
+        tuple(sorted({code for part in bins for code in part.codes})),
+        any(part.missing for part in bins),
+    )
+
+
+def common_bins(bins: Iterable[Bin]) -> list[Bin]:
+    """Joins the bins of several partitions wherever they overlap, which leaves the edges that all of them have."""
+    joined: list[Bin] = []
+    for part in bins:
+        while touching := [other for other in joined if part.overlaps(other)]:
+            joined = [other for other in joined if other not in touching]
+            part = union([part, *touching])
+        joined.append(part)
+    return sorted(joined, key=lambda part: (part.lower, min(part.codes, default=math.inf)))
+
+
+def indicators(values: str, bins: Sequence[Bin]) -> str:
+    """DML with a 0/1 column for each bin."""
+    if not any(part.is_interval for part in bins):
+        return _dml.cbind(_any_level(values, part) for part in bins)
+    above = f'outer({values}, {_dml.row(part.lower for part in bins)}, ">")'
+    within = f'({above} & outer({values}, {_dml.row(part.upper for part in bins)}, "<="))'
+    if not any(part.missing for part in bins):
+        return within
+    return f'({within} | outer(is.nan({values}), {_dml.row(part.missing for part in bins)}, "&"))'
+
+
+def equal_shares(counts: Sequence[float], most: int) -> list[slice]:
+    """Groups consecutive bins into at most so many, each as near as can be to an equal share of the rows left."""
+    groups, start = [], 0
+    while start < len(counts):
+        wanted, left = most - len(groups), len(counts) - start
+        running = np.cumsum(counts[start:])
+        size = int(np.argmin(abs(running - running[-1] / wanted))) + 1
+        size = left if wanted == 1 else max(1, min(size, left - wanted + 1))
+        groups.append(slice(start, start + size))
+        start += size
+    return groups
+
+
+def _any_level(values: str, part: Bin) -> str:
+    tests = [f"{values} == {_dml.number(code)}" for code in part.codes] + [f"is.nan({values})"] * part.missing
+    return f"({' | '.join(tests)})"
+
+
+def _edge(value: float, kind: str) -> str:
+    return date_text(value) if kind == "date" and math.isfinite(value) else f"{value:.15g}"

@@ -1,0 +1,147 @@
+"""Merges a partition's bins until every site will count both the events and the non-events in each."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from itertools import combinations
+from typing import Any
+
+import numpy as np
+
+from . import _dml, errors
+from ._bins import ONLY_MISSING, Bin, equal_shares, indicators, union
+from ._coding import OTHER
+from ._labels import Matrix
+from ._partition import MOST_PARTS, Cell, Run, finest_runs, partition, with_rare_pooled
+from ._survey import Question, Survey, Task, ask, probe, together
+
+
+@dataclass(frozen=True)
+class Label:
+    """`values` names a 0/1 column in the script, which is 1 for the second of the `classes`."""
+
+    name: str
+    values: str
+    classes: list[Any]
+    events: float
+
+
+@dataclass(frozen=True)
+class Classed:
+    bins: list[Bin]
+    non_events: Matrix
+    events: Matrix
+
+    @property
+    def counts(self) -> Matrix:
+        return self.non_events + self.events
+
+    def merged(self, groups: Sequence[slice]) -> "Classed":
+        non_events, events = (np.array([cells[g].sum() for g in groups]) for cells in (self.non_events, self.events))
+        return Classed([union(self.bins[group]) for group in groups], non_events, events)
+
+    def coarsened(self, most: int) -> "Classed":
+        """At most so many intervals, of about equal counts. Other bins stay as they are."""
+        intervals = sum(part.is_interval for part in self.bins)
+        others = [slice(at, at + 1) for at in range(intervals, len(self.bins))]
+        return self.merged(equal_shares(self.counts[:intervals].tolist(), most) + others)
+
+
+def binary_label(survey: Survey, name: str) -> Task[Label]:
+    """As in scikit-learn, the classes are sorted, and the second is the event."""
+    variable = survey.selection.variable(name)
+    classes: dict[Any, float] = {False: 0, True: 1} if variable.kind == "boolean" else {0: 0, 1: 1}
+    if variable.kind == "text":
+        classes = dict(sorted((level, code) for code, level in variable.levels.items() if level != OTHER))
+    if len(classes) != 2:
+        example = f'{name} == "{next(iter(classes), "")}"'
+        raise ValueError(
+            f"the label '{name}' has {len(classes)} levels, not 2: say which is the event, as in '{example}'"
+        )
+    raw = survey.selection.values(variable)
+    no, yes = (f"({raw} == {_dml.number(code)})" for code in classes.values())
+    missing, neither, *sides = yield from ask(probe(_dml.cbind([f"is.nan({raw})", f"(!({no} | {yes}))", no, yes]), 4))
+    if missing != 0:
+        raise errors.ScriptError(f"the label '{name}' has missing values", f'Add "notna({name})" to `where`.')
+    if neither != 0 or 0 in sides:
+        raise errors.ScriptError(
+            f"the labels must be {' or '.join(map(repr, classes))}, with some of each, in '{name}'"
+        )
+    if np.isnan(sides).any():
+        scarce = list(classes)[int(np.isnan(sides).argmax())]
+        cohort = f" where {survey.selection.where}" if survey.selection.where else ""
+        raise errors.TooFewRows(
+            f"some lender has only a few rows in which {name} is {scarce!r}{cohort}",
+            "Each lender needs 50 of each class, or none. Widen `where`, or use fewer folds.",
+        )
+    values = survey.selection.define(yes) if variable.kind == "text" else raw
+    return Label(name, values, list(classes), (yield from ask(Question(f"colSums({values})")))[0])
+
+
+def classed(survey: Survey, values: str, cells: Sequence[Cell], label: Label) -> Task[Classed]:
+    """The finest such bins. Like the partition, they do not depend on how many the caller wants."""
+    bins = yield from merged_for(survey, values, cells, label.values)
+    member = indicators(values, bins)
+    counts, events = yield [Question(f"colSums({dml})", len(bins)) for dml in (member, f"{member} & {label.values}")]
+    return Classed(bins, counts - events, events)
+
+
+def merged_for(survey: Survey, values: str, cells: Sequence[Cell], flag: str) -> Task[list[Bin]]:
+    """Bins in which the rows with a 0/1 flag, and those without, may both be counted."""
+    return _Merger(survey, values, flag).merge(cells)
+
+
+def classed_variable(survey: Survey, values: str, levels: Mapping[float, str], label: Label) -> Task[Classed]:
+    return (yield from classed(survey, values, (yield from partition(survey, values, levels)), label))
+
+
+class _Merger:
+    def __init__(self, survey: Survey, values: str, label: str) -> None:
+        self._values = values
+        self._label = label
+        self._least_bin = survey.least_bin
+
+    def merge(self, cells: Sequence[Cell]) -> Task[list[Bin]]:
+        if not any(cell.bin.is_interval for cell in cells):
+            return (yield from self._of_levels(cells))
+        if cells[-1].bin == ONLY_MISSING:
+            if (yield from self._lawful([ONLY_MISSING, union(cell.bin for cell in cells[:-1])])).all():
+                return [*(yield from self._of_runs(cells[:-1])), ONLY_MISSING]
+            cells = [*cells[:-2], Cell(union(cell.bin for cell in cells[-2:]), cells[-2].count + cells[-1].count)]
+        return (yield from self._of_runs(cells))
+
+    def _of_levels(self, cells: Sequence[Cell]) -> Task[list[Bin]]:
+        """Rare levels merge with the rare ones beside them, which suits grades. Failing that, with a small common one."""
+        found = yield from self._lawful([cell.bin for cell in cells])
+        rare = [cell for cell, lawful in zip(cells, found) if not lawful]
+        common = [cell for cell, lawful in zip(cells, found) if lawful]
+        bins = [cell.bin for cell in sorted(common, key=lambda cell: cell.count)]
+        pools = (yield from self._of_runs(rare)) if rare else []
+        bins = bins + pools if len(pools) > 1 else (yield from with_rare_pooled(bins, pools, self._lawful))
+        return sorted(bins, key=lambda part: min(part.codes, default=np.inf))
+
+    def _of_runs(self, cells: Sequence[Cell]) -> Task[list[Bin]]:
+        if len(cells) == 1 or sum(cell.count for cell in cells) < 4 * self._least_bin:
+            return [union(cell.bin for cell in cells)]
+        starts = [group.start for group in equal_shares([cell.count for cell in cells], MOST_PARTS)] + [len(cells)]
+        pieces = yield from self._finest(cells, starts, list(combinations(starts, 2)))
+        if len(pieces) == 1 and len(cells) > MOST_PARTS:
+            # Where events are scarce, the only place to cut may lie between those that were tried.
+            halves = [run for cut in range(1, len(cells)) for run in ((0, cut), (cut, len(cells)))]
+            pieces = yield from self._finest(cells, range(len(cells) + 1), halves)
+        if len(pieces) == 1:
+            return [union(cell.bin for cell in cells)]
+        finer = yield from together(self._of_runs(cells[start:end]) for start, end in pieces)
+        return [part for bins in finer for part in bins]
+
+    def _finest(self, cells: Sequence[Cell], cuts: Sequence[int], runs: list[Run]) -> Task[list[Run]]:
+        found = yield from self._lawful([union(cell.bin for cell in cells[start:end]) for start, end in runs])
+        return finest_runs(cuts, {run for run, lawful in zip(runs, found) if lawful})
+
+    def _lawful(self, bins: list[Bin]) -> Task[Matrix]:
+        """A bin needs rows of both classes, since a weight of evidence is their ratio."""
+        member = indicators(self._values, bins)
+        events, non_events = yield [
+            probe(f"{member} & {side}", len(bins)) for side in (self._label, f"(!{self._label})")
+        ]
+        both: Matrix = (events == 1) & (non_events == 1)
+        return both

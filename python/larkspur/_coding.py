@@ -1,0 +1,74 @@
+"""Codes one's own rows as a site codes its files: text by its level, dates in days since 1970, missing cells as NaN."""
+
+from collections.abc import Mapping, Sequence
+from datetime import UTC, datetime, timedelta
+from typing import Any
+
+import numpy as np
+
+from ._labels import Matrix
+from .catalog import Column
+
+OTHER = "(other)"
+EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+TRUTH = dict.fromkeys(["true", "t", "yes", "y", "1"], 1.0) | dict.fromkeys(["false", "f", "no", "n", "0"], 0.0)
+
+
+def days(value: Any) -> float:
+    try:
+        moment = datetime.fromisoformat(str(value))
+    except ValueError:
+        raise ValueError(f"{value!r} is not a date such as '2020-01-31'") from None
+    return (moment.replace(tzinfo=moment.tzinfo or UTC) - EPOCH) / timedelta(days=1)
+
+
+def date_text(value: float) -> str:
+    return f"{EPOCH + timedelta(days=value):%Y-%m-%d %H:%M:%S}".removesuffix(" 00:00:00")
+
+
+def coded_columns(rows: Any, columns: Sequence[Column]) -> dict[str, Matrix]:
+    """A frame's or a mapping's columns are taken by name, and an array's in order."""
+    if isinstance(rows, str):
+        raise TypeError("a value for each row cannot leave the sites: give an array or a frame of your own")
+    if not hasattr(rows, "keys"):
+        array = rows if isinstance(rows, np.ndarray) else np.asarray(rows, dtype=object)
+        if array.ndim != 2 or array.shape[1] != len(columns):
+            raise ValueError(f"expected rows of {len(columns)} columns, not the shape {array.shape}")
+        rows = {column.name: cells for column, cells in zip(columns, array.T)}
+    return {column.name: _coded(column, np.atleast_1d(np.asarray(_find(rows, column.name)))) for column in columns}
+
+
+def _find(rows: Mapping[str, Any], name: str) -> Any:
+    """A column of another dataset may go without the dataset's name."""
+    for candidate in (name, name.partition(".")[2]):
+        if candidate in rows:
+            return rows[candidate]
+    raise ValueError(f"the rows lack the column '{name}', which the model needs")
+
+
+def _coded(column: Column, cells: Any) -> Matrix:
+    if column.kind in ("number", "boolean") and cells.dtype.kind in "fiub":
+        return np.asarray(cells, dtype=np.float64)
+    if cells.dtype.kind == "M":
+        return np.asarray((cells - np.datetime64("1970-01-01")) / np.timedelta64(1, "D"))
+    cells = cells.tolist()
+    codes = {cell: _code(column, cell) for cell in set(cells)}
+    return np.array([codes[cell] for cell in cells], dtype=np.float64)
+
+
+def _code(column: Column, cell: Any) -> float:
+    text = str(cell).strip()
+    if text in column.levels:
+        return column.levels.index(text) + 1.0
+    if text in ("", "NA") or (not isinstance(cell, str) and text in ("None", "nan", "NaT", "<NA>")):
+        return np.nan
+    if column.kind == "text":
+        # pandas reads whole numbers as 1.0 where some are missing. 0 is no level's code.
+        known = [level for level in (text.removesuffix(".0"), OTHER) if level in column.levels]
+        return column.levels.index(known[0]) + 1.0 if known else 0.0
+    try:
+        if column.kind == "boolean":
+            return TRUTH[text.lower().removesuffix(".0")]
+        return days(cell) if column.kind == "date" else float(cell)
+    except (KeyError, TypeError, ValueError):
+        raise ValueError(f"the column '{column.name}' holds {cell!r}, which is not a {column.kind}") from None

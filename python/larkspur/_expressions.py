@@ -1,0 +1,207 @@
+"""Filters and derived columns, written as Python expressions.
+
+An expression is parsed once into a `Term`, which gives both the DML that the sites run and the values of one's own rows,
+so that a model means the same thing in both places. The text is never evaluated as Python.
+"""
+
+import ast
+import math
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from . import _dml
+from ._coding import days
+from ._labels import Matrix
+from .catalog import Column, suggestion
+
+# Each operator's DML, and the same in NumPy.
+OPERATORS: dict[str, tuple[str, Callable[..., Any]]] = {
+    "Add": ("({} + {})", np.add),
+    "Sub": ("({} - {})", np.subtract),
+    "Mult": ("({} * {})", np.multiply),
+    "Div": ("({} / {})", np.divide),
+    "FloorDiv": ("({} %/% {})", np.floor_divide),
+    "Mod": ("({} %% {})", np.mod),
+    "Pow": ("({} ^ {})", np.power),
+    "USub": ("(-{})", np.negative),
+    "Lt": ("({} < {})", np.less),
+    "LtE": ("({} <= {})", np.less_equal),
+    "Gt": ("({} > {})", np.greater),
+    "GtE": ("({} >= {})", np.greater_equal),
+    "Eq": ("({} == {})", np.equal),
+    "NotEq": ("({} != {})", np.not_equal),
+    "And": ("({} & {})", np.logical_and),
+    "Or": ("({} | {})", np.logical_or),
+    "Not": ("(!{})", np.logical_not),
+    "isna": ("is.nan({})", np.isnan),
+    "notna": ("(!is.nan({}))", lambda x: ~np.isnan(x)),
+    "abs": ("abs({})", np.abs),
+    "exp": ("exp({})", np.exp),
+    "log": ("log({})", np.log),
+    "sqrt": ("sqrt({})", np.sqrt),
+    "floor": ("floor({})", np.floor),
+    "min": ("min({}, {})", np.minimum),
+    "max": ("max({}, {})", np.maximum),
+    "fillna": ("replace(target = {}, pattern = NaN, replacement = {})", lambda x, fill: np.where(np.isnan(x), fill, x)),
+    "Finite": (
+        "replace(target = replace(target = {}, pattern = Inf, replacement = NaN), pattern = -Inf, replacement = NaN)",
+        lambda x: np.where(np.isinf(x), np.nan, x),
+    ),
+}
+COMPARISONS = ("Lt", "LtE", "Gt", "GtE", "Eq", "NotEq")
+LOGICAL = (*COMPARISONS, "And", "Or", "Not", "isna", "notna")
+FUNCTIONS = [name for name in OPERATORS if name.islower()]
+
+
+@dataclass(frozen=True)
+class Term:
+    """`operator` is "column", "constant", "fold" or one of OPERATORS. The first three have plain values as operands."""
+
+    operator: str
+    operands: tuple[Any, ...]
+
+    @property
+    def kind(self) -> str:
+        if self.operator == "column":
+            return str(self.operands[0].kind)
+        return "boolean" if self.operator in LOGICAL else "number"
+
+    def terms(self) -> list["Term"]:
+        return [self, *(term for operand in self.operands if isinstance(operand, Term) for term in operand.terms())]
+
+    def columns(self) -> list[Column]:
+        return [term.operands[0] for term in self.terms() if term.operator == "column"]
+
+    def dml(self, column: Callable[[str], str], rows: Callable[[], str]) -> str:
+        """`column` gives a column's DML, and `rows` the DML of the dataset that is divided into folds."""
+        match self.operator, self.operands:
+            case "column", (source,):
+                return column(source.name)
+            case "constant", (value,):
+                return _dml.number(value)
+            case "fold", (k, seed):
+                return f"fold({k}, {seed}, {rows()})"
+        return OPERATORS[self.operator][0].format(*(operand.dml(column, rows) for operand in self.operands))
+
+    def values(self, columns: Mapping[str, Matrix]) -> Any:
+        match self.operator, self.operands:
+            case "column", (source,):
+                return columns[source.name]
+            case "constant", (value,):
+                return value
+            case "fold", _:
+                raise ValueError("only the sites know which fold a row is in")
+        with np.errstate(all="ignore"):
+            result = OPERATORS[self.operator][1](*(operand.values(columns) for operand in self.operands))
+        return np.asarray(result, dtype=np.float64)
+
+
+def parse(text: str, find: Callable[[str], Column]) -> Term:
+    """`find` gives the column of a name, or raises."""
+    try:
+        tree = ast.parse(text.strip(), mode="eval").body
+    except SyntaxError:
+        raise ValueError(
+            f"""'{text}' is not an expression such as 'age <= 30 and home in ("rent", "other")'"""
+        ) from None
+    term = _Parser(find).term(tree)
+    if not any(part.operator in ("column", "fold") for part in term.terms()):
+        raise ValueError(f"'{text}' names no column")
+    return term
+
+
+class _Parser:
+    def __init__(self, find: Callable[[str], Column]) -> None:
+        self._find = find
+
+    def term(self, node: ast.expr) -> Term:
+        match node:
+            case ast.Constant(value=int() | float() as value) if math.isfinite(value):
+                return Term("constant", (float(value),))
+            case ast.Name(id=name) | ast.Call(func=ast.Name(id="col"), args=[ast.Constant(value=str() as name)]):
+                return Term("column", (self._find(name),))
+            case ast.Attribute(value=ast.Name(id=dataset), attr=column):
+                return Term("column", (self._find(f"{dataset}.{column}"),))
+            case ast.Call(func=ast.Name(id="fold")):
+                return _fold(node)
+            case ast.Call(func=ast.Name(id=name), args=args, keywords=[]) if name in FUNCTIONS:
+                return self._call(name, args)
+            case ast.UnaryOp(op=ast.Not() | ast.USub() as op, operand=operand):
+                return Term(type(op).__name__, (self._number(operand),))
+            case ast.BinOp(left=left, op=op, right=right) if type(op).__name__ in OPERATORS:
+                return Term(type(op).__name__, (self._number(left), self._number(right)))
+            case ast.BoolOp(op=op, values=values):
+                return _chain(type(op).__name__, [self._number(value) for value in values])
+            case ast.Compare(left=left, ops=ops, comparators=rights):
+                return _chain("And", [self._comparison(*parts) for parts in zip([left, *rights], ops, rights)])
+        raise ValueError(
+            f"a filter cannot hold '{ast.unparse(node)}': use columns, numbers, arithmetic, comparisons, in, and, or, "
+            f"not, fold, {', '.join(FUNCTIONS)}"
+        )
+
+    def _number(self, node: ast.expr) -> Term:
+        term = self.term(node)
+        if term.kind == "text":
+            name, level = ast.unparse(node), next(iter(term.operands[0].levels), "")
+            raise ValueError(f"'{name}' is text: compare it with a level, as in {name} == \"{level}\"")
+        return term
+
+    def _call(self, name: str, args: list[ast.expr]) -> Term:
+        if len(args) != (expected := OPERATORS[name][0].count("{}")):
+            raise ValueError(f"{name} takes {expected} argument(s), not {len(args)}")
+        operands = tuple(map(self.term if name in LOGICAL else self._number, args))
+        if name == "fillna" and operands[1].columns():
+            raise ValueError("fillna fills with a number, not with a column")
+        return Term(name, operands)
+
+    def _comparison(self, left: ast.expr, op: ast.cmpop, right: ast.expr) -> Term:
+        name = type(op).__name__
+        if name in ("In", "NotIn") and isinstance(right, ast.Tuple | ast.List | ast.Set) and right.elts:
+            found = _chain("Or", [self._comparison(left, ast.Eq(), member) for member in right.elts])
+            return found if name == "In" else Term("Not", (found,))
+        if name not in COMPARISONS:
+            raise ValueError("a filter compares with <, <=, >, >=, == or !=, or tests as in 'grade in (1, 2)'")
+        return Term(name, (self._compared(left, right, name), self._compared(right, left, name)))
+
+    def _compared(self, node: ast.expr, other: ast.expr, comparison: str) -> Term:
+        """A string takes its meaning from the column on the other side."""
+        if _is_string(node) and not _is_string(other):
+            column, text = self.term(other), ast.literal_eval(node)
+            if column.kind == "date":
+                return Term("constant", (days(text),))
+            if column.kind == "text":
+                return Term("constant", (_code(column.operands[0], text, comparison),))
+            raise ValueError(f"a filter cannot hold {text!r} here, since '{ast.unparse(other)}' is a {column.kind}")
+        return self.term(node) if _is_string(other) or ast.dump(node) == ast.dump(other) else self._number(node)
+
+
+def _is_string(node: ast.expr) -> bool:
+    return isinstance(node, ast.Constant) and isinstance(node.value, str)
+
+
+def _code(column: Column, level: str, comparison: str) -> float:
+    if comparison not in ("Eq", "NotEq"):
+        raise ValueError(f"the levels of '{column.name}' have no order: use ==, != or in")
+    if level not in column.levels:
+        hint = suggestion(level, column.levels) or f"; its levels are {', '.join(column.levels)}"
+        raise ValueError(f"'{column.name}' has no level '{level}'{hint}")
+    return column.levels.index(level) + 1.0
+
+
+def _fold(call: ast.Call) -> Term:
+    given = dict(zip(("k", "seed"), call.args)) | {str(keyword.arg): keyword.value for keyword in call.keywords}
+    match given.get("k"), given.get("seed"), len(call.args) + len(call.keywords):
+        case ast.Constant(value=int(k)), ast.Constant(value=int(seed)), 2 if k >= 2:
+            return Term("fold", (k, int(seed)))
+    raise ValueError(f"fold takes a number of folds, 2 or more, and a seed, as in fold(5, 7), not {ast.unparse(call)}")
+
+
+def _chain(operator: str, operands: list[Term]) -> Term:
+    """Balanced, so that a long list of levels does not nest too deeply for a script."""
+    if len(operands) == 1:
+        return operands[0]
+    middle = len(operands) // 2
+    return Term(operator, (_chain(operator, operands[:middle]), _chain(operator, operands[middle:])))

@@ -1,0 +1,36 @@
+"""Standard errors from an information matrix of which the sites withheld some blocks."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from ._labels import Matrix
+
+SWEEPS = 100
+
+
+def approximate_errors(information: Matrix, withheld: Matrix, widths: Sequence[int]) -> Matrix:
+    """Takes two columns whose block is withheld to be unrelated, given all the others.
+
+    That is the completion with the greatest determinant (Dempster, 1972). The last row and column are the intercept's.
+    """
+    unknown = np.full(len(information), np.nan)
+    if withheld[-1].any() or withheld.diagonal().any():
+        return unknown
+    means = information[-1, :-1] / information[-1, -1]
+    scatter = np.where(withheld[:-1, :-1] != 0, 0, information[:-1, :-1] - np.outer(means, information[-1, :-1]))
+    scale = np.sqrt(scatter.diagonal())
+    scatter = scatter / np.outer(scale, scale)
+    blocks = np.split(np.arange(len(scatter)), np.cumsum(widths[:-2]))
+    try:
+        for block in blocks * SWEEPS:
+            hidden = np.flatnonzero(withheld[block[0], :-1])
+            known = np.setdiff1d(np.flatnonzero(withheld[block[0], :-1] == 0), block)
+            slopes = np.linalg.solve(scatter[np.ix_(known, known)], scatter[np.ix_(known, block)])
+            scatter[np.ix_(hidden, block)] = scatter[np.ix_(hidden, known)] @ slopes
+            scatter[np.ix_(block, hidden)] = scatter[np.ix_(hidden, block)].T
+        np.linalg.cholesky(scatter)
+    except np.linalg.LinAlgError:
+        return unknown
+    covariance = np.linalg.inv(scatter) / np.outer(scale, scale)
+    return np.sqrt(np.append(covariance.diagonal(), 1 / information[-1, -1] + means @ covariance @ means))

@@ -1,0 +1,229 @@
+"""What the models with a linear predictor share: the fit by glm.dml, and scoring here and at the sites."""
+
+import math
+from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any, Self
+
+import numpy as np
+
+from . import _arguments, _dml, errors, stability, validation
+from ._classing import Label, binary_label
+from ._encoders import Encoder, Numeric
+from ._estimator import Estimator
+from ._information import approximate_errors
+from ._labels import Matrix, table
+from ._links import LINKS
+from ._selection import Columns, Selection
+from ._survey import Survey, Task, ask, in_own_terms, probe, together
+from .client import Arguments
+from .job import Result
+from .scorecard import Scorecard
+
+
+@dataclass(kw_only=True, eq=False, repr=False)
+class LinearModel(Estimator):
+    max_iter: int = 100
+
+    def fit(
+        self,
+        X: str,
+        y: str,
+        columns: Columns = None,
+        *,
+        where: str | None = None,
+        sample_weight: str | None = None,
+        offset: str | None = None,
+    ) -> Self:
+        """`X` names a dataset, `y` the label, and `where` a cohort, as in 'term == "long" and fold(5, 7) != 1'."""
+        _arguments.whole_number("max_iter", self.max_iter, 1)
+        args = {"max_iter": self.max_iter, **self._arguments()}
+        survey = self._survey(X, where)
+        variables = survey.selection.variables(columns, but=[y, sample_weight, offset])
+        self._check_preparation(variables, self._has_classes)
+        if y in [variable.name for variable in variables]:
+            raise ValueError(f"'{y}' is the label, so it cannot also be among the columns")
+
+        numbers = {"y": None if self._has_classes else y, "weight": sample_weight, "offset": offset}
+        numbers = {role: name for role, name in numbers.items() if name is not None}
+        tasks: list[Task[Any]] = [_complete_numbers(survey, role, name) for role, name in numbers.items()]
+        *found, label = survey.run(together([*tasks, self._label(survey, y)]))
+        values = {"weight": "1", "offset": "0"} | dict(zip(numbers, found))
+        if label is not None:
+            values |= {"y": label.values, "weight": self._weights(survey, label, values["weight"])}
+
+        encoders = self._prepare(survey, variables, label, chosen=columns is not None)
+        self._offsets = [] if offset is None else [Numeric(survey.selection.variable(offset), math.nan)]
+        self._solve(survey, args, encoders, values)
+        self._keep(label)
+        return self
+
+    def summary(self) -> Any:
+        """The coefficients, with standard errors and two-sided tests by the normal law. The intercept comes last.
+
+        Where the sites withheld part of the Hessian, "std_error" is NaN, and the tests use "approximate_std_error".
+        """
+        self._require_fit()
+        estimate, error = np.append(self.coef_, self.intercept_), np.append(self.coef_stderr_, self.intercept_stderr_)
+        columns = {"coefficient": estimate, "std_error": error}
+        if self.approximate_stderr_ is not None:
+            columns["approximate_std_error"] = error = self.approximate_stderr_
+        columns["z"] = estimate / error
+        columns["p_value"] = np.array([math.erfc(abs(z) / math.sqrt(2)) for z in columns["z"]])
+        return table(columns, [*self.feature_names_, "intercept"])
+
+    def decision_function(self, X: Any) -> Matrix:
+        """The linear predictor of one's own rows."""
+        self._require_fit()
+        slopes = np.append(self.coef_, np.ones(len(self._offsets)))
+        scores: Matrix = self._transformed(X, self._encoders + self._offsets) @ slopes + np.ravel(self.intercept_)
+        return scores
+
+    def predict(self, X: Any) -> Any:
+        return LINKS[self._link].mean(self.decision_function(X))
+
+    def predict_proba(self, X: Any) -> Matrix:
+        """A column for each of `classes_`."""
+        self._require_classes("predict_proba")
+        scores, link = self.decision_function(X), LINKS[self._link]
+        return np.column_stack([link.complement(scores), link.mean(scores)])
+
+    def scorecard(self, points: float = 600, odds: float = 50, pdo: float = 20, *, good: Any = None) -> Scorecard:
+        """Scales the model so that `odds` good rows to one bad score `points`, and every `pdo` more doubles the odds."""
+        self._require_classes("scorecard")
+        self._require_fit()
+        if self._link != "logit":
+            raise ValueError("points are proportional to the log of the odds, so a scorecard needs the logit link")
+        return Scorecard.of(self, points, odds, pdo, good)
+
+    def validate(self, X: str, y: str, *, where: str | None = None, bins: int = 10) -> Any:
+        """A `Validation` for a label of two classes, and otherwise a `RegressionValidation`. Rows are not weighted."""
+        self._require_fit()
+        survey = self._survey(X, where)
+        return self._validate(survey, self._predictions(survey.selection), y, bins)
+
+    def score(self, X: str, y: str, *, where: str | None = None) -> float:
+        """At the sites: the share of labels that the likelier class gets right, or otherwise R squared."""
+        if not self._has_classes:
+            return float(self.validate(X, y, where=where).r2)
+        script = 'write(mean((prediction - 0.5) * (y - 0.5) > 0), "right")'
+        with in_own_terms(self._survey(X, where).selection):
+            return float(self.evaluate(script, X, y, where=where)["right"].item())
+
+    def psi(
+        self,
+        X: str,
+        *,
+        expected: str | None = None,
+        actual: str | None = None,
+        actual_dataset: str | None = None,
+        bins: int = 10,
+    ) -> stability.Stability:
+        """The stability of the predictions between two cohorts, as `Client.psi` gives a column's."""
+        self._require_fit()
+        surveys = stability.cohorts(self._survey(X, None).client, X, expected, actual, actual_dataset)
+        return stability.compare(surveys, None, self._predictions, bins)
+
+    def evaluate(
+        self, script: str, X: str, y: str, *, where: str | None = None, args: Arguments | None = None
+    ) -> Result:
+        """Runs DML in which the features `X`, the label `y`, and each row's `score` and `prediction` are defined."""
+        self._require_fit()
+        survey = self._survey(X, where)
+        selection = survey.selection
+        label = survey.run(self._label(survey, y))
+        values = {
+            "X": _dml.cbind(encoder.features_dml(selection.values(encoder.variable)) for encoder in self._encoders),
+            "y": label.values if label else selection.values(selection.variable(y)),
+            "score": self._scores(selection),
+            "prediction": self._predictions(selection),
+        }
+        lines = "".join(f"{name} = {dml}\n" for name, dml in values.items())
+        text = f"# Evaluates a fitted {type(self).__name__}.\n{selection.script()}{lines}{script}"
+        return survey.client.run(text, args, tolerance=self.tolerance)
+
+    @property
+    def _link(self) -> str:
+        raise NotImplementedError
+
+    @property
+    def _has_classes(self) -> bool:
+        raise NotImplementedError
+
+    def _arguments(self) -> Arguments:
+        """Checks the parameters, and gives them as glm.dml's arguments."""
+        raise NotImplementedError
+
+    def _label(self, survey: Survey, name: str) -> Task[Label | None]:
+        return (yield from binary_label(survey, name)) if self._has_classes else None
+
+    def _weights(self, survey: Survey, label: Label, weights: str) -> str:
+        return weights
+
+    def _solve(self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]) -> None:
+        """A Hessian has a cell for each pair of features, which may rest on a few rows where no cell of a gradient does."""
+        values = {**values, "widths": _dml.row(len(encoder.features) for encoder in encoders)}
+        if self._pairs_are_common(survey, encoders):
+            with suppress(errors.TooFewRows):
+                return self._solve_with_hessian(survey, args, encoders, values)
+        self._run(survey, "glm.dml", {**args, "hessian": False}, encoders, values)
+
+    def _solve_with_hessian(
+        self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]
+    ) -> None:
+        self._run(survey, "glm.dml", args, encoders, values)
+
+    def _keep(self, label: Label | None) -> None:
+        estimates, standard_errors = self.result_["coefficients"].T
+        standard_errors = np.where(standard_errors > 0, standard_errors, np.nan)
+        self.coef_, self.coef_stderr_ = estimates[:-1], standard_errors[:-1]
+        self.intercept_, self.intercept_stderr_ = float(estimates[-1]), float(standard_errors[-1])
+        self.approximate_stderr_ = None
+        if "information" in self.result_:
+            widths = [len(encoder.features) for encoder in self._encoders] + [1]
+            self.approximate_stderr_ = approximate_errors(self.result_["information"], self.result_["withheld"], widths)
+        # Rounding may add an iteration without changing the fit, so the count is printed and is not an output.
+        self.n_iter_ = int(self.result_.printed[-1].removeprefix("iterations: ")) if self.result_.printed else 1
+        if label is not None:
+            self.classes_ = np.array(label.classes)
+
+    def _scores(self, selection: Selection) -> str:
+        blocks, slopes, start = [], [], 0
+        for encoder in self._encoders:
+            blocks.append(encoder.basis_dml(selection.values(encoder.variable)))
+            slopes += (encoder.loadings @ np.ravel(self.coef_)[start : start + len(encoder.features)]).tolist()
+            start += len(encoder.features)
+        blocks.append(f"matrix(1, rows = {selection.size()}, cols = 1)")
+        offset = "".join(f" + {selection.values(encoder.variable)}" for encoder in self._offsets)
+        return selection.define(
+            f"{_dml.cbind(blocks)} %*% t({_dml.row([*slopes, *np.ravel(self.intercept_)])}){offset}"
+        )
+
+    def _predictions(self, selection: Selection) -> str:
+        return selection.define(LINKS[self._link].dml(self._scores(selection)))
+
+    def _validate(self, survey: Survey, predictions: str, y: str, bins: int) -> Any:
+        if self._has_classes:
+            return validation.of_scores(survey, predictions, y, bins, probability=True)
+        return validation.of_predictions(survey, predictions, y)
+
+    def _require_classes(self, method: str) -> None:
+        if not self._has_classes:
+            raise ValueError(f"{method} needs a model of a label with two classes, which {self!r} is not")
+
+
+def _complete_numbers(survey: Survey, role: str, name: str) -> Task[str]:
+    argument = {"y": "the label", "weight": "sample_weight", "offset": "offset"}[role]
+    variable = survey.selection.variable(name)
+    if variable.kind == "text":
+        raise ValueError(f"{argument} must be a number, and '{name}' is text")
+    values = survey.selection.values(variable)
+    missing, negative = yield from ask(
+        probe(f"cbind(is.nan({values}), {values} < {0 if role == 'weight' else '-Inf'})", 2)
+    )
+    if missing != 0:
+        raise errors.ScriptError(f"{argument} '{name}' has missing values", f'Add "notna({name})" to `where`.')
+    if negative != 0:
+        raise errors.ScriptError(f"{argument} '{name}' has negative values")
+    return values

@@ -1,0 +1,106 @@
+"""The options that every estimator has for preparing its columns, and how they become fitted encoders."""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from numbers import Real
+
+import numpy as np
+
+from . import _arguments, errors
+from ._bins import Bin, equal_shares, indicators, union
+from ._classing import Label, classed_variable
+from ._encoders import Binned, Encoder, Numeric
+from ._partition import Cell, partition
+from ._quantiles import partition_near, quantile
+from ._selection import Variable
+from ._survey import Survey, Task, ask, optional, probe, together
+from .evidence import coarse_classes, weights
+
+ENCODINGS = ("auto", "onehot", "woe")
+
+CLIPPING_SLACK = 0.05
+"""How much more than the share asked for may be clipped, to reach an edge that every site accepts."""
+
+
+@dataclass(kw_only=True, eq=False, repr=False)
+class Preparation:
+    encoding: str | Mapping[str, str] = "auto"
+    bins: int = 10
+    monotonic: bool = False
+    min_frequency: float = 0.0
+    impute: str | float | None = "mean"
+    missing_indicator: bool = False
+    winsorize: float = 0.0
+
+    def _check_preparation(self, variables: Sequence[Variable], has_classes: bool) -> None:
+        chosen = self.encoding if isinstance(self.encoding, Mapping) else {variables[0].name: self.encoding}
+        for name, encoding in chosen.items():
+            _arguments.one_of("a column in encoding", name, [variable.name for variable in variables])
+            _arguments.one_of("encoding", encoding, ENCODINGS)
+            if encoding == "woe" and not has_classes:
+                raise ValueError('encoding="woe" needs a model of a label with two classes')
+        _arguments.whole_number("bins", self.bins, 1)
+        _arguments.between("min_frequency", self.min_frequency, 0, 0.5)
+        _arguments.between("winsorize", self.winsorize, 0, 0.25)
+        if not (isinstance(self.impute, Real) and math.isfinite(self.impute)):
+            _arguments.one_of("impute, unless it is a number,", self.impute, ("mean", "median", None))
+
+    def _learn(self, survey: Survey, variable: Variable, label: Label | None) -> Task[Encoder]:
+        encoding = self.encoding.get(variable.name, "auto") if isinstance(self.encoding, Mapping) else self.encoding
+        values = survey.selection.values(variable)
+        if encoding == "woe" and label is not None:
+            fine = yield from classed_variable(survey, values, variable.levels, label)
+            classes = coarse_classes(fine, self.bins, self.monotonic)
+            return Binned(variable, classes.bins, weights(classes).tolist())
+        if encoding == "onehot" or variable.kind == "text":
+            return Binned(variable, self._pooled((yield from partition(survey, values, variable.levels)), survey.rows))
+        return (yield from self._learn_numeric(survey, variable, values))
+
+    def _pooled(self, cells: Sequence[Cell], rows: int) -> list[Bin]:
+        intervals = [cell for cell in cells if cell.bin.is_interval]
+        groups = equal_shares([cell.count for cell in intervals], self.bins)
+        bins = [union(cell.bin for cell in intervals[group]) for group in groups]
+        rare = [cell.bin for cell in cells if cell.bin.codes and cell.count < self.min_frequency * rows]
+        bins += [cell.bin for cell in cells[len(intervals) :] if cell.bin not in rare]
+        return [*bins, union(rare)] if rare else bins
+
+    def _learn_numeric(self, survey: Survey, variable: Variable, values: str) -> Task[Numeric]:
+        missing, present = yield from ask(probe(f"cbind(is.nan({values}), !is.nan({values}))", 2))
+        if present == 0:
+            raise errors.ScriptError(f"'{variable.name}' is missing in every row", "Leave it out of `columns`.")
+        if missing != 0 and self.impute is None:
+            raise errors.ScriptError(f"'{variable.name}' has missing values", 'Give impute="mean", or filter them out.')
+        countable = not np.isnan([missing, present]).any()
+        fill = float(self.impute) if isinstance(self.impute, Real) else math.nan
+        if self.impute in ("mean", None) and countable:
+            total = f"sum(replace(target = {values}, pattern = NaN, replacement = 0)) / sum(!is.nan({values}))"
+            [fill] = yield from ask(optional(total if missing else f"mean({values})"))
+        shares = [0.5] * math.isnan(fill) + [self.winsorize, 1 - self.winsorize] * bool(self.winsorize)
+        cells = (yield from partition_near(survey, values, shares)) if shares else []
+        fill = float(np.nan_to_num(quantile(cells, 0.5).value if math.isnan(fill) else fill))
+        lower, upper = (yield from _limits(values, cells, self.winsorize)) if self.winsorize else (-math.inf, math.inf)
+        return Numeric(variable, fill, lower, upper, bool(missing == 0), bool(self.missing_indicator and missing == 1))
+
+
+def _limits(values: str, cells: Sequence[Cell], share: float) -> Task[tuple[float, float]]:
+    """Clips only at edges of the partition. Clipping a few rows would give away their sum, beside the unclipped one."""
+    cells = [cell for cell in cells if cell.bin.is_interval]
+    if len(cells) < 3:
+        return -math.inf, math.inf
+    edges = [cell.bin.upper for cell in cells[:-1]]
+    below = np.cumsum([cell.count for cell in cells[:-1]]) / sum(cell.count for cell in cells)
+    lows = [(edge, Bin(-math.inf, math.nextafter(edge, -math.inf)), part) for edge, part in zip(edges[:-1], below)]
+    highs = [(edge, Bin(edge, math.inf), 1 - part) for edge, part in zip(edges[1:], below[1:])]
+    lower, upper = yield from together(_nearest_limit(values, side, share) for side in (lows, highs))
+    lower = -math.inf if lower is None else lower
+    return lower, math.inf if upper is None or upper <= lower else upper
+
+
+def _nearest_limit(values: str, limits: list[tuple[float, Bin, float]], share: float) -> Task[float | None]:
+    """Each limit comes with the rows that it would change, and their share."""
+    limits = sorted((one for one in limits if one[2] <= share + CLIPPING_SLACK), key=lambda one: abs(one[2] - share))
+    if not limits:
+        return None
+    found = yield from ask(probe(indicators(values, [changed for _, changed, _ in limits]), len(limits)))
+    return next((edge for (edge, _, _), answer in zip(limits, found) if not np.isnan(answer)), None)

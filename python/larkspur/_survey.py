@@ -1,0 +1,163 @@
+"""Asks the sites a series of questions, each of which may depend on the answers to the last.
+
+A task is a generator that yields lists of questions and is sent their answers. `together` advances many tasks in step,
+so that fifteen columns take no more jobs than the slowest of them.
+"""
+
+from collections.abc import Generator, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, TypeVar
+
+import numpy as np
+
+from . import _dml, errors
+from ._labels import Matrix
+from ._selection import Selection
+
+if TYPE_CHECKING:
+    from .client import Client
+
+THRESHOLD = 50
+"""The fewest rows that a site releases anything about. Its owner may ask for more."""
+
+JOB_CHARACTERS = 150_000
+JOBS_AT_ONCE = 4
+
+REMEDIES = {
+    "NARROW_FILTER": "Each lender needs 50 rows, or none, on either side of every condition. Widen `where`.",
+    "DOMINATED_CELL": "One or two rows outweigh the rest at that lender. Try winsorize=0.01, or a logarithm.",
+    "NEARLY_CONSTANT": "All but a few of that lender's rows have one value. Leave the column out, or widen `where`.",
+}
+
+
+@dataclass(frozen=True)
+class Question:
+    """DML for a central row of `width` cells."""
+
+    dml: str
+    width: int = 1
+
+
+T = TypeVar("T")
+Task = Generator[list[Question], list[Matrix], T]
+
+
+def probe(indicators: str, width: int) -> Question:
+    """For each 0/1 column: NaN if a site would refuse to count it, else whether it has any rows. No count is sent."""
+    return Question(f"probe({indicators})", width)
+
+
+def optional(aggregate: str) -> Question:
+    """NaN if a site refuses."""
+    return Question(f"as.matrix(ifRefused({aggregate}, NaN))")
+
+
+def ask(question: Question) -> Task[Matrix]:
+    return (yield [question])[0]
+
+
+def together(tasks: Iterable[Task[T]]) -> Task[list[T]]:
+    running = dict(enumerate(tasks))
+    replies: dict[int, Any] = dict.fromkeys(running)
+    results: dict[int, T] = {}
+    while True:
+        asked = {}
+        for number, reply in replies.items():
+            try:
+                asked[number] = running[number].send(reply)
+            except StopIteration as end:
+                results[number] = end.value
+        if not asked:
+            return [results[number] for number in running]
+        answers = iter((yield [question for questions in asked.values() for question in questions]))
+        replies = {number: [next(answers) for _ in questions] for number, questions in asked.items()}
+
+
+class Survey:
+    """Runs tasks on one cohort, and on one version of each site's data."""
+
+    def __init__(self, client: "Client", dataset: str, where: str | None = None) -> None:
+        self.client = client
+        self.selection = Selection(client.datasets(), dataset, where)
+        self.rows = 0
+        """Of the cohort. Known after the first answer."""
+        self._versions: dict[str, str] = {}
+
+    @property
+    def least_bin(self) -> float:
+        """How many rows a bin is likely to need in all, to have enough at the smallest site."""
+        dataset = self.selection.dataset
+        return THRESHOLD * dataset.rows / min(held.rows for held in dataset.federation_map if held.rows > 0)
+
+    def run(self, task: Task[T]) -> T:
+        answers: Any = None
+        while True:
+            try:
+                questions = task.send(answers)
+            except StopIteration as end:
+                result: T = end.value
+                return result
+            answers = self.answer(questions)
+            if self.rows == 0:
+                raise errors.ScriptError(f"the cohort is empty: no row has {self.selection.where}")
+
+    def answer(self, questions: Sequence[Question]) -> list[Matrix]:
+        with in_own_terms(self.selection), ThreadPoolExecutor(JOBS_AT_ONCE) as jobs:
+            cells = np.concatenate(list(jobs.map(self._job, _batches(questions))))
+        return np.split(cells, np.cumsum([question.width for question in questions])[:-1])
+
+    def require_same_data(self, versions: dict[str, str]) -> None:
+        for site, version in versions.items():
+            if self._versions.setdefault(site, version) != version:
+                raise errors.VersionUnavailable(f"{site} published new data during this call", "Call it again.")
+
+    def _job(self, questions: Sequence[Question]) -> Matrix:
+        parts = [f"as.matrix({self.selection.size()})", *(question.dml for question in questions)]
+        script = (
+            PROBE
+            + self.selection.script()
+            + f"answers = {_dml.cbind(parts)}\n".replace(", probe(", ",\n  probe(")
+            + "known = !is.nan(answers) & !is.infinite(answers)\n"
+            + 'write(rbind(ifelse(known, answers, 0), known), "answers")\n'
+        )
+        result = self.client.run(script, progress=False)
+        self.require_same_data(result.versions)
+        values, known = result["answers"]
+        self.rows = int(values[0])
+        return np.where(known != 0, values, np.nan)[1:]
+
+
+PROBE = """probe = function(Matrix[Double] M) return (Matrix[Double] found) {
+  found = matrix(0, rows = 1, cols = ncol(M))
+  for (j in 1:ncol(M)) { found[1, j] = ifRefused(max(M[, j]), NaN) }
+}
+"""
+
+
+@contextmanager
+def in_own_terms(selection: Selection) -> Iterator[None]:
+    """The analyst did not write the script, so an error names the call's arguments in place of a line."""
+    try:
+        yield
+    except errors.LarkspurError as error:
+        if error.line is not None:
+            cohort = f" where {selection.where}" if selection.where else ""
+            error.message += f" (in '{selection.dataset.name}'{cohort})"
+            error.line = error.source = None
+            if isinstance(error, errors.TooFewRows):
+                error.hint = REMEDIES.get(error.refusal.get("rule", ""), "Widen `where`, or leave that column out.")
+        raise
+
+
+def _batches(questions: Sequence[Question]) -> list[list[Question]]:
+    batches: list[list[Question]] = [[]]
+    size = 0
+    for question in questions:
+        if batches[-1] and size + len(question.dml) > JOB_CHARACTERS:
+            batches.append([])
+            size = 0
+        batches[-1].append(question)
+        size += len(question.dml)
+    return batches

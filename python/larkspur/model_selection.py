@@ -1,0 +1,76 @@
+"""Cross-validation on the sites' own folds."""
+
+import math
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any
+
+from . import _arguments, errors
+from ._labels import table
+from ._linear_model import LinearModel
+from ._selection import Columns
+
+MEASURES = {True: ("rows", "auc", "ks", "log_loss", "brier", "resolution"), False: ("rows", "r2", "rmse", "mae")}
+
+
+@dataclass(frozen=True, repr=False)
+class CrossValidation:
+    """`folds` has each fold's measures, which are NaN if the fold alone is too small at some lender.
+
+    `pooled` validates all the rows at once, each scored by the one of the `estimators` that did not see it.
+    """
+
+    folds: Any
+    pooled: Any
+    estimators: list[Any]
+
+    def __repr__(self) -> str:
+        return f"{self.folds!r}\nout of fold: {self.pooled!r}"
+
+
+def cross_validate(
+    model: LinearModel,
+    X: str,
+    y: str,
+    columns: Columns = None,
+    *,
+    cv: int = 5,
+    seed: int = 0,
+    where: str | None = None,
+    sample_weight: str | None = None,
+    offset: str | None = None,
+) -> CrossValidation:
+    """Fits a copy of the model, with its own bins and imputations, without each fold of `fold(cv, seed)`.
+
+    The folds' jobs run at once, so each site serves them from the same passes over its rows.
+    """
+    if not isinstance(model, LinearModel):
+        raise TypeError(f"only a Ridge, a LogisticRegression or a GLM can be cross-validated, not {model!r}")
+    _arguments.whole_number("cv", cv, 2)
+    _arguments.whole_number("seed", seed, 0)
+    whole = model._survey(X, where)
+
+    def rows(comparison: str, number: int) -> str:
+        return f"fold({cv}, {seed}) {comparison} {number}" + ("" if where is None else f" and ({where})")
+
+    def fit(number: int) -> LinearModel:
+        copy = type(model)(**model.get_params() | {"client": whole.client})
+        return copy.fit(X, y, columns, where=rows("!=", number), sample_weight=sample_weight, offset=offset)
+
+    def validate(fitted: LinearModel, number: int) -> Any:
+        try:
+            return fitted.validate(X, y, where=rows("==", number))
+        except errors.TooFewRows:
+            return None
+
+    numbers = range(1, cv + 1)
+    with ThreadPoolExecutor(cv + 1) as side_by_side:
+        estimators = list(side_by_side.map(fit, numbers))
+        held_out = side_by_side.map(validate, estimators, numbers)
+        selection = whole.selection
+        fold = selection.values(selection.variable(f"fold({cv}, {seed})"))
+        parts = [f"({fold} == {n}) * {fitted._predictions(selection)}" for n, fitted in zip(numbers, estimators)]
+        pooled = model._validate(whole, selection.define(" + ".join(parts)), y, 10)
+        validations = list(held_out)
+    folds = {name: [getattr(one, name, math.nan) for one in validations] for name in MEASURES[model._has_classes]}
+    return CrossValidation(table(folds, numbers), pooled, estimators)

@@ -1,0 +1,228 @@
+"""Summaries of a cohort's columns. They are methods of `Client`."""
+
+import math
+from collections.abc import Sequence
+from numbers import Real
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from . import _arguments, _dml
+from ._bins import ONLY_MISSING, Bin, common_bins, equal_shares, indicators, union
+from ._classing import merged_for
+from ._labels import labelled, table
+from ._partition import Cell, count_in, partition
+from ._quantiles import Quantile, partition_near, quantile
+from ._selection import Columns, Variable
+from ._survey import Question, Survey, Task, ask, optional, probe, together
+
+if TYPE_CHECKING:
+    from .client import Client
+
+
+def count(client: "Client", dataset: str, *, where: str | None = None) -> int:
+    """How many rows pass the filter."""
+    survey = Survey(client, dataset, where)
+    survey.answer([])
+    return survey.rows
+
+
+def describe(
+    client: "Client",
+    dataset: str,
+    columns: Columns = None,
+    *,
+    where: str | None = None,
+    percentiles: Sequence[float] = (0.25, 0.5, 0.75),
+) -> Any:
+    """A row for each column. A statistic that some site would refuse is NaN, and is listed under "withheld"."""
+    shares = _shares("percentiles", percentiles)
+    survey = Survey(client, dataset, where)
+    variables = survey.selection.variables(columns)
+    rows = survey.run(together(_description(survey, variable, shares) for variable in variables))
+    numbers = ["count", "missing", "mean", "std", "min", *map(_percent, shares), "max", "resolution"]
+    frame = {"kind": [variable.kind for variable in variables]}
+    frame |= {name: [float(row.get(name, math.nan)) for row in rows] for name in numbers}
+    frame["top"] = [row.get("top", "") for row in rows]
+    frame["withheld"] = [", ".join(name for name in numbers if math.isnan(row.get(name, 0))) for row in rows]
+    return table(frame, [variable.name for variable in variables])
+
+
+def quantiles(
+    client: "Client",
+    dataset: str,
+    column: str,
+    q: float | Sequence[float] = (0.25, 0.5, 0.75),
+    *,
+    where: str | None = None,
+) -> Any:
+    """For each share, an estimate, and bounds that hold the quantile of the pooled rows."""
+    shares = _shares("q", q)
+    survey = Survey(client, dataset, where)
+    variable = survey.selection.variable(column)
+    if variable.levels:
+        raise ValueError(f"'{column}' is {variable.kind}, and has no quantiles: ask for its histogram")
+    cells = survey.run(partition_near(survey, survey.selection.values(variable), shares))
+    found = [quantile(cells, share) for share in shares]
+    return table({name: [getattr(one, name) for one in found] for name in Quantile._fields}, shares)
+
+
+def histogram(
+    client: "Client", dataset: str, column: str, bins: int | Sequence[float] = 10, *, where: str | None = None
+) -> Any:
+    """Exact counts, in at most `bins` bins of about equal counts, or between the possible edges nearest to `bins`."""
+    survey = Survey(client, dataset, where)
+    variable = survey.selection.variable(column)
+    _check_bins(bins)
+    cells = _grouped(survey.run(partition(survey, survey.selection.values(variable), variable.levels)), bins)
+    counts = np.array([cell.count for cell in cells])
+    return bin_table(
+        variable, [cell.bin for cell in cells], {"count": counts.astype(int), "share": counts / survey.rows}
+    )
+
+
+def means(
+    client: "Client",
+    dataset: str,
+    columns: Columns,
+    *,
+    by: str,
+    bins: int | Sequence[float] = 10,
+    where: str | None = None,
+) -> Any:
+    """Each column's mean in each bin of `by`, without the missing cells.
+
+    If a site would refuse one of a column's means they are all NaN, since the rest would give that one away.
+    """
+    _check_bins(bins)
+    survey = Survey(client, dataset, where)
+    variables, group = _numeric(survey, columns), survey.selection.variable(by)
+    keys, values = survey.selection.values(group), [survey.selection.values(variable) for variable in variables]
+    cells = survey.run(partition(survey, keys, group.levels))
+    merges = survey.run(together(_bins_for_mean(survey, keys, cells, column) for column in values))
+    shared = common_bins([cell.bin for cell in cells] + [part for merge in merges for part in merge])
+    cells = _grouped([Cell(part, count_in(cells, part)) for part in shared], bins)
+    member = indicators(keys, [cell.bin for cell in cells])
+    questions = []
+    for column in values:
+        totals = f"colSums({member} * replace(target = {column}, pattern = NaN, replacement = 0))"
+        means = f"{totals} / colSums({member} & !is.nan({column}))"
+        questions.append(Question(f"ifRefused({means}, NaN)", len(cells)))
+    frame = {"count": [int(cell.count) for cell in cells]}
+    frame |= {variable.name: answer for variable, answer in zip(variables, survey.answer(questions))}
+    return bin_table(group, [cell.bin for cell in cells], frame)
+
+
+def correlation(client: "Client", dataset: str, columns: Columns = None, *, where: str | None = None) -> Any:
+    """Pearson's correlations. Those of a column with missing cells are NaN, and so is any that a site would refuse."""
+    survey = Survey(client, dataset, where)
+    variables = _numeric(survey, columns)
+    values = [survey.selection.values(variable) for variable in variables]
+    size = len(values)
+    missing = survey.run(together(ask(probe(f"is.nan({column})", 1)) for column in values))
+    whole = [number for number in range(size) if missing[number] == 0]
+    matrix = np.full((size, size), np.nan)
+    if whole:
+        rows = survey.selection.define(_dml.cbind(values[number] for number in whole))
+        cells = len(whole) ** 2
+        [found] = survey.answer([Question(f"matrix(ifRefused(cor({rows}), NaN), rows = 1, cols = {cells})", cells)])
+        if np.isnan(found).all():
+            pairs = [sorted((i, j)) for i in whole for j in whole]
+            found = np.concatenate(
+                survey.answer([optional(f"cor(cbind({values[i]}, {values[j]}))[1, 2]") for i, j in pairs])
+            )
+        matrix[np.ix_(whole, whole)] = found.reshape(len(whole), -1)
+    names = [variable.name for variable in variables]
+    return labelled(matrix, names, names)
+
+
+def bin_table(variable: Variable | None, bins: Sequence[Bin], columns: dict[str, Any]) -> Any:
+    """A row for each bin, with its edges if it has any. Without a variable, the bins are of a model's predictions."""
+    kind, levels = (variable.kind, variable.levels) if variable else ("number", {})
+    edges = {
+        side: [getattr(part, side) if part.is_interval else math.nan for part in bins]
+        for side in (() if levels else ("lower", "upper"))
+    }
+    return table(edges | columns, [part.label(kind, levels) for part in bins])
+
+
+def _check_bins(bins: int | Sequence[float]) -> None:
+    if not isinstance(bins, Sequence | np.ndarray):
+        _arguments.whole_number("bins", bins, 1)
+    elif not all(isinstance(edge, Real) and not math.isnan(edge) for edge in bins):
+        raise ValueError(f"bins must be a whole number or a list of edges, not {bins!r}")
+
+
+def _bins_for_mean(survey: Survey, keys: str, cells: Sequence[Cell], values: str) -> Task[list[Bin]]:
+    """The mean of a 0/1 column is a count, and so is the divisor of a column with missing cells. Both bind the bins."""
+    missing, other = yield from ask(probe(f"cbind(is.nan({values}), {values} < 0 | {values} > 0 & {values} != 1)", 2))
+    flags = [f"is.nan({values})"] * bool(missing != 0) + [f"({values} == 1)"] * bool(other == 0)
+    merges = yield from together(merged_for(survey, keys, cells, flag) for flag in flags)
+    return [part for merge in merges for part in merge]
+
+
+def _grouped(cells: list[Cell], bins: int | Sequence[float]) -> list[Cell]:
+    intervals = [cell for cell in cells if cell.bin.is_interval]
+    if isinstance(bins, Real) or len(intervals) < 2:
+        groups = equal_shares([cell.count for cell in intervals], bins if isinstance(bins, Real) else 1)
+    else:
+        possible = np.array([cell.bin.lower for cell in intervals[1:]])
+        starts = sorted({0, *(1 + int(abs(possible - edge).argmin()) for edge in bins if math.isfinite(edge))})
+        groups = [slice(start, end) for start, end in zip(starts, [*starts[1:], None])]
+    merged = [Cell(union(c.bin for c in intervals[group]), sum(c.count for c in intervals[group])) for group in groups]
+    return merged + cells[len(intervals) :]
+
+
+def _description(survey: Survey, variable: Variable, shares: list[float]) -> Task[dict[str, Any]]:
+    values = survey.selection.values(variable)
+    if variable.levels:
+        cells = yield from partition(survey, values, variable.levels)
+        row = _counts(survey, cells)
+        row["top"] = max(cells, key=lambda cell: cell.count).bin.label(variable.kind, variable.levels)
+        return row if variable.kind == "text" else row | (yield from _moments(values, row["count"]))
+    cells = yield from partition_near(survey, values, shares)
+    row = _counts(survey, cells)
+    found = [quantile(cells, share) for share in shares]
+    row |= {_percent(share): one.value for share, one in zip(shares, found)}
+    row["resolution"] = max((one.resolution for one in found), default=0)
+    return row | (yield from _moments(values, row["count"]))
+
+
+def _counts(survey: Survey, cells: Sequence[Cell]) -> dict[str, Any]:
+    holders = [cell for cell in cells if cell.bin.missing]
+    missing = sum(cell.count if cell.bin == ONLY_MISSING else math.nan for cell in holders)
+    return {"count": survey.rows - missing, "missing": missing}
+
+
+def _moments(values: str, present: float) -> Task[dict[str, float]]:
+    """Where the missing cells may not be counted, a sum without a count would serve only to work theirs out."""
+
+    def filled(value: float) -> str:
+        return f"replace(target = {values}, pattern = NaN, replacement = {_dml.number(value)})"
+
+    questions = [optional(f"min({filled(math.inf)})"), optional(f"max({filled(-math.inf)})")]
+    least, most, *total = yield questions + [optional(f"sum({filled(0)})")] * bool(present > 0)
+    mean = total[0][0] / present if total else math.nan
+    squares = math.nan
+    if not math.isnan(mean):
+        [squares] = yield from ask(optional(f"sum(({filled(mean)} - {_dml.number(mean)}) ^ 2)"))
+    return {"mean": mean, "std": math.sqrt(squares / max(present - 1, 1)), "min": least[0], "max": most[0]}
+
+
+def _numeric(survey: Survey, columns: Columns) -> list[Variable]:
+    variables = survey.selection.variables(columns)
+    if columns is not None and (text := next((v for v in variables if v.kind == "text"), None)):
+        level = next(iter(text.levels.values()), "")
+        raise ValueError(f"'{text.name}' is text: choose a level, as in '{text.name} == \"{level}\"'")
+    return [variable for variable in variables if variable.kind != "text"]
+
+
+def _shares(name: str, shares: float | Sequence[float]) -> list[float]:
+    shares = list(shares) if isinstance(shares, Sequence | np.ndarray) else [shares]
+    for share in shares:
+        _arguments.between(name, share, 0, 1)
+    return [float(share) for share in shares]
+
+
+def _percent(share: float) -> str:
+    return f"{100 * share:g}%"
