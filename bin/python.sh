@@ -36,5 +36,5 @@ find_or_install_python() {
   find_python && return
   echo "Installing ${python_modules[*]} ..."
   install_python_modules
-  find_python
+  find_python || { echo "No Python can import all of ${python_modules[*]}." >&2 && exit 1; }
 }

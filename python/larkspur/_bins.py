@@ -3,15 +3,19 @@
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from numbers import Real
 from typing import Any
 
 import numpy as np
 
-from . import _dml
+from . import _arguments, _dml
 from ._coding import date_text
 from ._labels import Matrix
 
 MISSING = "(missing)"
+
+Bins = int | Sequence[float]
+"""How many bins are wanted at most, or their edges."""
 
 
 @dataclass(frozen=True)
@@ -78,6 +82,27 @@ def indicators(values: str, bins: Sequence[Bin]) -> str:
     if not any(part.missing for part in bins):
         return within
     return f'({within} | outer(is.nan({values}), {_dml.row(part.missing for part in bins)}, "&"))'
+
+
+def check_bins(bins: Bins) -> None:
+    if not isinstance(bins, Sequence | np.ndarray):
+        _arguments.whole_number("bins", bins, 1)
+    elif not all(isinstance(edge, Real) and not math.isnan(edge) for edge in bins):
+        raise ValueError(f"bins must be a whole number or a list of edges, not {bins!r}")
+
+
+def grouped(parts: Sequence[Bin], counts: Sequence[float], bins: Bins) -> list[slice]:
+    """Groups the intervals into at most so many of about equal counts, or at the edges nearest to those given.
+
+    The other bins, which come last, stay as they are.
+    """
+    intervals = sum(part.is_interval for part in parts)
+    others = [slice(at, at + 1) for at in range(intervals, len(parts))]
+    if isinstance(bins, Real) or intervals < 2:
+        return equal_shares(list(counts[:intervals]), bins if isinstance(bins, Real) else 1) + others
+    possible = np.array([part.lower for part in parts[1:intervals]])
+    starts = sorted({0, *(1 + int(abs(possible - edge).argmin()) for edge in bins if math.isfinite(edge))})
+    return [slice(start, end) for start, end in zip(starts, [*starts[1:], intervals])] + others
 
 
 def equal_shares(counts: Sequence[float], most: int) -> list[slice]:

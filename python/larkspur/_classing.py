@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from . import _dml, errors
-from ._bins import ONLY_MISSING, Bin, equal_shares, indicators, union
+from ._bins import ONLY_MISSING, Bin, Bins, equal_shares, grouped, indicators, union
 from ._coding import OTHER
 from ._labels import Matrix
 from ._partition import MOST_PARTS, Cell, Run, finest_runs, partition, with_rare_pooled
@@ -39,11 +39,8 @@ class Classed:
         non_events, events = (np.array([cells[g].sum() for g in groups]) for cells in (self.non_events, self.events))
         return Classed([union(self.bins[group]) for group in groups], non_events, events)
 
-    def coarsened(self, most: int) -> "Classed":
-        """At most so many intervals, of about equal counts. Other bins stay as they are."""
-        intervals = sum(part.is_interval for part in self.bins)
-        others = [slice(at, at + 1) for at in range(intervals, len(self.bins))]
-        return self.merged(equal_shares(self.counts[:intervals].tolist(), most) + others)
+    def coarsened(self, bins: Bins) -> "Classed":
+        return self.merged(grouped(self.bins, self.counts.tolist(), bins))
 
 
 def binary_label(survey: Survey, name: str) -> Task[Label]:
@@ -53,7 +50,7 @@ def binary_label(survey: Survey, name: str) -> Task[Label]:
     if variable.kind == "text":
         classes = dict(sorted((level, code) for code, level in variable.levels.items() if level != OTHER))
     if len(classes) != 2:
-        example = f'{name} == "{next(iter(classes), "")}"'
+        example = f'{variable.expression} == "{next(iter(classes), "")}"'
         raise ValueError(
             f"the label '{name}' has {len(classes)} levels, not 2: say which is the event, as in '{example}'"
         )
@@ -61,10 +58,11 @@ def binary_label(survey: Survey, name: str) -> Task[Label]:
     no, yes = (f"({raw} == {_dml.number(code)})" for code in classes.values())
     missing, neither, *sides = yield from ask(probe(_dml.cbind([f"is.nan({raw})", f"(!({no} | {yes}))", no, yes]), 4))
     if missing != 0:
-        raise errors.ScriptError(f"the label '{name}' has missing values", f'Add "notna({name})" to `where`.')
+        raise errors.ScriptError(f"the label '{name}' has missing values", variable.hint_to_filter)
     if neither != 0 or 0 in sides:
         raise errors.ScriptError(
-            f"the labels must be {' or '.join(map(repr, classes))}, with some of each, in '{name}'"
+            f"the labels must be {' or '.join(map(repr, classes))}, with some of each, in '{name}'",
+            f"If it is coded otherwise, give a condition as the label, such as '{variable.expression} == 2'.",
         )
     if np.isnan(sides).any():
         scarce = list(classes)[int(np.isnan(sides).argmax())]

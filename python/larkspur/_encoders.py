@@ -73,7 +73,7 @@ class Binned:
     @property
     def features(self) -> list[str]:
         name = self.variable.name
-        return [name] if self.woe else [f"{name}={label}" for label in self.labels[1:]]
+        return [name] if self.woe and len(self.bins) > 1 else [f"{name}={label}" for label in self.labels[1:]]
 
     @property
     def loadings(self) -> Matrix:

@@ -21,7 +21,7 @@ from ._encoders import Encoder, Numeric
 from ._labels import Matrix, table
 from ._preparation import Preparation
 from ._selection import Selection, Variable
-from ._survey import Survey, in_own_terms, optional, probe, together
+from ._survey import Question, Survey, in_own_terms, optional, probe, together
 from .catalog import Column
 from .client import Arguments, Client, connect
 from .job import Result
@@ -79,7 +79,7 @@ class Estimator(Preparation):
     def __repr__(self) -> str:
         defaults = inspect.signature(type(self)).parameters
         given = self.get_params().items()
-        changed = [f"{name}={value!r}" for name, value in given if name != "client" and value != defaults[name].default]
+        changed = [f"{n}={value!r}" for n, value in given if n != "client" and repr(value) != repr(defaults[n].default)]
         return f"{type(self).__name__}({', '.join(changed)})"
 
     def __getstate__(self) -> dict[str, Any]:
@@ -90,25 +90,25 @@ class Estimator(Preparation):
         return Survey(self.client or connect(), dataset, where)
 
     def _prepare(self, survey: Survey, variables: list[Variable], label: Label | None, chosen: bool) -> list[Encoder]:
-        """Columns that no site's gate would let into a fit are an error if they were chosen, and else are left out."""
+        """A column that some site would refuse is an error if it was chosen. Otherwise it is left out, with a warning."""
         for name in [name for name in vars(self) if name.endswith("_")]:
             delattr(self, name)
         self._offsets: list[Encoder] = []
         encoders = survey.run(together(self._learn(survey, variable, label) for variable in variables))
+        if blank := [encoder for encoder in encoders if not encoder.features]:
+            problem = f"{_names(blank)} cannot be used: no value is present, or all had to be merged into one bin"
+            if blank == encoders:
+                remedy = 'Each lender needs 50 rows in every bin, and of each class for encoding="woe". Widen `where`.'
+                raise errors.TooFewRows(problem, remedy)
+            warnings.warn(f"left out of the model: {problem}", stacklevel=3)
         encoders = [encoder for encoder in encoders if encoder.features]
         spreads = survey.answer([optional(f"sum(colVars({_fitting_dml(survey.selection, e)}))") for e in encoders])
-        refused = [encoder for encoder, spread in zip(encoders, spreads) if np.isnan(spread)]
-        names = ", ".join(f"'{encoder.variable.name}'" for encoder in refused)
-        problem = f"at some lender, a few rows make up nearly all the variation in {names}"
-        remedy = (
-            'For a long tail, try winsorize=0.01, a logarithm or encoding="woe". Otherwise leave it out of `columns`.'
-        )
-        if refused and (chosen or refused == encoders):
-            raise errors.TooFewRows(problem, remedy)
-        if refused:
-            warnings.warn(f"left out of the model: {problem}", stacklevel=4)
-        if not encoders:
-            raise errors.TooFewRows("each column's levels had to be pooled into one", "Widen `where`.")
+        if refused := [encoder for encoder, spread in zip(encoders, spreads) if np.isnan(spread)]:
+            problem = f"at some lender, a few rows make up nearly all the variation in {_names(refused)}"
+            if chosen or refused == encoders:
+                remedy = 'For a long tail, try winsorize=0.01, a logarithm or encoding="woe".'
+                raise errors.TooFewRows(problem, f"{remedy} Otherwise leave it out of `columns`.")
+            warnings.warn(f"left out of the model: {problem}", stacklevel=3)
         return [encoder for encoder in encoders if encoder not in refused]
 
     def _pairs_are_common(self, survey: Survey, encoders: list[Encoder]) -> bool:
@@ -116,17 +116,13 @@ class Estimator(Preparation):
 
         X'X and a Hessian have a cell for each pair. The scripts centre their columns, after which every row adds to every
         cell and the gate would pass it, although undoing the centring would lay bare the sum over a few rows.
+        Pairs that span sites are left to the masked product, whose certificates look through the centring.
         """
-        if len(encoders) < 2 or all(isinstance(encoder, Numeric) and encoder.changes_nothing for encoder in encoders):
-            return True
         selection = survey.selection
-        blocks = [selection.define(f"({_fitting_dml(selection, encoder)}) != 0") for encoder in encoders]
-        widths = [len(encoder.features) for encoder in encoders]
         questions = []
-        for at in range(1, len(blocks)):
-            earlier = selection.define(_dml.cbind(blocks[:at]))
-            questions += [probe(f"{earlier} & {blocks[at]}[, {j + 1}]", sum(widths[:at])) for j in range(widths[at])]
-        return not np.isnan(np.concatenate(survey.answer(questions))).any()
+        for sites in dict.fromkeys(selection.sites(encoder.variable) for encoder in encoders):
+            questions += _pair_probes(selection, [e for e in encoders if selection.sites(e.variable) == sites])
+        return not (questions and np.isnan(np.concatenate(survey.answer(questions))).any())
 
     def _run(
         self, survey: Survey, script: str, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]
@@ -188,6 +184,22 @@ def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:
 
 def _fitting_dml(selection: Selection, encoder: Encoder) -> str:
     return encoder.features_dml(selection.values(encoder.variable), fitting=True)
+
+
+def _names(encoders: list[Encoder]) -> str:
+    return ", ".join(f"'{encoder.variable.name}'" for encoder in encoders)
+
+
+def _pair_probes(selection: Selection, encoders: list[Encoder]) -> list[Question]:
+    if all(isinstance(encoder, Numeric) and encoder.changes_nothing for encoder in encoders):
+        return []
+    blocks = [selection.define(f"({_fitting_dml(selection, encoder)}) != 0") for encoder in encoders]
+    widths = [len(encoder.features) for encoder in encoders]
+    questions = []
+    for at in range(1, len(blocks)):
+        earlier = selection.define(_dml.cbind(blocks[:at]))
+        questions += [probe(f"{earlier} & {blocks[at]}[, {j + 1}]", sum(widths[:at])) for j in range(widths[at])]
+    return questions
 
 
 def _to_json(value: Any) -> Any:

@@ -6,8 +6,10 @@ so that a model means the same thing in both places. The text is never evaluated
 
 import ast
 import math
+import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from keyword import iskeyword
 from typing import Any
 
 import numpy as np
@@ -54,6 +56,9 @@ OPERATORS: dict[str, tuple[str, Callable[..., Any]]] = {
 COMPARISONS = ("Lt", "LtE", "Gt", "GtE", "Eq", "NotEq")
 LOGICAL = (*COMPARISONS, "And", "Or", "Not", "isna", "notna")
 FUNCTIONS = [name for name in OPERATORS if name.islower()]
+
+# A string, or a column's name between backticks, as in pandas.
+QUOTED = re.compile(r""""(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`(?P<name>[^`]*)`""")
 
 
 @dataclass(frozen=True)
@@ -102,15 +107,24 @@ class Term:
 def parse(text: str, find: Callable[[str], Column]) -> Term:
     """`find` gives the column of a name, or raises."""
     try:
-        tree = ast.parse(text.strip(), mode="eval").body
+        tree = ast.parse(QUOTED.sub(_as_call, text.strip()), mode="eval").body
     except SyntaxError:
         raise ValueError(
-            f"""'{text}' is not an expression such as 'age <= 30 and home in ("rent", "other")'"""
+            f"""'{text}' is neither a column nor an expression such as '`age in years` <= 30 and home == "rent"'"""
         ) from None
     term = _Parser(find).term(tree)
     if not any(part.operator in ("column", "fold") for part in term.terms()):
         raise ValueError(f"'{text}' names no column")
     return term
+
+
+def _as_call(quoted: re.Match[str]) -> str:
+    return quoted[0] if quoted["name"] is None else f"col({quoted['name']!r})"
+
+
+def spelled(name: str) -> str:
+    """A column's name as an expression must have it."""
+    return name if all(part.isidentifier() and not iskeyword(part) for part in name.split(".", 1)) else f"`{name}`"
 
 
 class _Parser:

@@ -9,6 +9,7 @@ from typing import Any, Self
 import numpy as np
 
 from . import _arguments, _dml, errors, stability, validation
+from ._bins import Bins
 from ._classing import Label, binary_label
 from ._encoders import Encoder, Numeric
 from ._estimator import Estimator
@@ -97,7 +98,7 @@ class LinearModel(Estimator):
             raise ValueError("points are proportional to the log of the odds, so a scorecard needs the logit link")
         return Scorecard.of(self, points, odds, pdo, good)
 
-    def validate(self, X: str, y: str, *, where: str | None = None, bins: int = 10) -> Any:
+    def validate(self, X: str, y: str, *, where: str | None = None, bins: Bins = 10) -> Any:
         """A `Validation` for a label of two classes, and otherwise a `RegressionValidation`. Rows are not weighted."""
         self._require_fit()
         survey = self._survey(X, where)
@@ -118,7 +119,7 @@ class LinearModel(Estimator):
         expected: str | None = None,
         actual: str | None = None,
         actual_dataset: str | None = None,
-        bins: int = 10,
+        bins: Bins = 10,
     ) -> stability.Stability:
         """The stability of the predictions between two cohorts, as `Client.psi` gives a column's."""
         self._require_fit()
@@ -203,7 +204,7 @@ class LinearModel(Estimator):
     def _predictions(self, selection: Selection) -> str:
         return selection.define(LINKS[self._link].dml(self._scores(selection)))
 
-    def _validate(self, survey: Survey, predictions: str, y: str, bins: int) -> Any:
+    def _validate(self, survey: Survey, predictions: str, y: str, bins: Bins) -> Any:
         if self._has_classes:
             return validation.of_scores(survey, predictions, y, bins, probability=True)
         return validation.of_predictions(survey, predictions, y)
@@ -223,7 +224,7 @@ def _complete_numbers(survey: Survey, role: str, name: str) -> Task[str]:
         probe(f"cbind(is.nan({values}), {values} < {0 if role == 'weight' else '-Inf'})", 2)
     )
     if missing != 0:
-        raise errors.ScriptError(f"{argument} '{name}' has missing values", f'Add "notna({name})" to `where`.')
+        raise errors.ScriptError(f"{argument} '{name}' has missing values", variable.hint_to_filter)
     if negative != 0:
         raise errors.ScriptError(f"{argument} '{name}' has negative values")
     return values

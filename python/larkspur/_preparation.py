@@ -8,7 +8,7 @@ from numbers import Real
 import numpy as np
 
 from . import _arguments, errors
-from ._bins import Bin, equal_shares, indicators, union
+from ._bins import ONLY_MISSING, Bin, Bins, check_bins, grouped, indicators, union
 from ._classing import Label, classed_variable
 from ._encoders import Binned, Encoder, Numeric
 from ._partition import Cell, partition
@@ -18,6 +18,7 @@ from ._survey import Survey, Task, ask, optional, probe, together
 from .evidence import coarse_classes, weights
 
 ENCODINGS = ("auto", "onehot", "woe")
+DEFAULT_BINS = 10
 
 CLIPPING_SLACK = 0.05
 """How much more than the share asked for may be clipped, to reach an edge that every site accepts."""
@@ -26,7 +27,7 @@ CLIPPING_SLACK = 0.05
 @dataclass(kw_only=True, eq=False, repr=False)
 class Preparation:
     encoding: str | Mapping[str, str] = "auto"
-    bins: int = 10
+    bins: Bins | Mapping[str, Bins] = DEFAULT_BINS
     monotonic: bool = False
     min_frequency: float = 0.0
     impute: str | float | None = "mean"
@@ -40,7 +41,9 @@ class Preparation:
             _arguments.one_of("encoding", encoding, ENCODINGS)
             if encoding == "woe" and not has_classes:
                 raise ValueError('encoding="woe" needs a model of a label with two classes')
-        _arguments.whole_number("bins", self.bins, 1)
+        for name, bins in (self.bins if isinstance(self.bins, Mapping) else {variables[0].name: self.bins}).items():
+            _arguments.one_of("a column in bins", name, [variable.name for variable in variables])
+            check_bins(bins)
         _arguments.between("min_frequency", self.min_frequency, 0, 0.5)
         _arguments.between("winsorize", self.winsorize, 0, 0.25)
         if not (isinstance(self.impute, Real) and math.isfinite(self.impute)):
@@ -48,27 +51,27 @@ class Preparation:
 
     def _learn(self, survey: Survey, variable: Variable, label: Label | None) -> Task[Encoder]:
         encoding = self.encoding.get(variable.name, "auto") if isinstance(self.encoding, Mapping) else self.encoding
+        bins = self.bins.get(variable.name, DEFAULT_BINS) if isinstance(self.bins, Mapping) else self.bins
         values = survey.selection.values(variable)
         if encoding == "woe" and label is not None:
             fine = yield from classed_variable(survey, values, variable.levels, label)
-            classes = coarse_classes(fine, self.bins, self.monotonic)
+            classes = coarse_classes(fine, bins, self.monotonic)
             return Binned(variable, classes.bins, weights(classes).tolist())
         if encoding == "onehot" or variable.kind == "text":
-            return Binned(variable, self._pooled((yield from partition(survey, values, variable.levels)), survey.rows))
+            cells = yield from partition(survey, values, variable.levels)
+            return Binned(variable, self._pooled(cells, bins, survey.rows))
         return (yield from self._learn_numeric(survey, variable, values))
 
-    def _pooled(self, cells: Sequence[Cell], rows: int) -> list[Bin]:
-        intervals = [cell for cell in cells if cell.bin.is_interval]
-        groups = equal_shares([cell.count for cell in intervals], self.bins)
-        bins = [union(cell.bin for cell in intervals[group]) for group in groups]
+    def _pooled(self, cells: Sequence[Cell], bins: Bins, rows: int) -> list[Bin]:
+        groups = grouped([cell.bin for cell in cells], [cell.count for cell in cells], bins)
         rare = [cell.bin for cell in cells if cell.bin.codes and cell.count < self.min_frequency * rows]
-        bins += [cell.bin for cell in cells[len(intervals) :] if cell.bin not in rare]
-        return [*bins, union(rare)] if rare else bins
+        common = [part for group in groups if (part := union(cell.bin for cell in cells[group])) not in rare]
+        return [*common, union(rare)] if rare else common
 
-    def _learn_numeric(self, survey: Survey, variable: Variable, values: str) -> Task[Numeric]:
+    def _learn_numeric(self, survey: Survey, variable: Variable, values: str) -> Task[Encoder]:
         missing, present = yield from ask(probe(f"cbind(is.nan({values}), !is.nan({values}))", 2))
         if present == 0:
-            raise errors.ScriptError(f"'{variable.name}' is missing in every row", "Leave it out of `columns`.")
+            return Binned(variable, [ONLY_MISSING])
         if missing != 0 and self.impute is None:
             raise errors.ScriptError(f"'{variable.name}' has missing values", 'Give impute="mean", or filter them out.')
         countable = not np.isnan([missing, present]).any()

@@ -4,7 +4,7 @@ import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
-from ._expressions import Term, parse
+from ._expressions import Term, parse, spelled
 from .catalog import Column, Dataset, suggestion
 
 Columns = str | Sequence[str] | None
@@ -20,6 +20,15 @@ class Variable:
     @property
     def kind(self) -> str:
         return self.term.kind
+
+    @property
+    def expression(self) -> str:
+        """For a hint that shows what to write."""
+        return spelled(self.name) if self.term.operator == "column" else self.name
+
+    @property
+    def hint_to_filter(self) -> str:
+        return f'Add "notna({self.expression})" to `where`.'
 
     @property
     def levels(self) -> dict[float, str]:
@@ -77,6 +86,11 @@ class Selection:
     def values(self, variable: Variable) -> str:
         """The name, in the script, of a variable's values on the cohort."""
         return self._on_cohort(self._dml(variable.term))
+
+    def sites(self, variable: Variable) -> frozenset[str]:
+        """Those that hold its columns."""
+        datasets = [self._catalog[self._find(column.name)[0]] for column in variable.term.columns()]
+        return frozenset(held.site for dataset in datasets for held in dataset.federation_map)
 
     def size(self) -> str:
         return f"nrow({self._on_cohort(f'{self._read(self.dataset.name)}[, 1]')})"

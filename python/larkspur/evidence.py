@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _arguments
+from ._bins import Bins, check_bins
 from ._classing import Classed, binary_label, classed_variable
 from ._labels import Matrix, table
 from ._selection import Columns, Variable
@@ -39,7 +39,7 @@ def woe(
     column: str,
     label: str,
     *,
-    bins: int = 10,
+    bins: Bins = 10,
     monotonic: bool = False,
     where: str | None = None,
 ) -> WeightOfEvidence:
@@ -54,7 +54,7 @@ def information_values(
     label: str,
     columns: Columns = None,
     *,
-    bins: int = 10,
+    bins: Bins = 10,
     monotonic: bool = False,
     where: str | None = None,
 ) -> Any:
@@ -71,7 +71,7 @@ def information_values(
     return table(frame, list(ranked))
 
 
-def coarse_classes(fine: Classed, bins: int, monotonic: bool) -> Classed:
+def coarse_classes(fine: Classed, bins: Bins, monotonic: bool) -> Classed:
     if monotonic:
         fine = max((_monotonic(fine, direction) for direction in (1, -1)), key=lambda way: information(way).sum())
     return fine.coarsened(bins)
@@ -87,9 +87,9 @@ def information(classes: Classed) -> Matrix:
 
 
 def _evidence(
-    survey: Survey, variables: list[Variable], label: str, bins: int, monotonic: bool
+    survey: Survey, variables: list[Variable], label: str, bins: Bins, monotonic: bool
 ) -> list[WeightOfEvidence]:
-    _arguments.whole_number("bins", bins, 1)
+    check_bins(bins)
     outcome = survey.run(binary_label(survey, label))
     tasks = (classed_variable(survey, survey.selection.values(v), v.levels, outcome) for v in variables)
     found = []
@@ -105,7 +105,8 @@ def _evidence(
         }
         iv, resolution = float(frame["iv"].sum()), float(classes.counts.max() / survey.rows)
         found.append(WeightOfEvidence(bin_table(variable, classes.bins, frame), iv, resolution, outcome.classes[1]))
-    if whole := [f"'{variable.name}'" for variable, one in zip(variables, found) if len(one.table) == 1 and bins > 1]:
+    asked_for_more = not np.array_equal(bins, 1)
+    if whole := [f"'{variable.name}'" for variable, one in zip(variables, found) if len(one.table) == 1 and asked_for_more]:
         warnings.warn(
             f"no two bins of {', '.join(whole)} have 50 rows of each class at every lender, "
             "so an information value of 0 says nothing of them",

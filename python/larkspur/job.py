@@ -23,7 +23,7 @@ Progress = bool | Callable[[Status], None] | None
 class Result(Mapping[str, Matrix]):
     """A completed job's outputs by name, each a two-dimensional array, and where they came from."""
 
-    def __init__(self, job: dict[str, Any], outputs: dict[str, Matrix]) -> None:
+    def __init__(self, job: dict[str, Any], outputs: dict[str, dict[str, Any]]) -> None:
         self.job_id: str = job["id"]
         self.versions: dict[str, str] = job["versions"]
         self.estimated_error: dict[str, float] = job["estimated_error"]
@@ -31,11 +31,16 @@ class Result(Mapping[str, Matrix]):
         self.stats: dict[str, int] = job["stats"]
         self.script: str = job["script"]
         self.args: dict[str, Any] = job["args"]
-        self._outputs = outputs
+        self._outputs = {
+            name: np.array(output["values"], dtype=np.float64).reshape(output["rows"], output["cols"])
+            for name, output in outputs.items()
+        }
+        self._names = {name: (output.get("row_names"), output.get("col_names")) for name, output in outputs.items()}
 
     def frame(self, output: str, index: Sequence[Any] | None = None, columns: Sequence[Any] | None = None) -> Any:
-        """An output as a pandas frame, as in `frame("beta", index=loans.columns)`. Without pandas, an array."""
-        return labelled(self[output], index, columns)
+        """An output as a pandas frame, by default with the names that it had in the script. Without pandas, an array."""
+        rows, cols = self._names[output]
+        return labelled(self[output], rows if index is None else index, cols if columns is None else columns)
 
     def __getitem__(self, output: str) -> Matrix:
         return self._outputs[output]
@@ -100,9 +105,8 @@ class Job:
             if report:
                 report(status)
 
-    def _output(self, name: str) -> Matrix:
-        output = self._coordinators.call("GET", f"{self._path}/outputs/{quote(name, safe='')}")
-        return np.array(output["values"], dtype=np.float64).reshape(output["rows"], output["cols"])
+    def _output(self, name: str) -> Any:
+        return self._coordinators.call("GET", f"{self._path}/outputs/{quote(name, safe='')}")
 
     def __repr__(self) -> str:
         return f"<Job {self.id}>"

@@ -23,13 +23,15 @@ class PCA(Estimator):
     standardize: bool = True
 
     def fit(self, X: str, y: None = None, columns: Columns = None, *, where: str | None = None) -> Self:
-        """`X` names a dataset, and `where` a cohort, as in "vintage <= 7 and grade in (1, 2)"."""
+        """`X` names a dataset, and `where` a cohort, as in "age <= 30". By default, text columns are left out."""
         args: dict[str, int] = {"standardize": bool(self.standardize)}
         if self.n_components is not None:
             _arguments.whole_number("n_components", self.n_components, 1)
             args["k"] = self.n_components
         survey = self._survey(X, where)
-        variables = survey.selection.variables(columns)
+        variables = [v for v in survey.selection.variables(columns) if columns is not None or v.kind != "text"]
+        if not variables:
+            raise ValueError(f"every column of '{X}' is text: name those to be one-hot coded in `columns`")
         self._check_preparation(variables, has_classes=False)
         encoders = self._prepare(survey, variables, None, chosen=columns is not None)
         if not self._pairs_are_common(survey, encoders):

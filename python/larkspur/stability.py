@@ -7,8 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _arguments
-from ._bins import common_bins, equal_shares, union
+from ._bins import Bins, check_bins, common_bins, grouped, union
 from ._partition import count_in, partition
 from ._selection import Selection, Variable
 from ._survey import Survey
@@ -41,7 +40,7 @@ def psi(
     expected: str | None = None,
     actual: str | None = None,
     actual_dataset: str | None = None,
-    bins: int = 10,
+    bins: Bins = 10,
 ) -> Stability:
     """Compares a column between two cohorts, each given as a filter. The second may be of another dataset."""
     surveys = cohorts(client, dataset, expected, actual, actual_dataset)
@@ -58,19 +57,16 @@ def cohorts(
 
 
 def compare(
-    surveys: list[Survey], variable: Variable | None, values: Callable[[Selection], str], bins: int
+    surveys: list[Survey], variable: Variable | None, values: Callable[[Selection], str], bins: Bins
 ) -> Stability:
     """Keeps only the edges that both cohorts' own partitions have, so it releases no count that a histogram would not."""
-    _arguments.whole_number("bins", bins, 1)
+    check_bins(bins)
     levels = variable.levels if variable else {}
     with ThreadPoolExecutor(len(surveys)) as both:
         sides = list(both.map(lambda s: s.run(partition(s, values(s.selection), levels)), surveys))
     shared = common_bins([cell.bin for side in sides for cell in side])
     counts = np.array([[count_in(side, part) for part in shared] for side in sides])
-    intervals = sum(part.is_interval for part in shared)
-    groups = equal_shares(counts[0, :intervals].tolist(), bins) + [
-        slice(n, n + 1) for n in range(intervals, len(shared))
-    ]
+    groups = grouped(shared, counts[0].tolist(), bins)
     before, after = counts = np.column_stack([counts[:, group].sum(axis=1) for group in groups])
     expected, actual = counts / counts.sum(axis=1, keepdims=True)
     with np.errstate(divide="ignore"):

@@ -2,13 +2,13 @@
 
 import math
 from collections.abc import Sequence
-from numbers import Real
+from itertools import combinations_with_replacement
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from . import _arguments, _dml
-from ._bins import ONLY_MISSING, Bin, common_bins, equal_shares, indicators, union
+from ._bins import ONLY_MISSING, Bin, Bins, check_bins, common_bins, grouped, indicators, union
 from ._classing import merged_for
 from ._labels import labelled, table
 from ._partition import Cell, count_in, partition
@@ -68,12 +68,12 @@ def quantiles(
 
 
 def histogram(
-    client: "Client", dataset: str, column: str, bins: int | Sequence[float] = 10, *, where: str | None = None
+    client: "Client", dataset: str, column: str, bins: Bins = 10, *, where: str | None = None
 ) -> Any:
     """Exact counts, in at most `bins` bins of about equal counts, or between the possible edges nearest to `bins`."""
     survey = Survey(client, dataset, where)
     variable = survey.selection.variable(column)
-    _check_bins(bins)
+    check_bins(bins)
     cells = _grouped(survey.run(partition(survey, survey.selection.values(variable), variable.levels)), bins)
     counts = np.array([cell.count for cell in cells])
     return bin_table(
@@ -87,14 +87,14 @@ def means(
     columns: Columns,
     *,
     by: str,
-    bins: int | Sequence[float] = 10,
+    bins: Bins = 10,
     where: str | None = None,
 ) -> Any:
     """Each column's mean in each bin of `by`, without the missing cells.
 
     If a site would refuse one of a column's means they are all NaN, since the rest would give that one away.
     """
-    _check_bins(bins)
+    check_bins(bins)
     survey = Survey(client, dataset, where)
     variables, group = _numeric(survey, columns), survey.selection.variable(by)
     keys, values = survey.selection.values(group), [survey.selection.values(variable) for variable in variables]
@@ -114,24 +114,22 @@ def means(
 
 
 def correlation(client: "Client", dataset: str, columns: Columns = None, *, where: str | None = None) -> Any:
-    """Pearson's correlations. Those of a column with missing cells are NaN, and so is any that a site would refuse."""
+    """Pearson's correlations, each on the rows that have both columns. One that a site would refuse is NaN."""
     survey = Survey(client, dataset, where)
     variables = _numeric(survey, columns)
     values = [survey.selection.values(variable) for variable in variables]
-    size = len(values)
     missing = survey.run(together(ask(probe(f"is.nan({column})", 1)) for column in values))
-    whole = [number for number in range(size) if missing[number] == 0]
-    matrix = np.full((size, size), np.nan)
+    whole = [number for number, found in enumerate(missing) if found == 0]
+    matrix = np.full((len(values), len(values)), np.nan)
     if whole:
-        rows = survey.selection.define(_dml.cbind(values[number] for number in whole))
-        cells = len(whole) ** 2
+        rows, cells = survey.selection.define(_dml.cbind(values[number] for number in whole)), len(whole) ** 2
         [found] = survey.answer([Question(f"matrix(ifRefused(cor({rows}), NaN), rows = 1, cols = {cells})", cells)])
-        if np.isnan(found).all():
-            pairs = [sorted((i, j)) for i in whole for j in whole]
-            found = np.concatenate(
-                survey.answer([optional(f"cor(cbind({values[i]}, {values[j]}))[1, 2]") for i, j in pairs])
-            )
         matrix[np.ix_(whole, whole)] = found.reshape(len(whole), -1)
+    countable = [number for number, found in enumerate(missing) if not np.isnan(found)]
+    pairs = [pair for pair in combinations_with_replacement(countable, 2) if np.isnan(matrix[pair])]
+    tasks = (_pairwise(values[i], values[j], complete={i, j} <= set(whole)) for i, j in pairs)
+    for (i, j), found in zip(pairs, survey.run(together(tasks))):
+        matrix[i, j] = matrix[j, i] = found
     names = [variable.name for variable in variables]
     return labelled(matrix, names, names)
 
@@ -146,11 +144,16 @@ def bin_table(variable: Variable | None, bins: Sequence[Bin], columns: dict[str,
     return table(edges | columns, [part.label(kind, levels) for part in bins])
 
 
-def _check_bins(bins: int | Sequence[float]) -> None:
-    if not isinstance(bins, Sequence | np.ndarray):
-        _arguments.whole_number("bins", bins, 1)
-    elif not all(isinstance(edge, Real) and not math.isnan(edge) for edge in bins):
-        raise ValueError(f"bins must be a whole number or a list of edges, not {bins!r}")
+def _pairwise(x: str, y: str, complete: bool) -> Task[float]:
+    """Beside each column's own sums, these give those of the rows that have only one of the two, which must be enough."""
+    rows = f"cbind({x}, {y})"
+    if not complete:
+        patterns = [f"({a}is.nan({x})) & ({b}is.nan({y}))" for a in ("", "!") for b in ("", "!")]
+        *others, both = yield from ask(probe(_dml.cbind(patterns), 4))
+        if both != 1 or np.isnan(others).any():
+            return math.nan
+        rows = f'removeEmpty(target = {rows}, margin = "rows", select = {patterns[-1]})'
+    return float((yield from ask(optional(f"cor({rows})[1, 2]")))[0])
 
 
 def _bins_for_mean(survey: Survey, keys: str, cells: Sequence[Cell], values: str) -> Task[list[Bin]]:
@@ -161,16 +164,9 @@ def _bins_for_mean(survey: Survey, keys: str, cells: Sequence[Cell], values: str
     return [part for merge in merges for part in merge]
 
 
-def _grouped(cells: list[Cell], bins: int | Sequence[float]) -> list[Cell]:
-    intervals = [cell for cell in cells if cell.bin.is_interval]
-    if isinstance(bins, Real) or len(intervals) < 2:
-        groups = equal_shares([cell.count for cell in intervals], bins if isinstance(bins, Real) else 1)
-    else:
-        possible = np.array([cell.bin.lower for cell in intervals[1:]])
-        starts = sorted({0, *(1 + int(abs(possible - edge).argmin()) for edge in bins if math.isfinite(edge))})
-        groups = [slice(start, end) for start, end in zip(starts, [*starts[1:], None])]
-    merged = [Cell(union(c.bin for c in intervals[group]), sum(c.count for c in intervals[group])) for group in groups]
-    return merged + cells[len(intervals) :]
+def _grouped(cells: list[Cell], bins: Bins) -> list[Cell]:
+    groups = grouped([cell.bin for cell in cells], [cell.count for cell in cells], bins)
+    return [Cell(union(c.bin for c in cells[group]), sum(c.count for c in cells[group])) for group in groups]
 
 
 def _description(survey: Survey, variable: Variable, shares: list[float]) -> Task[dict[str, Any]]:

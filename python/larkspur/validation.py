@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _arguments, _ranking, errors
-from ._bins import equal_shares, indicators
+from . import _ranking, errors
+from ._bins import Bins, check_bins, grouped, indicators
 from ._classing import Classed, Label, binary_label, classed
 from ._labels import Matrix, table
 from ._partition import partition
@@ -62,7 +62,7 @@ class RegressionValidation:
 
 
 def validate(
-    client: "Client", dataset: str, score: str, label: str, *, bins: int = 10, where: str | None = None
+    client: "Client", dataset: str, score: str, label: str, *, bins: Bins = 10, where: str | None = None
 ) -> Validation:
     """Validates a score that is already a column, such as a bureau's. A higher score should make the event likelier."""
     survey = Survey(client, dataset, where)
@@ -72,8 +72,8 @@ def validate(
     return of_scores(survey, survey.selection.values(variable), label, bins, probability=False)
 
 
-def of_scores(survey: Survey, scores: str, label: str, bins: int, probability: bool) -> Validation:
-    _arguments.whole_number("bins", bins, 1)
+def of_scores(survey: Survey, scores: str, label: str, bins: Bins, probability: bool) -> Validation:
+    check_bins(bins)
     tasks: list[Task[Any]] = [binary_label(survey, label), partition(survey, scores, {})]
     outcome, cells = survey.run(together(tasks))
     if any(cell.bin.missing for cell in cells):
@@ -115,8 +115,8 @@ def _losses(p: str, label: Label, probability: bool) -> Task[list[float]]:
     return [float(total[0]) for total in sums]
 
 
-def _calibration(fine: Classed, totals: Matrix, bins: int) -> Any:
-    groups = equal_shares(fine.counts.tolist(), bins)
+def _calibration(fine: Classed, totals: Matrix, bins: Bins) -> Any:
+    groups = grouped(fine.bins, fine.counts.tolist(), bins)
     coarse = fine.merged(groups)
     frame = {
         "lower": [part.lower for part in coarse.bins],
