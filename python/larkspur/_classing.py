@@ -1,6 +1,6 @@
 """Merges a partition's bins until every site will count both the events and the non-events in each."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import combinations
 from typing import Any
@@ -12,7 +12,10 @@ from ._bins import ONLY_MISSING, Bin, Bins, equal_shares, grouped, indicators, u
 from ._coding import OTHER
 from ._labels import Matrix
 from ._partition import MOST_PARTS, Cell, Run, finest_runs, partition, with_rare_pooled
+from ._selection import Variable
 from ._survey import Question, Survey, Task, ask, probe, together
+
+MOST_MASKED_BINS = 20
 
 
 @dataclass(frozen=True)
@@ -23,6 +26,7 @@ class Label:
     values: str
     classes: list[Any]
     events: float
+    sites: frozenset[str]
 
 
 @dataclass(frozen=True)
@@ -72,7 +76,8 @@ def binary_label(survey: Survey, name: str) -> Task[Label]:
             "Each lender needs 50 of each class, or none. Widen `where`, or use fewer folds.",
         )
     values = survey.selection.define(yes) if variable.kind == "text" else raw
-    return Label(name, values, list(classes), (yield from ask(Question(f"colSums({values})")))[0])
+    [events] = yield from ask(Question(f"colSums({values})"))
+    return Label(name, values, list(classes), events, survey.selection.sites(variable))
 
 
 def classed(survey: Survey, values: str, cells: Sequence[Cell], label: Label) -> Task[Classed]:
@@ -83,13 +88,45 @@ def classed(survey: Survey, values: str, cells: Sequence[Cell], label: Label) ->
     return Classed(bins, counts - events, events)
 
 
+def classed_across_sites(values: str, cells: Sequence[Cell], label: Label) -> Task[Classed]:
+    """The label is at other sites than the values, so the events are counted by a masked product.
+
+    That has no probe. So ever coarser unions of the same bins are tried, and the first that passes is the only one counted.
+    """
+    while True:
+        cells = _smallest_merged(cells, min(MOST_MASKED_BINS, len(cells)))
+        bins, counts = [cell.bin for cell in cells], np.array([cell.count for cell in cells])
+        if len(bins) == 1:
+            return Classed(bins, counts - label.events, np.array([label.events]))
+        product = f"t({label.values}) %*% {indicators(values, bins)}"
+        events = np.round((yield from ask(Question(f"ifRefused({product}, NaN)", len(bins)))))
+        if ((events > 0) & (events < counts)).all():
+            return Classed(bins, counts - events, events)
+        cells = _smallest_merged(cells, 2 * len(cells) // 3)
+
+
 def merged_for(survey: Survey, values: str, cells: Sequence[Cell], flag: str) -> Task[list[Bin]]:
     """Bins in which the rows with a 0/1 flag, and those without, may both be counted."""
     return _Merger(survey, values, flag).merge(cells)
 
 
-def classed_variable(survey: Survey, values: str, levels: Mapping[float, str], label: Label) -> Task[Classed]:
-    return (yield from classed(survey, values, (yield from partition(survey, values, levels)), label))
+def classed_variable(survey: Survey, variable: Variable, label: Label) -> Task[Classed]:
+    values = survey.selection.values(variable)
+    cells = yield from partition(survey, values, variable.levels)
+    if survey.selection.sites(variable) != label.sites:
+        return (yield from classed_across_sites(values, cells, label))
+    return (yield from classed(survey, values, cells, label))
+
+
+def _smallest_merged(cells: Sequence[Cell], most: int) -> list[Cell]:
+    """Merges the smallest bin with its smaller neighbour, until there are only so many."""
+    cells = list(cells)
+    while len(cells) > most:
+        smallest = min(range(len(cells)), key=lambda at: cells[at].count)
+        pairs = [slice(at, at + 2) for at in (smallest - 1, smallest) if 0 <= at < len(cells) - 1]
+        pair = min(pairs, key=lambda pair: sum(cell.count for cell in cells[pair]))
+        cells[pair] = [Cell(union(cell.bin for cell in cells[pair]), sum(cell.count for cell in cells[pair]))]
+    return cells
 
 
 class _Merger:

@@ -84,9 +84,10 @@ class Binned:
         return indicators(values, self.bins)
 
     def features_dml(self, values: str, fitting: bool = False) -> str:
-        return (
-            f"{self.basis_dml(values)} %*% t({_dml.row(self.woe)})" if self.woe else indicators(values, self.bins[1:])
-        )
+        if not self.woe:
+            return indicators(values, self.bins[1:])
+        terms = [f"{indicators(values, [part])} * {_dml.number(weight)}" for part, weight in zip(self.bins, self.woe)]
+        return f"({' + '.join(terms)})"
 
     def transform(self, values: Matrix) -> Matrix:
         features: Matrix = np.column_stack([part.holds(values) for part in self.bins]) @ self.loadings

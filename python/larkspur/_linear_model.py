@@ -58,6 +58,8 @@ class LinearModel(Estimator):
         self._offsets = [] if offset is None else [Numeric(survey.selection.variable(offset), math.nan)]
         self._solve(survey, args, encoders, values)
         self._keep(label)
+        holders = {survey.selection.sites(one) for one in (encoders[0].variable, survey.selection.variable(y))}
+        self.across_sites_ = len(holders) > 1
         return self
 
     def summary(self) -> Any:
@@ -195,18 +197,17 @@ class LinearModel(Estimator):
             blocks.append(encoder.basis_dml(selection.values(encoder.variable)))
             slopes += (encoder.loadings @ np.ravel(self.coef_)[start : start + len(encoder.features)]).tolist()
             start += len(encoder.features)
-        blocks.append(f"matrix(1, rows = {selection.size()}, cols = 1)")
-        offset = "".join(f" + {selection.values(encoder.variable)}" for encoder in self._offsets)
-        return selection.define(
-            f"{_dml.cbind(blocks)} %*% t({_dml.row([*slopes, *np.ravel(self.intercept_)])}){offset}"
-        )
+        shifts = [_dml.number(np.ravel(self.intercept_)[0]), *(selection.values(e.variable) for e in self._offsets)]
+        combined = _dml.combination(selection.define(_dml.cbind(blocks)), slopes, term_by_term=self.across_sites_)
+        return selection.define(" + ".join([combined, *shifts]))
 
     def _predictions(self, selection: Selection) -> str:
         return selection.define(LINKS[self._link].dml(self._scores(selection)))
 
     def _validate(self, survey: Survey, predictions: str, y: str, bins: Bins) -> Any:
         if self._has_classes:
-            return validation.of_scores(survey, predictions, y, bins, probability=True)
+            sites = survey.selection.sites(self._encoders[0].variable)
+            return validation.of_scores(survey, predictions, sites, y, bins, probability=True)
         return validation.of_predictions(survey, predictions, y)
 
     def _require_classes(self, method: str) -> None:

@@ -54,7 +54,7 @@ class Preparation:
         bins = self.bins.get(variable.name, DEFAULT_BINS) if isinstance(self.bins, Mapping) else self.bins
         values = survey.selection.values(variable)
         if encoding == "woe" and label is not None:
-            fine = yield from classed_variable(survey, values, variable.levels, label)
+            fine = yield from classed_variable(survey, variable, label)
             classes = coarse_classes(fine, bins, self.monotonic)
             return Binned(variable, classes.bins, weights(classes).tolist())
         if encoding == "onehot" or variable.kind == "text":

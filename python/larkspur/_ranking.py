@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from . import _dml
+from . import _dml, errors
 from ._bins import indicators
 from ._classing import Classed, Label
 from ._labels import Matrix
@@ -32,17 +32,22 @@ def concordance(survey: Survey, scores: str, cells: Sequence[Cell], fine: Classe
     """By Mann and Whitney it follows from the mean rank of the bin's events, which is one sum over all of them.
 
     A rank is interpolated within the partition's cells, which are finer than the bins, so it is off by at most a cell.
-    Where scores are known to tie, that sum would tell how the events divide among a few values, and is not asked for.
+    Where a bin is a few tied scores, that sum would tell how the events divide among them, and is not asked for.
     """
     inside = [[cell for cell in cells if cell.bin.overlaps(part)] for part in fine.bins]
     tied = np.array([len(own) == 1 and own[0].pure for own in inside])
-    asked = np.array([len(cells) > 2 and all(cell.mode is None for cell in own) for own in inside])
+    asked = np.array([len(cells) > 2 and (len(own) > 3 or all(cell.mode is None for cell in own)) for own in inside])
     of_all, of_events = np.full((2, len(fine.bins)), np.nan)
     if asked.any():
         member = indicators(scores, [part for part, wanted in zip(fine.bins, asked) if wanted])
         rank = survey.selection.define((yield from _rank_dml(scores, cells)))
-        sums = [f"ifRefused(colSums({rows} * {rank}), NaN)" for rows in (member, f"({member} & {label.values})")]
-        of_all[asked], of_events[asked] = yield [Question(dml, int(asked.sum())) for dml in sums]
+        sums = f"colSums({member} * {rank})", f"t({label.values}) %*% ({member} * {rank})"
+        of_all[asked], of_events[asked] = yield [Question(f"ifRefused({dml}, NaN)", int(asked.sum())) for dml in sums]
+    if len(inside) == 1 and not tied[0] and np.isnan(of_events + of_all)[0]:
+        raise errors.TooFewRows(
+            f"some lender has too few rows of each class of '{label.name}' to tell how the scores rank them",
+            "Widen `where`. `cross_validate` scores every row out of fold, and so has more rows than a test fold.",
+        )
 
     mean_ranks = np.array([of_events / fine.events, (of_all - of_events) / fine.non_events])
     middle = 1 + np.cumsum(fine.counts) - fine.counts / 2
@@ -86,8 +91,9 @@ def _rank_dml(scores: str, cells: Sequence[Cell]) -> Task[str]:
     neighbours = np.diff(edges)[[0, -1]]
     before, after = 2 * np.where(reach > 1e-3 * neighbours, reach, neighbours)
     knots = np.array([edges[0] - before, *edges, edges[-1] + after])
-    along = f'outer({scores}, {_dml.row(knots[:-1])}, "-") / {_dml.row(np.diff(knots))}'
-    return f"1 + min(max({along}, 0), 1) %*% t({_dml.row(cell.count for cell in cells)})"
+    counts = np.array([cell.count for cell in cells])
+    along = f'outer({scores}, {_dml.row(knots[:-1])}, "-") * {_dml.row(counts / np.diff(knots))}'
+    return f"1 + rowSums(min(max({along}, 0), {_dml.row(counts)}))"
 
 
 def _rates_within(rate: float, chance: float) -> Matrix:

@@ -91,7 +91,7 @@ def _evidence(
 ) -> list[WeightOfEvidence]:
     check_bins(bins)
     outcome = survey.run(binary_label(survey, label))
-    tasks = (classed_variable(survey, survey.selection.values(v), v.levels, outcome) for v in variables)
+    tasks = (classed_variable(survey, variable, outcome) for variable in variables)
     found = []
     for variable, fine in zip(variables, survey.run(together(tasks))):
         classes = coarse_classes(fine, bins, monotonic)

@@ -70,7 +70,7 @@ def cross_validate(
         selection = whole.selection
         fold = selection.values(selection.variable(f"fold({cv}, {seed})"))
         parts = [f"({fold} == {n}) * {fitted._predictions(selection)}" for n, fitted in zip(numbers, estimators)]
-        pooled = model._validate(whole, selection.define(" + ".join(parts)), y, 10)
+        pooled = estimators[0]._validate(whole, selection.define(" + ".join(parts)), y, 10)
         validations = list(held_out)
     folds = {name: [getattr(one, name, math.nan) for one in validations] for name in MEASURES[model._has_classes]}
     return CrossValidation(table(folds, numbers), pooled, estimators)

@@ -8,7 +8,7 @@ import numpy as np
 
 from . import _ranking, errors
 from ._bins import Bins, check_bins, grouped, indicators
-from ._classing import Classed, Label, binary_label, classed
+from ._classing import Classed, Label, binary_label, classed, classed_across_sites
 from ._labels import Matrix, table
 from ._partition import partition
 from ._survey import Question, Survey, Task, ask, optional, together
@@ -69,16 +69,21 @@ def validate(
     variable = survey.selection.variable(score)
     if variable.kind == "text":
         raise ValueError(f"'{score}' is text, and ranks nothing: ask for its weights of evidence")
-    return of_scores(survey, survey.selection.values(variable), label, bins, probability=False)
+    scores, sites = survey.selection.values(variable), survey.selection.sites(variable)
+    return of_scores(survey, scores, sites, label, bins, probability=False)
 
 
-def of_scores(survey: Survey, scores: str, label: str, bins: Bins, probability: bool) -> Validation:
+def of_scores(
+    survey: Survey, scores: str, sites: frozenset[str], label: str, bins: Bins, probability: bool
+) -> Validation:
+    """`sites` are those that compute the scores."""
     check_bins(bins)
     tasks: list[Task[Any]] = [binary_label(survey, label), partition(survey, scores, {})]
     outcome, cells = survey.run(together(tasks))
     if any(cell.bin.missing for cell in cells):
         raise errors.ScriptError("some rows have no score", "Leave them out with notna(...) in `where`.")
-    fine = survey.run(classed(survey, scores, cells, outcome))
+    across = sites != outcome.sites
+    fine = survey.run(classed_across_sites(scores, cells, outcome) if across else classed(survey, scores, cells, outcome))
     member = indicators(scores, fine.bins)
     tasks = [_ranking.concordance(survey, scores, cells, fine, outcome), _losses(scores, outcome, probability)]
     tasks.append(ask(Question(f"ifRefused(colSums({member} * {scores}), NaN)", len(fine.bins))))
@@ -110,9 +115,11 @@ def of_predictions(survey: Survey, predictions: str, target: str) -> RegressionV
 def _losses(p: str, label: Label, probability: bool) -> Task[list[float]]:
     if not probability:
         return [math.nan, math.nan]
-    terms = [f"-log(max(abs(1 - {label.values} - {p}), 1e-300))", f"({p} - {label.values}) ^ 2"]
-    sums = yield [optional(f"sum({term})") for term in terms]
-    return [float(total[0]) for total in sums]
+    # Each is linear in the label, so that it can be a masked product.
+    y, if_event, if_not = label.values, f"log(max({p}, 1e-300))", f"log(max(1 - {p}, 1e-300))"
+    log_loss = f"-sum({if_not}) - sum(t({y}) %*% ({if_event} - {if_not}))"
+    brier = f"sum({p} ^ 2) + sum(t({y}) %*% (1 - 2 * {p}))"
+    return [float(total[0]) for total in (yield [optional(log_loss), optional(brier)])]
 
 
 def _calibration(fine: Classed, totals: Matrix, bins: Bins) -> Any:

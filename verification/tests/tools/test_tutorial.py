@@ -1,8 +1,10 @@
 """Follows docs/tutorial.md: its commands must succeed, and its Python must print what it shows."""
 
 import doctest
+import os
 import re
 import subprocess
+import sys
 
 from ...harness.command import ROOT, larkspur
 
@@ -11,7 +13,10 @@ TUTORIAL = ROOT / "docs" / "tutorial.md"
 
 def test_the_tutorial(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    (tmp_path / "bin").symlink_to(ROOT / "bin")
+    monkeypatch.setenv("PATH", os.path.dirname(sys.executable), prepend=os.pathsep)
+    monkeypatch.setenv("MPLBACKEND", "Agg")
+    for folder in ("bin", "examples"):
+        (tmp_path / folder).symlink_to(ROOT / folder)
     text = TUTORIAL.read_text()
     runner, names = doctest.DocTestRunner(optionflags=doctest.NORMALIZE_WHITESPACE | doctest.ELLIPSIS), {}
     try:
@@ -27,3 +32,5 @@ def test_the_tutorial(tmp_path, monkeypatch):
         larkspur("cluster", "down", "--dir", tmp_path / "run", check=False)
     assert runner.tries > 0 and runner.failures == 0
     assert "whole and clean" in (tmp_path / "report.html").read_text()
+    for plot in re.findall(r"!\[.*\]\(tutorial/(.*)\)", text):
+        assert (tmp_path / plot).stat().st_size > 0
