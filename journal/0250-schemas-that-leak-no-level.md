@@ -25,5 +25,5 @@ had changed and could be told apart. For such tables it now always compares the 
 fifty copies of one borrower would pass every rule. Interleaved keys cannot take a masked product, since the partner would have to learn which
 lender holds each borrower. The error now says so, with the remedy.
 
-**DuckDB for CSV and for sorting** would have saved about 200 lines, and was not built. Errors must give the true line, which a row number is not once a quoted
-field holds a line break. Rows that come from a program need the sort too.
+**DuckDB for CSV** was not built. Errors must give the true line, which a row number is not once a quoted field holds a line break. **DuckDB for sorting**
+was built (`a42d117`) and saved about a hundred lines. It took twice as long as the merge sort and needed far more memory for wide rows, so it was removed.

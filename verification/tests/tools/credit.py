@@ -8,8 +8,9 @@ import numpy as np
 import pandas as pd
 
 from ...harness.command import ROOT
+from . import awkward
 
-_example = runpy.run_path(str(ROOT / "examples" / "credit" / "lenders.py"))
+EXAMPLE = runpy.run_path(str(ROOT / "examples" / "credit" / "lenders.py"))
 
 BAD = 'Status == "bad"'
 
@@ -25,7 +26,7 @@ class Book:
 
 def write(folder: Path, rows: int, all_lenders: bool) -> Book:
     """`extras` adds what the public data lack: a date, a boolean, a count and its exposure."""
-    frames = {name: _example["resampled"](name, rows) for name in ("credit_data", "HMDA")}
+    frames = {name: EXAMPLE["resampled"](name, rows) for name in ("credit_data", "HMDA", "lending_club")}
     random, credit = np.random.default_rng(260), frames["credit_data"]
     years = random.uniform(0.5, 3, rows)
     frames["extras"] = pd.DataFrame(
@@ -37,8 +38,11 @@ def write(folder: Path, rows: int, all_lenders: bool) -> Book:
             "recovery": random.beta(2 + credit.Seniority / 10, 3),
         }
     )
-    percent = _example["PERCENT"] if all_lenders else [60, 30, 9, 1]
-    return Book(frames, [_example["deal"](frame, name, folder, percent) for name, frame in frames.items()][0])
+    percent = EXAMPLE["PERCENT"] if all_lenders else [60, 30, 9, 1]
+    lender = [EXAMPLE["deal"](frame, name, folder, percent) for name, frame in frames.items()][0]
+    frames["awkward"] = awkward.frame(lender)
+    EXAMPLE["deal"](frames["awkward"], "awkward", folder, percent)
+    return Book(frames, lender)
 
 
 def members(values: pd.Series, table: pd.DataFrame) -> list[np.ndarray]:

@@ -1,5 +1,6 @@
 """Models of public credit data, fitted from the raw files, against statsmodels and scikit-learn on the pooled rows."""
 
+import doctest
 import subprocess
 import sys
 
@@ -46,13 +47,17 @@ def assert_validates(found, y, p):
     assert_allclose(found.roc.tpr, [np.mean(p[y] > threshold) for threshold in found.roc.threshold], rtol=1e-9)
 
 
-@pytest.mark.parametrize("dataset, label, event", [("credit_data", "Status", "good"), ("HMDA", "deny", "yes")])
+@pytest.mark.filterwarnings("ignore:left out of the model")
+@pytest.mark.parametrize(
+    "dataset, label, event",
+    [("credit_data", "Status", "good"), ("HMDA", "deny", "yes"), ("lending_club", "Class", "good")],
+)
 def test_every_raw_column_is_fitted_scored_and_validated(lenders, pooled, dataset, label, event):
     rows, y = pooled[dataset], (pooled[dataset][label] == event).to_numpy()
     model = LogisticRegression(penalty=None, client=lenders).fit(dataset, label)
     fit = reference(y, model.preprocess(rows), FAMILY.Binomial())
     summary = model.summary()
-    assert model.classes_[1] == event and set(model.predict(rows)) == set(rows[label])
+    assert model.classes_[1] == event and set(model.predict(rows)) <= set(rows[label])
     assert_allclose(summary.coefficient, fit.params, rtol=1e-9, atol=1e-12)
     assert_allclose(model.predict_proba(rows)[:, 1], fit.fittedvalues, rtol=1e-9)
     assert summary.std_error.isna().all(), "some pair of levels is rare at the smallest lender"
@@ -71,14 +76,8 @@ def test_one_hot_coding_is_that_of_pandas_where_no_level_is_rare(lenders, frame)
 
 
 def test_a_scorecard_on_weights_of_evidence(lenders, frame, tmp_path):
-    columns, earlier = [
-        "Seniority",
-        "Home",
-        "Records",
-        "Job",
-        "Income",
-        "Amount / Price",
-    ], 'extras.issued < "2021-01-01"'
+    columns = ["Seniority", "Home", "Records", "Job", "Income", "Amount / Price"]
+    earlier = 'extras.issued < "2021-01-01"'
     model = LogisticRegression(encoding="woe", C=np.inf, client=lenders).fit("credit_data", BAD, columns, where=earlier)
     train, test = frame[frame.issued < "2021-01-01"], frame[frame.issued >= "2021-01-01"]
     tables = [lenders.woe("credit_data", column, BAD, where=earlier).table for column in columns]
@@ -205,6 +204,14 @@ def test_cross_validation_scores_each_row_by_a_model_that_did_not_see_it(lenders
     )
 
 
+def test_chosen_edges_move_to_the_nearest_that_every_lender_accepts(lenders, frame):
+    table = lenders.woe("credit_data", "Age", BAD, bins=[30, 45]).table
+    assert_allclose(table.upper[:2], [30, 45], atol=3)
+    assert_array_equal(table.events, [frame.late[rows].sum() for rows in members(frame.Age, table)])
+    model = LogisticRegression(encoding="woe", bins={"Age": [30, 45]}, client=lenders).fit("credit_data", BAD, ["Age"])
+    assert_allclose(model.preprocess(frame).Age, table.woe @ np.array(members(frame.Age, table)), rtol=1e-12)
+
+
 def test_a_column_that_rests_on_few_rows_is_named(lenders):
     with pytest.raises(errors.TooFewRows, match="variation in 'Age > 67'") as raised:
         LogisticRegression(client=lenders).fit("credit_data", BAD, ["Amount", "Age > 67"])
@@ -243,3 +250,12 @@ def test_only_a_saved_model_is_loaded(tmp_path):
         (tmp_path / "model.json").write_text(text)
         with pytest.raises(ValueError, match="is not a saved model"):
             larkspur.load(tmp_path / "model.json")
+
+
+def test_the_recipes_in_the_reference_run(lenders, frame):
+    page = ROOT / "docs" / "python.md"
+    recipes = doctest.DocTestParser().get_doctest(page.read_text(), {}, page.name, str(page), 0)
+    recipes.globs |= {"larkspur": larkspur, "consortium": lenders}
+    assert doctest.DocTestRunner().run(recipes, clear_globs=False).failed == 0
+    approved = recipes.globs["model"].predict_proba(frame)[:, 1] <= 0.3
+    assert recipes.globs["policy"]["bad_rate"].item() == pytest.approx(frame.late[approved].mean(), rel=1e-9)

@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pandas as pd
 import pytest
+from larkspur import connect
 
 from ...harness.cluster import running_cluster
 from ...harness.command import larkspur
@@ -90,6 +91,9 @@ def test_names_select_columns_and_reach_the_results(cluster, data, loans, tmp_pa
     output = lambda name: cluster.analyst().request("GET", f"/v1/jobs/{outcome.job['id']}/outputs/{name}").body
     assert output("means")["col_names"] == output("beta")["row_names"] == ["bad", "age"]
     assert output("counts")["row_names"] == ["own", "rent, shared"]
+
+    counts = connect(cluster.folder).run(NAMED).frame("counts")
+    assert list(counts.index) == ["own", "rent, shared"]
 
     (tmp_path / "named.dml").write_text(NAMED)
     pooled = json.loads(larkspur("run", "--pooled", data, tmp_path / "named.dml", "--json", "-o", tmp_path).stdout)

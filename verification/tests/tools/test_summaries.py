@@ -136,6 +136,7 @@ def test_means_by_bin_and_correlations(lenders, pooled):
     assert_allclose(
         lenders.correlation("credit_data", columns, where="notna(Income)"), frame[columns].dropna().corr(), 1e-9
     )
+    assert_allclose(lenders.correlation("credit_data", columns), frame[columns].corr(), 1e-9)
 
 
 @pytest.mark.parametrize("column", ["Amount", "Job"])
