@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.SchemaDraft;
 import org.larkspur.site.source.SchemaFile;
 import org.larkspur.site.source.SourceFiles;
@@ -22,14 +21,10 @@ public record DataFile(String site, String dataset, Path path) {
         if (!Files.isDirectory(folder)) {
             throw new CommandFailure(Exit.USAGE, folder + " is not a folder");
         }
-        try {
-            String site = folder.getFileName().toString();
-            return SourceFiles.in(folder).entrySet().stream()
-                    .map(file -> new DataFile(site, file.getKey().name(), file.getValue()))
-                    .toList();
-        } catch (ImportException refused) {
-            throw new CommandFailure(refused.getMessage());
-        }
+        String site = folder.getFileName().toString();
+        return SourceFiles.in(folder).entrySet().stream()
+                .map(file -> new DataFile(site, file.getKey().name(), file.getValue()))
+                .toList();
     }
 
     /** Every folder in {@code data} is a site. */
@@ -54,27 +49,23 @@ public record DataFile(String site, String dataset, Path path) {
      * Numbers that every site has in one order need none, which leaves owners free to publish other columns later.
      */
     public static Map<DataFile, SchemaFile> schemas(List<DataFile> files) throws IOException {
-        try {
-            Map<DataFile, SchemaFile> schemas = new HashMap<>();
-            for (DataFile file : files) {
-                Path folder = file.path.getParent();
-                SchemaFile shared = SchemaFile.in(folder.getParent(), file.dataset, SchemaFile.NONE);
-                schemas.put(file, SchemaFile.in(folder, file.dataset, shared));
-            }
-            if (schemas.values().stream().allMatch(schema -> schema.columns().isEmpty())) {
-                Map<Path, SchemaFile> drafts =
-                        SchemaDraft.of(files.stream().map(DataFile::path).toList(), SitePolicy.LEAST_THRESHOLD);
-                if (isNeeded(drafts.get(files.getFirst().path), files)) {
-                    schemas.replaceAll((file, _) -> drafts.get(file.path));
-                }
-            }
-            return schemas;
-        } catch (ImportException refused) {
-            throw new CommandFailure(refused.getMessage());
+        Map<DataFile, SchemaFile> schemas = new HashMap<>();
+        for (DataFile file : files) {
+            Path folder = file.path.getParent();
+            SchemaFile shared = SchemaFile.in(folder.getParent(), file.dataset, SchemaFile.NONE);
+            schemas.put(file, SchemaFile.in(folder, file.dataset, shared));
         }
+        if (schemas.values().stream().allMatch(schema -> schema.columns().isEmpty())) {
+            Map<Path, SchemaFile> drafts =
+                    SchemaDraft.of(files.stream().map(DataFile::path).toList(), SitePolicy.LEAST_THRESHOLD);
+            if (isNeeded(drafts.get(files.getFirst().path), files)) {
+                schemas.replaceAll((file, _) -> drafts.get(file.path));
+            }
+        }
+        return schemas;
     }
 
-    private static boolean isNeeded(SchemaFile draft, List<DataFile> files) throws IOException, ImportException {
+    private static boolean isNeeded(SchemaFile draft, List<DataFile> files) throws IOException {
         Set<List<String>> orders = new HashSet<>();
         for (DataFile file : files) {
             orders.add(SourceFiles.open(file.path, SchemaFile.NONE).columns());

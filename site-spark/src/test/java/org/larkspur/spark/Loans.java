@@ -9,7 +9,6 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.store.Table;
 
@@ -62,7 +61,7 @@ final class Loans implements RowSource {
     }
 
     @Override
-    public void sendTo(Sink sink) throws IOException, ImportException {
+    public void sendTo(Sink sink) throws IOException {
         Random random = new Random(seed);
         for (int row = 0; row < ROWS; row++) {
             double[] cells = new double[COLS];

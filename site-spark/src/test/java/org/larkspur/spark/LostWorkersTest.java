@@ -33,7 +33,6 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.site.scan.WorkerGauges;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Table;
 import org.slf4j.LoggerFactory;
@@ -54,7 +53,7 @@ class LostWorkersTest {
     private Yard yard;
 
     @BeforeEach
-    void open(@TempDir Path root) throws IOException, ImportException {
+    void open(@TempDir Path root) throws IOException {
         yard = new Yard(root, 3);
     }
 
@@ -131,7 +130,7 @@ class LostWorkersTest {
     }
 
     @Test
-    void aNewVersionReplacesTheOldOneOnceNothingPinsThat() throws IOException, ImportException {
+    void aNewVersionReplacesTheOldOneOnceNothingPinsThat() throws IOException {
         Answer before = yard.agreed(SUMS);
         try (Pin _ = yard.store.pinCurrent()) {
             yard.store.publish(Map.of(Loans.NAME, new Loans(2)));

@@ -29,7 +29,6 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.scan.WorkerGauges;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Table;
 
 /** The gate judges the site's total: whatever the shards, it says what it says without workers. Eight leave two empty. */
@@ -42,7 +41,7 @@ class SiteTotalTest {
     private Yard yard;
 
     @BeforeEach
-    void open(@TempDir Path root) throws IOException, ImportException {
+    void open(@TempDir Path root) throws IOException {
         yard = new Yard(root, workers);
     }
 

@@ -31,7 +31,6 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.memory.RowMemory;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -75,7 +74,7 @@ final class Yard implements Cluster {
     private GatewayEndpoint desk;
     private int executors;
 
-    Yard(Path root, int workers) throws IOException, ImportException {
+    Yard(Path root, int workers) throws IOException {
         this.root = root;
         Secret secret = new Secret(Files.writeString(root.resolve("secret"), "known to this test alone"));
         store = SiteStore.open(

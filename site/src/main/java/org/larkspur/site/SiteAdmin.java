@@ -33,7 +33,7 @@ public final class SiteAdmin {
      *
      * @throws ImportException if the site refuses the folder, in which case nothing has changed
      */
-    public static DataVersion publish(SiteConfig config, Path folder) throws IOException, ImportException {
+    public static DataVersion publish(SiteConfig config, Path folder) throws IOException {
         long deadline = System.nanoTime() + TIME_TO_LISTEN.toNanos();
         while (true) {
             try {
@@ -56,7 +56,7 @@ public final class SiteAdmin {
     }
 
     /** Empty while the site is starting. */
-    private static Optional<DataVersion> ask(SiteConfig config, String folder) throws IOException, ImportException {
+    private static Optional<DataVersion> ask(SiteConfig config, String folder) throws IOException {
         URI address = URI.create(
                 "http://" + config.http().host() + ":" + config.http().port() + PATH);
         HttpURLConnection call = (HttpURLConnection) address.toURL().openConnection(Proxy.NO_PROXY);

@@ -39,7 +39,7 @@ public final class SiteMain {
         FatalErrors.install();
         try {
             run(SiteConfig.read(configFile), workers);
-        } catch (IOException | ImportException e) {
+        } catch (IOException e) {
             boolean worded = e instanceof ImportException || e.getClass() == IOException.class;
             System.err.println(
                     "error: " + (worded ? e.getMessage() : e).toString().replaceAll("\\s*\\R\\s*", " "));
@@ -50,8 +50,7 @@ public final class SiteMain {
         }
     }
 
-    private static void run(SiteConfig config, Workers workers)
-            throws IOException, ImportException, InterruptedException {
+    private static void run(SiteConfig config, Workers workers) throws IOException, InterruptedException {
         Path lockFile = Durable.createFolder(config.markDir()).resolve("site.lock");
         try (FileChannel lock = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
@@ -77,7 +76,7 @@ public final class SiteMain {
 
     /** Starting anew rebuilds the store, and forgets all that was computed from it. To jobs it is only a restart. */
     private static void serveUntilDamaged(SiteConfig config, Workers workers, SiteHttp http)
-            throws IOException, ImportException, InterruptedException {
+            throws IOException, InterruptedException {
         try (SiteNode node = SiteNode.start(config, workers)) {
             http.show(Optional.of(node));
             LOG.info("{} is ready", config.name());

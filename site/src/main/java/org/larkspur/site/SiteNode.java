@@ -22,7 +22,6 @@ import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.SpillDisk;
 import org.larkspur.site.policy.PolicyFile;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
@@ -42,7 +41,7 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Ga
     private static final long SCRUB_BYTES_PER_PERIOD = 16L << 20;
 
     /** Returns once the site can serve, which may take an import. It does not wait for a coordinator. */
-    public static SiteNode start(SiteConfig config, Workers workers) throws IOException, ImportException {
+    public static SiteNode start(SiteConfig config, Workers workers) throws IOException {
         SiteConfig.Tls tls = config.tls();
         Credentials credentials = Credentials.load(tls.authority(), tls.certificate(), tls.privateKey());
         if (!credentials.identity().equals(new Identity(config.name(), Role.SITE))) {
@@ -74,8 +73,7 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Ga
     }
 
     /** Takes the first version from a program, for data too large to hold twice. A site that has one keeps it. */
-    public static void stock(SiteConfig config, Map<DatasetName, RowSource> datasets)
-            throws IOException, ImportException {
+    public static void stock(SiteConfig config, Map<DatasetName, RowSource> datasets) throws IOException {
         SiteStore.open(storeSettings(config, new PolicyFile(config.policyFile())), datasets)
                 .close();
     }

@@ -7,7 +7,6 @@ import java.util.concurrent.Callable;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.SiteNode;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -67,7 +66,7 @@ public final class GenerateCommand implements Callable<Integer> {
     private Path store;
 
     @Override
-    public Integer call() throws IOException, ImportException {
+    public Integer call() throws IOException {
         if (rows < LoanBook.FEWEST_ROWS) {
             throw new ParameterException(command.commandLine(), "--rows is at least " + LoanBook.FEWEST_ROWS);
         }
@@ -90,7 +89,7 @@ public final class GenerateCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void stock(SiteConfig site, LoanBook book) throws IOException, ImportException {
+    private void stock(SiteConfig site, LoanBook book) throws IOException {
         Map<DatasetName, RowSource> datasets = GeneratedRows.of(book, site.name());
         if (datasets.isEmpty()) {
             throw new ParameterException(

@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.cli.generate.Dataset.Column;
 import org.larkspur.cli.generate.LoanBook.Share;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 
 /** A share's rows in key order, so that a site's store can take them with no file and no sort between. */
@@ -29,7 +28,7 @@ record GeneratedRows(LoanBook book, Share share) implements RowSource {
     }
 
     @Override
-    public void sendTo(Sink sink) throws IOException, ImportException {
+    public void sendTo(Sink sink) throws IOException {
         long[] keys = new long[CHUNK_ROWS];
         double[][] rows = new double[CHUNK_ROWS][share.dataset().width()];
         for (long done = 0; done < share.rows(); done += CHUNK_ROWS) {

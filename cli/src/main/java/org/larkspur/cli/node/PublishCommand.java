@@ -4,11 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.larkspur.algebra.id.DataVersion;
-import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.site.SiteAdmin;
 import org.larkspur.site.SiteConfig;
-import org.larkspur.site.source.ImportException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
@@ -34,12 +32,8 @@ public final class PublishCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try {
-            DataVersion version = SiteAdmin.publish(SiteConfig.read(config), folder.toAbsolutePath());
-            spec.commandLine().getOut().println("Now serving version " + version + ".");
-            return Exit.OK.code();
-        } catch (ImportException refused) {
-            throw new CommandFailure(refused.getMessage());
-        }
+        DataVersion version = SiteAdmin.publish(SiteConfig.read(config), folder.toAbsolutePath());
+        spec.commandLine().getOut().println("Now serving version " + version + ".");
+        return Exit.OK.code();
     }
 }

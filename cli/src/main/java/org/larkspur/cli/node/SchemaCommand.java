@@ -8,7 +8,6 @@ import java.util.concurrent.Callable;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.SchemaDraft;
 import org.larkspur.site.source.SchemaFile;
 import picocli.CommandLine.Command;
@@ -39,21 +38,17 @@ public final class SchemaCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Path folder = file.toAbsolutePath().getParent();
         String dataset = file.getFileName().toString().replaceFirst("\\.[^.]*$", "");
-        try {
-            if (!SchemaFile.in(folder, dataset, SchemaFile.NONE).columns().isEmpty()) {
-                throw new CommandFailure(folder + " already has a schema of " + dataset + "; move it away first");
-            }
-            SchemaFile draft = SchemaDraft.of(List.of(file), Math.max(threshold, SitePolicy.LEAST_THRESHOLD))
-                    .get(file);
-            List<Path> written = draft.saveIn(folder, dataset);
-            PrintWriter out = spec.commandLine().getOut();
-            out.println("Wrote " + written.getFirst() + ". Review it, and agree on one schema with the other sites.");
-            written.stream()
-                    .skip(1)
-                    .forEach(rare -> out.println("Wrote " + rare + ". Do not share it: it names the rare values."));
-            return Exit.OK.code();
-        } catch (ImportException refused) {
-            throw new CommandFailure(refused.getMessage());
+        if (!SchemaFile.in(folder, dataset, SchemaFile.NONE).columns().isEmpty()) {
+            throw new CommandFailure(folder + " already has a schema of " + dataset + "; move it away first");
         }
+        SchemaFile draft = SchemaDraft.of(List.of(file), Math.max(threshold, SitePolicy.LEAST_THRESHOLD))
+                .get(file);
+        List<Path> written = draft.saveIn(folder, dataset);
+        PrintWriter out = spec.commandLine().getOut();
+        out.println("Wrote " + written.getFirst() + ". Review it, and agree on one schema with the other sites.");
+        written.stream()
+                .skip(1)
+                .forEach(rare -> out.println("Wrote " + rare + ". Do not share it: it names the rare values."));
+        return Exit.OK.code();
     }
 }

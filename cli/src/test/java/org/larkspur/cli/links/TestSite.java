@@ -24,7 +24,6 @@ import org.larkspur.site.gateway.Gateway;
 import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
@@ -65,7 +64,7 @@ final class TestSite implements AutoCloseable {
                 .sum();
     }
 
-    void start(Dialer dialer, List<Endpoint> coordinators, Scheduler scheduler) throws IOException, ImportException {
+    void start(Dialer dialer, List<Endpoint> coordinators, Scheduler scheduler) throws IOException {
         Secret secret = new Secret(root.resolve("secret"));
         Path marks = root.resolve("marks");
         StoreSettings settings = new StoreSettings(
@@ -83,14 +82,14 @@ final class TestSite implements AutoCloseable {
     }
 
     /** Call it before the first start. The site can then rebuild its store, at the price of an import. */
-    void takeRowsFromAFile() throws IOException, ImportException {
+    void takeRowsFromAFile() throws IOException {
         StringBuilder csv = new StringBuilder("key,a,b,c\n");
         rows(0).sendTo((key, cells, at) ->
                 csv.append("%d,%s,%s,%s\n".formatted(key, cells[at], cells[at + 1], cells[at + 2])));
         Files.writeString(Files.createDirectories(sourceFolder()).resolve(dataset.name() + ".csv"), csv);
     }
 
-    DataVersion publish(DatasetName name, int edition) throws IOException, ImportException {
+    DataVersion publish(DatasetName name, int edition) throws IOException {
         return store.publish(Map.of(name, rows(edition)));
     }
 
@@ -154,7 +153,7 @@ final class TestSite implements AutoCloseable {
             }
 
             @Override
-            public void sendTo(Sink sink) throws IOException, ImportException {
+            public void sendTo(Sink sink) throws IOException {
                 for (int row = 0; row < ROWS; row++) {
                     double[] cells = {cell(row, 0, edition), cell(row, 1, edition), cell(row, 2, edition)};
                     sink.accept(firstKey + row, cells, 0);

@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 
 /** What the lenders publish. Each edition has other rows, so a mix of versions would show in any result. */
@@ -54,7 +53,7 @@ final class Editions {
             }
 
             @Override
-            public void sendTo(Sink sink) throws IOException, ImportException {
+            public void sendTo(Sink sink) throws IOException {
                 for (int row = 0; row < ROWS; row++) {
                     sink.accept((long) lender * ROWS + row, cells, row * cols);
                 }

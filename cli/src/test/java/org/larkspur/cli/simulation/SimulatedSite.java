@@ -32,7 +32,6 @@ import org.larkspur.site.gateway.Gateway;
 import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -103,7 +102,7 @@ final class SimulatedSite {
             evaluator = new Evaluator(1, 16 << 20, root.resolve("spill"));
             MaskedJoins joins = new MaskedJoins(CREDENTIALS, Map.of(), store, evaluator, policy, log, 1);
             gateway = new Gateway(marks, store, policy, log, evaluator, joins, life);
-        } catch (IOException | ImportException e) {
+        } catch (IOException e) {
             throw new AssertionError(id + " does not start", e);
         }
         if (editions.isEmpty()) {
@@ -137,7 +136,7 @@ final class SimulatedSite {
         int edition = editions.size();
         try {
             editions.put(store.publish(Editions.sources(index, edition)), edition);
-        } catch (IOException | ImportException e) {
+        } catch (IOException e) {
             throw new AssertionError(id + " cannot publish", e);
         }
         flushLog();

@@ -19,7 +19,7 @@ final class CsvReader extends FormatReader {
     private final Path file;
     private final List<String> header;
 
-    CsvReader(Path file) throws IOException, ImportException {
+    CsvReader(Path file) throws IOException {
         this.file = file;
         try (CsvParser parser = CSV.createParser(file.toFile())) {
             this.header = new ArrayList<>();
@@ -47,7 +47,7 @@ final class CsvReader extends FormatReader {
     }
 
     @Override
-    void read(List<Field> fields, RowSource.Sink sink) throws IOException, ImportException {
+    void read(List<Field> fields, RowSource.Sink sink) throws IOException {
         int[] positions =
                 fields.stream().map(Field::name).mapToInt(header::indexOf).toArray();
         int keyAt = header.indexOf(RowSource.KEY);

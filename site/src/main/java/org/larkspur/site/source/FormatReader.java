@@ -20,7 +20,7 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader {
         double decode(String text) throws ImportException;
     }
 
-    static FormatReader open(Path file) throws IOException, ImportException {
+    static FormatReader open(Path file) throws IOException {
         if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
             throw new ImportException("it is not a file that the site can read");
         }
@@ -47,7 +47,7 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader {
     abstract Column.Kind storedKind(String column);
 
     /** Sends rows that are made of these fields, in this order. */
-    abstract void read(List<Field> fields, RowSource.Sink sink) throws IOException, ImportException;
+    abstract void read(List<Field> fields, RowSource.Sink sink) throws IOException;
 
     /** Without the key, and without the row numbers that R and pandas write in a first column with no name. */
     List<String> columns() {

@@ -1,7 +1,9 @@
 package org.larkspur.site.source;
 
+import java.io.IOException;
+
 /** What is wrong with the data that an owner wants to publish. It names files, lines and columns, but no values. */
-public final class ImportException extends Exception {
+public final class ImportException extends IOException {
     public ImportException(String problem) {
         super(problem);
     }

@@ -73,7 +73,7 @@ final class ParquetReader extends FormatReader {
     }
 
     @Override
-    void read(List<Field> fields, RowSource.Sink sink) throws IOException, ImportException {
+    void read(List<Field> fields, RowSource.Sink sink) throws IOException {
         String cells = fields.stream().map(this::select).collect(Collectors.joining(", "));
         String query = "SELECT try_cast(" + (hasKeys() ? "\"key\"" : "0") + " AS BIGINT), " + cells + " FROM " + table;
         List<Boolean> decoded = fields.stream().map(this::needsDecoding).toList();
@@ -108,7 +108,7 @@ final class ParquetReader extends FormatReader {
 
     private void send(
             DuckDBDataChunkReader chunk, long done, List<Field> fields, List<Boolean> decoded, RowSource.Sink sink)
-            throws IOException, ImportException {
+            throws IOException {
         int width = fields.size();
         boolean keyed = types.containsKey(RowSource.KEY);
         double[] tile = new double[TILE_ROWS * width];

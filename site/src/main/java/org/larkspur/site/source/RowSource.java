@@ -23,10 +23,10 @@ public interface RowSource {
         return true;
     }
 
-    void sendTo(Sink sink) throws IOException, ImportException;
+    void sendTo(Sink sink) throws IOException;
 
     interface Sink {
         /** Takes the row that starts at {@code cells[from]}. The array is the caller's again once this returns. */
-        void accept(long key, double[] cells, int from) throws IOException, ImportException;
+        void accept(long key, double[] cells, int from) throws IOException;
     }
 }

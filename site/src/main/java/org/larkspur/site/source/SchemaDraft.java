@@ -42,11 +42,11 @@ public final class SchemaDraft {
     }
 
     /** One schema for the files of a dataset, with each file's own rare values. */
-    public static Map<Path, SchemaFile> of(List<Path> files, int threshold) throws IOException, ImportException {
+    public static Map<Path, SchemaFile> of(List<Path> files, int threshold) throws IOException {
         return new SchemaDraft(threshold).draft(files);
     }
 
-    private Map<Path, SchemaFile> draft(List<Path> files) throws IOException, ImportException {
+    private Map<Path, SchemaFile> draft(List<Path> files) throws IOException {
         Map<String, long[]> kinds = new LinkedHashMap<>();
         for (Path file : files) {
             try {
@@ -81,7 +81,7 @@ public final class SchemaDraft {
                         file -> file, file -> new SchemaFile(columns, List.of(), rare.get(file), List.of())));
     }
 
-    private void countKinds(FormatReader reader, Map<String, long[]> kinds) throws IOException, ImportException {
+    private void countKinds(FormatReader reader, Map<String, long[]> kinds) throws IOException {
         List<FormatReader.Field> untyped = new ArrayList<>();
         for (String name : reader.columns()) {
             long[] counts = kinds.computeIfAbsent(name, _ -> new long[KINDS]);
@@ -112,8 +112,7 @@ public final class SchemaDraft {
 
     /** Adds the file's common values to the levels, and returns its rare ones. */
     private Map<String, Set<String>> findLevels(
-            FormatReader reader, List<String> names, Map<String, Set<String>> levels)
-            throws IOException, ImportException {
+            FormatReader reader, List<String> names, Map<String, Set<String>> levels) throws IOException {
         Map<String, Map<String, Long>> tallies = new HashMap<>();
         scan(
                 reader,
@@ -158,7 +157,7 @@ public final class SchemaDraft {
         });
     }
 
-    private static void scan(FormatReader reader, List<FormatReader.Field> fields) throws IOException, ImportException {
+    private static void scan(FormatReader reader, List<FormatReader.Field> fields) throws IOException {
         if (!fields.isEmpty()) {
             reader.read(fields, (_, _, _) -> {});
         }

@@ -68,7 +68,7 @@ public record SchemaFile(
     }
 
     /** What a folder says of a dataset, with the fallback's in place of either file that it lacks. */
-    public static SchemaFile in(Path folder, String dataset, SchemaFile fallback) throws IOException, ImportException {
+    public static SchemaFile in(Path folder, String dataset, SchemaFile fallback) throws IOException {
         SchemaFile shared = read(folder.resolve(dataset + SHARED), fallback);
         return shared.withRare(parse(
                 folder.resolve(dataset + RARE),
@@ -90,7 +90,7 @@ public record SchemaFile(
     }
 
     /** The inverse of {@link #json}, or the fallback if there is no such file. */
-    public static SchemaFile read(Path file, SchemaFile fallback) throws IOException, ImportException {
+    public static SchemaFile read(Path file, SchemaFile fallback) throws IOException {
         return parse(file, new TypeReference<>() {}, fallback);
     }
 
@@ -124,7 +124,7 @@ public record SchemaFile(
         }
     }
 
-    private static <T> T parse(Path file, TypeReference<T> type, T fallback) throws IOException, ImportException {
+    private static <T> T parse(Path file, TypeReference<T> type, T fallback) throws IOException {
         try {
             return Files.exists(file)
                     ? Objects.requireNonNullElse(JSON.readValue(file.toFile(), type), fallback)

@@ -41,7 +41,7 @@ public final class SortedRows implements RowSource {
     }
 
     @Override
-    public void sendTo(Sink sink) throws IOException, ImportException {
+    public void sendTo(Sink sink) throws IOException {
         try (FileChannel file = FileChannel.open(
                 scratch,
                 StandardOpenOption.CREATE_NEW,
@@ -53,7 +53,7 @@ public final class SortedRows implements RowSource {
     }
 
     /** @return where each run ends */
-    private List<Long> writeRuns(FileChannel file) throws IOException, ImportException {
+    private List<Long> writeRuns(FileChannel file) throws IOException {
         List<Long> ends = new ArrayList<>();
         ByteBuffer rows = buffer(memoryBytes / 2);
         ByteBuffer sorted = buffer(memoryBytes / 2);
@@ -86,7 +86,7 @@ public final class SortedRows implements RowSource {
         return file.position();
     }
 
-    private void merge(FileChannel file, List<Long> ends, Sink sink) throws IOException, ImportException {
+    private void merge(FileChannel file, List<Long> ends, Sink sink) throws IOException {
         PriorityQueue<Run> runs = new PriorityQueue<>(Comparator.comparingLong(run -> run.key));
         long start = 0;
         for (long end : ends) {

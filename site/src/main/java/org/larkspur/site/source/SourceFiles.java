@@ -20,7 +20,7 @@ public final class SourceFiles {
     private SourceFiles() {}
 
     /** Hidden files, and files of other kinds, are passed over. */
-    public static SortedMap<DatasetName, Path> in(Path folder) throws IOException, ImportException {
+    public static SortedMap<DatasetName, Path> in(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
             throw new ImportException("there is no such folder").in(folder);
         }
@@ -39,7 +39,7 @@ public final class SourceFiles {
         return datasets;
     }
 
-    public static RowSource open(Path file, SchemaFile agreed) throws IOException, ImportException {
+    public static RowSource open(Path file, SchemaFile agreed) throws IOException {
         FormatReader reader = FormatReader.open(file);
         return new Decoded(reader, agreed, agreed.fit(reader.columns()));
     }
@@ -56,7 +56,7 @@ public final class SourceFiles {
         }
 
         @Override
-        public void sendTo(Sink sink) throws IOException, ImportException {
+        public void sendTo(Sink sink) throws IOException {
             reader.read(schema.columns().stream().map(this::fieldOf).toList(), sink);
         }
 

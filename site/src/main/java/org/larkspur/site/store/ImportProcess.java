@@ -29,7 +29,7 @@ public final class ImportProcess {
     record Task(Path source, Path schema, Path shownAs, Draft draft) {}
 
     /** @return each task's table, in order */
-    static List<TableId> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException, ImportException {
+    static List<TableId> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xms64m",
@@ -66,7 +66,7 @@ public final class ImportProcess {
         }
     }
 
-    private static TableId awaitReport(BufferedReader reports, Task task) throws IOException, ImportException {
+    private static TableId awaitReport(BufferedReader reports, Task task) throws IOException {
         for (String line = reports.readLine(); line != null; line = reports.readLine()) {
             if (line.startsWith(WRITTEN)) {
                 return new TableId(line.substring(WRITTEN.length()));

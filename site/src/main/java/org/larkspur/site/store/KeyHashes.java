@@ -12,7 +12,6 @@ import javax.crypto.Cipher;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 
 /**
@@ -35,7 +34,7 @@ record KeyHashes(Path fingerprints, Secret secret) implements RowSource {
     }
 
     @Override
-    public void sendTo(Sink sink) throws IOException, ImportException {
+    public void sendTo(Sink sink) throws IOException {
         Cipher aes = secret.blockHash("random folds");
         double[] hash = new double[1];
         try (InputStream in = Files.newInputStream(fingerprints)) {

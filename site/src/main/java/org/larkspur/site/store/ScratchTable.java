@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 
 /** A table that is written and mapped as the store's are, but belongs to no version and leaves no file behind. */
@@ -16,7 +15,7 @@ public final class ScratchTable implements AutoCloseable {
     private final TableFile file;
     private final Table table;
 
-    public ScratchTable(DatasetName name, RowSource rows, Path folder) throws IOException, ImportException {
+    public ScratchTable(DatasetName name, RowSource rows, Path folder) throws IOException {
         Draft draft = new Draft(Files.createDirectories(folder).resolve(name.name()));
         Path secret = folder.resolve("no-secret");
         try {

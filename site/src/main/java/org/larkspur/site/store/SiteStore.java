@@ -17,7 +17,6 @@ import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.store.Publication.Part;
 import org.slf4j.Logger;
@@ -42,21 +41,20 @@ public final class SiteStore implements AutoCloseable {
     private boolean closed;
 
     private interface Delivery {
-        List<Part> to(TableImporter intake) throws IOException, ImportException;
+        List<Part> to(TableImporter intake) throws IOException;
     }
 
     /** Comes back with what was last published, whatever the state disk holds. The first time, publishes the folder. */
-    public static SiteStore open(StoreSettings settings, Path firstVersion) throws IOException, ImportException {
+    public static SiteStore open(StoreSettings settings, Path firstVersion) throws IOException {
         return open(settings, intake -> intake.inPlace(firstVersion));
     }
 
     /** The same, for rows that come from a program. They cannot be rebuilt if the state disk is lost. */
-    public static SiteStore open(StoreSettings settings, Map<DatasetName, RowSource> firstVersion)
-            throws IOException, ImportException {
+    public static SiteStore open(StoreSettings settings, Map<DatasetName, RowSource> firstVersion) throws IOException {
         return open(settings, intake -> intake.fromMemory(firstVersion));
     }
 
-    private static SiteStore open(StoreSettings settings, Delivery firstVersion) throws IOException, ImportException {
+    private static SiteStore open(StoreSettings settings, Delivery firstVersion) throws IOException {
         SiteStore store = new SiteStore(settings);
         try {
             List<Publication> recorded = store.archive.publications();
@@ -66,7 +64,7 @@ public final class SiteStore implements AutoCloseable {
                 store.recover(recorded);
             }
             return store;
-        } catch (IOException | ImportException | RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             store.close();
             throw e;
         }
@@ -120,11 +118,11 @@ public final class SiteStore implements AutoCloseable {
     }
 
     /** Publishes all of a folder's datasets or none. Datasets that it lacks carry over. Running jobs notice nothing. */
-    public DataVersion publish(Path folder) throws IOException, ImportException {
+    public DataVersion publish(Path folder) throws IOException {
         return publish(intake -> intake.retaining(folder));
     }
 
-    public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException, ImportException {
+    public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
         return publish(intake -> intake.fromMemory(datasets));
     }
 
@@ -166,7 +164,7 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
-    private DataVersion publish(Delivery delivery) throws IOException, ImportException {
+    private DataVersion publish(Delivery delivery) throws IOException {
         disks.lock();
         try {
             if (closed) {
@@ -191,7 +189,7 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
-    private void recover(List<Publication> recorded) throws IOException, ImportException {
+    private void recover(List<Publication> recorded) throws IOException {
         for (Part part : recorded.stream()
                 .flatMap(version -> version.parts().stream())
                 .distinct()
@@ -228,16 +226,16 @@ public final class SiteStore implements AutoCloseable {
             } else {
                 LOG.warn("Version {} is gone: its source files have changed", old.version());
             }
-        } catch (IOException | ImportException e) {
+        } catch (IOException e) {
             LOG.warn("Version {} is gone: {}", old.version(), e.getMessage());
         }
     }
 
-    private void requireNoFewChanges(Publication last, Publication next) throws IOException, ImportException {
+    private void requireNoFewChanges(Publication last, Publication next) throws IOException {
         new VersionRule(archive, shelf, settings.threshold().getAsInt()).check(last, next);
     }
 
-    private void commit(Publication next, Duration grace) throws IOException, ImportException {
+    private void commit(Publication next, Duration grace) throws IOException {
         Snapshot snapshot = snapshotOf(next);
         List<Publication> all = new ArrayList<>(versions.publications());
         Publication current = all.stream()
@@ -252,7 +250,7 @@ public final class SiteStore implements AutoCloseable {
         LOG.info("Serving version {}", current.version());
     }
 
-    private Snapshot snapshotOf(Publication publication) throws IOException, ImportException {
+    private Snapshot snapshotOf(Publication publication) throws IOException {
         Map<KeyDigest, Table> keyHashes = new HashMap<>();
         Map<DatasetName, Table> tables = new HashMap<>();
         for (Part part : publication.parts()) {

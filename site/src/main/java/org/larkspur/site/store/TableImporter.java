@@ -31,7 +31,7 @@ final class TableImporter {
     }
 
     /** For a folder that stays where it is. A dataset with a duplicate key is taken in, so that the site can start. */
-    List<Part> inPlace(Path folder) throws IOException, ImportException {
+    List<Part> inPlace(Path folder) throws IOException {
         List<Origin> origins = new ArrayList<>();
         for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
             origins.add(originOf(file.getKey(), file.getValue(), file.getValue().toString(), SchemaFile.NONE));
@@ -40,7 +40,7 @@ final class TableImporter {
     }
 
     /** Reads the archive's copies, so that what is retained is exactly what was imported. */
-    List<Part> retaining(Path folder) throws IOException, ImportException {
+    List<Part> retaining(Path folder) throws IOException {
         List<Origin> origins = new ArrayList<>();
         for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
             origins.add(originOf(
@@ -55,7 +55,7 @@ final class TableImporter {
         return parts;
     }
 
-    List<Part> fromMemory(Map<DatasetName, RowSource> datasets) throws IOException, ImportException {
+    List<Part> fromMemory(Map<DatasetName, RowSource> datasets) throws IOException {
         List<Part> parts = new ArrayList<>();
         for (Map.Entry<DatasetName, RowSource> dataset : datasets.entrySet()) {
             Draft draft = draftOf(dataset.getKey());
@@ -74,7 +74,7 @@ final class TableImporter {
     }
 
     /** Imports again whatever is missing or damaged. A part comes back with another table if its source has changed. */
-    List<Part> restored(Publication publication) throws IOException, ImportException {
+    List<Part> restored(Publication publication) throws IOException {
         List<Part> parts = new ArrayList<>();
         List<Origin> missing = new ArrayList<>();
         for (Part part : publication.parts()) {
@@ -90,8 +90,7 @@ final class TableImporter {
         return parts;
     }
 
-    private Origin originOf(DatasetName dataset, Path file, String source, SchemaFile fallback)
-            throws IOException, ImportException {
+    private Origin originOf(DatasetName dataset, Path file, String source, SchemaFile fallback) throws IOException {
         Durable.write(
                 archive.schema(source),
                 SchemaFile.in(file.getParent(), dataset.name(), fallback).json());
@@ -99,7 +98,7 @@ final class TableImporter {
     }
 
     /** It holds for the next version too, unless that brings its own. */
-    private SchemaFile servedSchema(DatasetName dataset) throws IOException, ImportException {
+    private SchemaFile servedSchema(DatasetName dataset) throws IOException {
         Optional<Part> served = archive.publications().reversed().stream()
                 .flatMap(version -> version.part(dataset).stream())
                 .findFirst();
@@ -112,7 +111,7 @@ final class TableImporter {
         return schema.columns().isEmpty() ? SchemaFile.keepingOrder(names) : schema;
     }
 
-    private List<Part> read(List<Origin> origins) throws IOException, ImportException {
+    private List<Part> read(List<Origin> origins) throws IOException {
         List<ImportProcess.Task> tasks = new ArrayList<>();
         for (Origin origin : origins) {
             tasks.add(new ImportProcess.Task(
@@ -150,7 +149,7 @@ final class TableImporter {
     }
 
     /** Made from the archive's list of the table's keys, unless the state disk has it. That list is checked by its digest. */
-    TableFile keyHashesOf(TableFile table) throws IOException, ImportException {
+    TableFile keyHashesOf(TableFile table) throws IOException {
         TableId id = KeyHashes.idFor(table.footer().keys());
         if (shelf.find(id).isEmpty()) {
             Draft draft = draftOf(KeyHashes.NAME);

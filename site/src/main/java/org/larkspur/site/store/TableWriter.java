@@ -56,7 +56,7 @@ final class TableWriter implements RowSource.Sink {
     }
 
     /** Most files come in key order, so that is tried first. Those that do not are found out within a few rows. */
-    static TableId write(RowSource source, Draft draft, Secret keySecret) throws IOException, ImportException {
+    static TableId write(RowSource source, Draft draft, Secret keySecret) throws IOException {
         try {
             return writeAscending(source, draft, keySecret);
         } catch (OutOfOrder e) {
@@ -64,8 +64,7 @@ final class TableWriter implements RowSource.Sink {
         }
     }
 
-    private static TableId writeAscending(RowSource source, Draft draft, Secret keySecret)
-            throws IOException, ImportException {
+    private static TableId writeAscending(RowSource source, Draft draft, Secret keySecret) throws IOException {
         try (FileChannel table = FileChannel.open(draft.table(), CREATE, TRUNCATE_EXISTING, WRITE);
                 FileChannel fingerprints = FileChannel.open(draft.fingerprints(), CREATE, TRUNCATE_EXISTING, WRITE)) {
             TableWriter writer = new TableWriter(source, table, fingerprints, keySecret);
@@ -98,7 +97,7 @@ final class TableWriter implements RowSource.Sink {
     }
 
     @Override
-    public void accept(long key, double[] row, int from) throws IOException, ImportException {
+    public void accept(long key, double[] row, int from) throws IOException {
         duplicate |= rows > 0 && key == lastKey;
         if (rows > 0 && key < lastKey) {
             throw new OutOfOrder();
@@ -136,7 +135,7 @@ final class TableWriter implements RowSource.Sink {
         filled = 0;
     }
 
-    private TableId finish(boolean namedByKeys) throws IOException, ImportException {
+    private TableId finish(boolean namedByKeys) throws IOException {
         if (rows == 0) {
             throw new ImportException("it has no rows");
         }

@@ -27,7 +27,7 @@ final class VersionRule {
         this.threshold = threshold;
     }
 
-    void check(Publication last, Publication next) throws IOException, ImportException {
+    void check(Publication last, Publication next) throws IOException {
         Set<Publication.Part> earlier = new LinkedHashSet<>(last.parts());
         earlier.addAll(archive.history());
         for (Publication.Part before : earlier) {

@@ -23,7 +23,6 @@ import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.codec.WorkEncoder;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.DryLink;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.ScratchTable;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -71,14 +70,14 @@ public final class SiteWarmUp {
             for (Plan plan : PLANS) {
                 warmUp.follow(plan, _ -> {});
             }
-        } catch (IOException | ImportException e) {
+        } catch (IOException e) {
             LOG.info("Warming up stopped early, which costs only time: {}", e.toString());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
     }
 
-    void follow(Plan plan, Consumer<Verdict> verdicts) throws IOException, ImportException, InterruptedException {
+    void follow(Plan plan, Consumer<Verdict> verdicts) throws IOException, InterruptedException {
         // Of the store's own classes: code that was compiled for others would be thrown away at the first job.
         try (ScratchTable x = new ScratchTable(FEATURES, new SyntheticRows(plan.rows(), plan.cols()), folder);
                 ScratchTable y = new ScratchTable(LABELS, new SyntheticRows(plan.rows(), 1), folder)) {

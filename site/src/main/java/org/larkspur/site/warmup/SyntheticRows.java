@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 
 /**
@@ -22,7 +21,7 @@ record SyntheticRows(int rows, int cols) implements RowSource {
     }
 
     @Override
-    public void sendTo(Sink sink) throws IOException, ImportException {
+    public void sendTo(Sink sink) throws IOException {
         SplittableRandom random = new SplittableRandom(cols);
         double[] cells = new double[cols];
         for (int key = 0; key < rows; key++) {

@@ -30,7 +30,6 @@ import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
@@ -55,7 +54,7 @@ final class Party implements AutoCloseable {
             Map<SiteId, InetSocketAddress> partners,
             Matrix rows,
             LongUnaryOperator keys)
-            throws IOException, ImportException {
+            throws IOException {
         id = new SiteId(credentials.identity().name());
         root = Files.createDirectories(parent.resolve(id.name()));
         side = new Fragment.Moments(Cohort.allOf(DATA), RowExpr.source(DATA, rows.cols()), RowExpr.ONE, RowExpr.ONE);
@@ -127,7 +126,7 @@ final class Party implements AutoCloseable {
             }
 
             @Override
-            public void sendTo(Sink sink) throws IOException, ImportException {
+            public void sendTo(Sink sink) throws IOException {
                 for (int row = 0; row < rows.rows(); row++) {
                     sink.accept(keys.applyAsLong(row), rows.values(), row * rows.cols());
                 }

@@ -167,7 +167,7 @@ class SourceFilesTest {
         return file;
     }
 
-    private static Map<Long, List<Double>> read(Path file) throws IOException, ImportException {
+    private static Map<Long, List<Double>> read(Path file) throws IOException {
         RowSource source = SourceFiles.open(file, SchemaFile.NONE);
         int width = source.columns().size();
         Map<Long, List<Double>> rows = new HashMap<>();

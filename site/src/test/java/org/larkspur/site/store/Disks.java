@@ -14,7 +14,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 
 /** One site's folders under a test's root, and the data and accidents that tests put there. */
@@ -36,7 +35,7 @@ record Disks(Path root) {
         return new StoreSettings(new SiteId("lender-01"), state(), marks(), shared, own, () -> 50, grace);
     }
 
-    SiteStore open(RowSource loans) throws IOException, ImportException {
+    SiteStore open(RowSource loans) throws IOException {
         return SiteStore.open(settings(Duration.ZERO), Map.of(LOANS, loans));
     }
 
@@ -67,7 +66,7 @@ record Disks(Path root) {
             }
 
             @Override
-            public void sendTo(Sink sink) throws IOException, ImportException {
+            public void sendTo(Sink sink) throws IOException {
                 for (long key : keys) {
                     sink.accept(key, new double[] {cell.applyAsDouble(key), 0}, 0);
                 }

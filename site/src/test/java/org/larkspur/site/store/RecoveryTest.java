@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
-import org.larkspur.site.source.ImportException;
 
 class RecoveryTest {
     private static final Duration LONG_GRACE = Duration.ofHours(1);
@@ -152,12 +151,12 @@ class RecoveryTest {
         assertServesTheFirstVersion();
     }
 
-    private SiteStore open(Duration grace) throws IOException, ImportException {
+    private SiteStore open(Duration grace) throws IOException {
         return SiteStore.open(disks.settings(grace), source);
     }
 
     /** The owner's folder is emptied afterwards: only the archive can bring this version back. */
-    private DataVersion publishSecond() throws IOException, ImportException {
+    private DataVersion publishSecond() throws IOException {
         try (SiteStore store = open(Duration.ZERO)) {
             Path folder = disks.csv("next", "loans", 2);
             DataVersion second = store.publish(folder);
@@ -166,7 +165,7 @@ class RecoveryTest {
         }
     }
 
-    private void assertServesTheFirstVersion() throws IOException, ImportException {
+    private void assertServesTheFirstVersion() throws IOException {
         try (SiteStore store = open(Duration.ZERO)) {
             assertThat(store.current().version()).isEqualTo(first);
             assertThat(firstCell(store.current(), "loans")).isEqualTo(1);

@@ -24,7 +24,6 @@ import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.view.ColumnStatistics;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 
 class TableTest {
@@ -123,7 +122,7 @@ class TableTest {
         }
     }
 
-    private Holding holding(String site, LongStream keys) throws IOException, ImportException {
+    private Holding holding(String site, LongStream keys) throws IOException {
         try (SiteStore store = new Disks(root.resolve(site)).open(rows(keys, key -> 1))) {
             return store.current().tables().get(LOANS).holding();
         }

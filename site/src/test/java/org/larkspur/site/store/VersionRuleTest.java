@@ -12,7 +12,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.id.DataVersion;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 
 /** Versions in which every row differs, though only a few borrowers' values do. */
@@ -61,7 +60,7 @@ class VersionRuleTest {
         }
     }
 
-    private static void publish(SiteStore store, RowSource loans) throws IOException, ImportException {
+    private static void publish(SiteStore store, RowSource loans) throws IOException {
         store.publish(Map.of(Disks.LOANS, loans));
     }
 
@@ -78,7 +77,7 @@ class VersionRuleTest {
             }
 
             @Override
-            public void sendTo(Sink sink) throws IOException, ImportException {
+            public void sendTo(Sink sink) throws IOException {
                 for (int row = 0; row < ROWS; row++) {
                     double[] cells = new double[columns().size()];
                     for (int col = 0; col < cells.length; col++) {
