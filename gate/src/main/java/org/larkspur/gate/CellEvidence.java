@@ -1,6 +1,6 @@
 package org.larkspur.gate;
 
-import org.larkspur.kernels.scan.CarefulSum;
+import org.larkspur.kernels.dense.CompensatedSum;
 import org.larkspur.kernels.scan.Lanes;
 import org.larkspur.kernels.scan.Magnitudes;
 
@@ -8,7 +8,7 @@ import org.larkspur.kernels.scan.Magnitudes;
 public final class CellEvidence {
     private final Variety variety;
     private final Magnitudes tile = new Magnitudes();
-    private final CarefulSum sum = new CarefulSum();
+    private final CompensatedSum sum = new CompensatedSum();
     private long contributing;
     private long solid;
     private long undefined;

@@ -2,14 +2,12 @@ package org.larkspur.cli.analyst;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.catalog.Catalog;
@@ -17,27 +15,20 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.cli.Exit;
+import org.larkspur.cli.Subcommand;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.approval.Approver;
 import org.larkspur.site.disk.JsonFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "approve",
         description = "Writes the approval of a script with these arguments, for a site's policy to name."
                 + " The script is rehearsed on this machine, and no row is read.",
-        sortOptions = false,
-        footerHeading = "%nExample:%n",
         footer = "  larkspur approve examples/ridge-cg.dml X=loans Y=margins B=beta --out approved/ridge.json")
-public final class ApproveCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
+public final class ApproveCommand extends Subcommand {
     @Mixin
     private ScriptText script;
 
@@ -52,29 +43,28 @@ public final class ApproveCommand implements Callable<Integer> {
     private ConnectionOptions access;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         String text = script.text();
         Map<String, Object> args = script.args();
         Catalog catalog = catalogOf(access.connect().get("/v1/datasets").path("datasets"));
         Approver.Draft draft = Approver.draft(Subject.of(text, args), Script.compile(text), args, catalog);
         Files.createDirectories(out.toAbsolutePath().getParent());
         JsonFile.write(out.toAbsolutePath(), draft.approval());
-        describe(draft, spec.commandLine().getOut());
-        return Exit.OK.code();
+        describe(draft);
     }
 
-    private void describe(Approver.Draft draft, PrintWriter report) {
+    private void describe(Approver.Draft draft) {
         Approval approval = draft.approval();
         long open = approval.steps().stream()
                 .filter(step -> step.operator().contains("?"))
                 .count();
-        report.printf(
-                "%s admits %d shapes of aggregate, made in %d steps. In %d of those the coordinator supplies a value.%n",
-                out, approval.aggregates().size(), approval.steps().size(), open);
+        out().printf(
+                        "%s admits %d shapes of aggregate, made in %d steps. In %d of those the coordinator supplies a value.%n",
+                        out, approval.aggregates().size(), approval.steps().size(), open);
         if (!draft.whole()) {
-            report.println("No rehearsal reached the script's end, so a site may refuse what comes late in it.");
+            out().println("No rehearsal reached the script's end, so a site may refuse what comes late in it.");
         }
-        report.println("Add it to \"scripts\" in the site's policy.");
+        out().println("Add it to \"scripts\" in the site's policy.");
     }
 
     /**

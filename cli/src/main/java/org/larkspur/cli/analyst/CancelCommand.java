@@ -1,8 +1,7 @@
 package org.larkspur.cli.analyst;
 
 import java.io.IOException;
-import java.util.concurrent.Callable;
-import org.larkspur.cli.Exit;
+import org.larkspur.cli.Subcommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -10,10 +9,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cancel",
         description = "Cancels a job, unless it has ended.",
-        sortOptions = false,
-        footerHeading = "%nExample:%n",
         footer = "  larkspur cancel 6b1f0c52-8e0d-4a57-9c1e-2f7a3d904be1")
-public final class CancelCommand implements Callable<Integer> {
+public final class CancelCommand extends Subcommand {
     @Parameters(paramLabel = "JOB", description = "An id from 'run --detach' or 'jobs'.")
     private String id;
 
@@ -21,8 +18,7 @@ public final class CancelCommand implements Callable<Integer> {
     private ConnectionOptions access;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         access.connect().cancel(id);
-        return Exit.OK.code();
     }
 }

@@ -3,9 +3,8 @@ package org.larkspur.cli.analyst;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import org.larkspur.cli.Exit;
 import org.larkspur.cli.Printing;
+import org.larkspur.cli.Subcommand;
 import org.larkspur.cli.client.ApiClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,10 +12,8 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "console",
         description = "Prints the web console's address, and the token to sign in with.",
-        sortOptions = false,
-        footerHeading = "%nExample:%n",
         footer = "  larkspur console --dir my-run --analyst analyst-002")
-public final class ConsoleCommand implements Callable<Integer> {
+public final class ConsoleCommand extends Subcommand {
     @Mixin
     private Printing printing;
 
@@ -24,13 +21,12 @@ public final class ConsoleCommand implements Callable<Integer> {
     private ConnectionOptions access;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         ApiClient api = access.connect();
         URI address = api.leader().resolve("/");
         printing.print(Map.of("address", address, "token", api.token()), """
                 address  %s
                 token    %s
                 Your browser will warn of the certificate, unless it trusts the consortium's ca.pem.""".formatted(address, api.token()));
-        return Exit.OK.code();
     }
 }

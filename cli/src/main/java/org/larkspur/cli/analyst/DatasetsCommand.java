@@ -2,11 +2,10 @@ package org.larkspur.cli.analyst;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.larkspur.cli.CommandFailure;
-import org.larkspur.cli.Exit;
 import org.larkspur.cli.Printing;
+import org.larkspur.cli.Subcommand;
 import org.larkspur.cli.TextTable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,10 +14,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "datasets",
         description = "Lists the datasets, or shows one's columns and which site holds which rows.",
-        sortOptions = false,
-        footerHeading = "%nExamples:%n",
         footer = {"  larkspur datasets", "  larkspur datasets loans"})
-public final class DatasetsCommand implements Callable<Integer> {
+public final class DatasetsCommand extends Subcommand {
     @Parameters(paramLabel = "DATASET", arity = "0..1")
     private String name;
 
@@ -29,7 +26,7 @@ public final class DatasetsCommand implements Callable<Integer> {
     private ConnectionOptions access;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         JsonNode catalog = access.connect().get("/v1/datasets");
         if (name == null) {
             printing.print(catalog, overview(catalog.path("datasets")));
@@ -41,7 +38,6 @@ public final class DatasetsCommand implements Callable<Integer> {
                     .orElseThrow(() -> new CommandFailure("there is no dataset named " + name));
             printing.print(dataset, columns(dataset) + "\n\n" + federationMap(dataset));
         }
-        return Exit.OK.code();
     }
 
     private static TextTable overview(JsonNode datasets) {

@@ -2,9 +2,8 @@ package org.larkspur.cli.analyst;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.util.concurrent.Callable;
-import org.larkspur.cli.Exit;
 import org.larkspur.cli.Printing;
+import org.larkspur.cli.Subcommand;
 import org.larkspur.cli.client.SubmitRequest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,10 +12,8 @@ import picocli.CommandLine.Mixin;
         name = "explain",
         description =
                 "Shows where each operator would run, what that would cost, and the alternatives. No row is read.",
-        sortOptions = false,
-        footerHeading = "%nExample:%n",
         footer = "  larkspur explain examples/ridge-cg.dml X=loans Y=margins B=beta")
-public final class ExplainCommand implements Callable<Integer> {
+public final class ExplainCommand extends Subcommand {
     @Mixin
     private ScriptCall call;
 
@@ -27,10 +24,9 @@ public final class ExplainCommand implements Callable<Integer> {
     private ConnectionOptions access;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         SubmitRequest request = call.request();
         JsonNode plan = access.connect().explain(request);
         printing.print(plan, plan.path("text").asText());
-        return Exit.OK.code();
     }
 }

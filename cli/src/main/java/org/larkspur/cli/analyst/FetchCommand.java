@@ -1,8 +1,7 @@
 package org.larkspur.cli.analyst;
 
 import java.io.IOException;
-import java.util.concurrent.Callable;
-import org.larkspur.cli.Exit;
+import org.larkspur.cli.Subcommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -10,10 +9,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "fetch",
         description = "Waits for a job to end, and saves its outputs.",
-        sortOptions = false,
-        footerHeading = "%nExample:%n",
         footer = "  larkspur fetch 6b1f0c52-8e0d-4a57-9c1e-2f7a3d904be1 --out results")
-public final class FetchCommand implements Callable<Integer> {
+public final class FetchCommand extends Subcommand {
     @Parameters(paramLabel = "JOB", description = "An id from 'run --detach' or 'jobs'.")
     private String id;
 
@@ -24,8 +21,7 @@ public final class FetchCommand implements Callable<Integer> {
     private ConnectionOptions access;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         report.follow(access.connect(), id);
-        return Exit.OK.code();
     }
 }

@@ -3,10 +3,9 @@ package org.larkspur.cli.analyst;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.Callable;
-import org.larkspur.cli.Exit;
 import org.larkspur.cli.Json;
 import org.larkspur.cli.Printing;
+import org.larkspur.cli.Subcommand;
 import org.larkspur.cli.TextTable;
 import org.larkspur.cli.client.ApiClient;
 import picocli.CommandLine.Command;
@@ -17,10 +16,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "jobs",
         description = "Lists your latest jobs, or prints all that is known of one.",
-        sortOptions = false,
-        footerHeading = "%nExamples:%n",
         footer = {"  larkspur jobs --limit 5", "  larkspur jobs 6b1f0c52-8e0d-4a57-9c1e-2f7a3d904be1"})
-public final class JobsCommand implements Callable<Integer> {
+public final class JobsCommand extends Subcommand {
     @Parameters(paramLabel = "JOB", arity = "0..1")
     private String id;
 
@@ -34,7 +31,7 @@ public final class JobsCommand implements Callable<Integer> {
     private ConnectionOptions access;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         ApiClient api = access.connect();
         if (id == null) {
             JsonNode list = api.get("/v1/jobs?limit=" + limit);
@@ -43,7 +40,6 @@ public final class JobsCommand implements Callable<Integer> {
             JsonNode job = api.job(id, Duration.ZERO).json();
             printing.print(job, Json.pretty(job));
         }
-        return Exit.OK.code();
     }
 
     private static TextTable table(JsonNode jobs) {

@@ -2,9 +2,8 @@ package org.larkspur.cli.analyst;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.Callable;
 import org.larkspur.algebra.LarkspurException;
-import org.larkspur.cli.Exit;
+import org.larkspur.cli.Subcommand;
 import org.larkspur.cli.client.ApiClient;
 import org.larkspur.cli.client.SubmitRequest;
 import org.larkspur.language.machine.Script;
@@ -17,13 +16,11 @@ import picocli.CommandLine.Option;
         name = "run",
         description =
                 "Runs a script, shows its progress and saves its outputs. Interrupting this command leaves the job running.",
-        sortOptions = false,
-        footerHeading = "%nExamples:%n",
         footer = {
             "  larkspur run examples/ridge-cg.dml X=loans Y=margins reg=0.1 B=beta",
             "  larkspur run --pooled my-data examples/pca.dml X=loans V=components L=variances"
         })
-public final class RunCommand implements Callable<Integer> {
+public final class RunCommand extends Subcommand {
     @Mixin
     private ScriptCall call;
 
@@ -44,14 +41,13 @@ public final class RunCommand implements Callable<Integer> {
     private ConnectionOptions access;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         SubmitRequest request = call.request();
         if (pooled == null) {
             runFederated(request);
         } else {
             runPooled(request);
         }
-        return Exit.OK.code();
     }
 
     private void runFederated(SubmitRequest request) throws IOException, InterruptedException {
@@ -61,7 +57,7 @@ public final class RunCommand implements Callable<Integer> {
             if (request.force() != null) {
                 api.explain(request)
                         .path("warnings")
-                        .forEach(warning -> System.err.println("larkspur: " + warning.asText()));
+                        .forEach(warning -> err().println("larkspur: " + warning.asText()));
             }
             id = api.submit(request);
         } catch (LarkspurException failure) {

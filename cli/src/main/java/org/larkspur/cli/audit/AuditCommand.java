@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.larkspur.cli.CommandBase;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Json;
 import org.larkspur.cli.Printing;
@@ -22,8 +23,8 @@ import picocli.CommandLine.Parameters;
             "Verifies a site's boundary log, and reports who received what. No cluster need be running.",
             "Exits 0 only if the log is whole and clean."
         },
-        footer = {"", "Example:", "  larkspur audit boundary-log --anchor anchors.json --html report.html"})
-public final class AuditCommand implements Callable<Integer> {
+        footer = {"  larkspur audit boundary-log --anchor anchors.json --html report.html"})
+public final class AuditCommand extends CommandBase implements Callable<Integer> {
     @Parameters(paramLabel = "FOLDER", description = "Either copy of the log.")
     private Path folder;
 

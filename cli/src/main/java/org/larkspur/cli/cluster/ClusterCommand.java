@@ -1,34 +1,28 @@
 package org.larkspur.cli.cluster;
 
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.larkspur.cli.CommandBase;
 import org.larkspur.cli.Json;
 import org.larkspur.cli.Printing;
 import org.larkspur.cli.TextTable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "cluster",
         description = "Runs a whole consortium on this machine, over delayed and rate-limited links.",
         subcommands = UpCommand.class,
-        footerHeading = "%nExamples:%n",
         footer = {
             "  larkspur cluster up --dir run --rows 100000",
             "  larkspur cluster cut --dir run lender-03",
             "  larkspur cluster down --dir run"
         })
-public final class ClusterCommand {
-    @Spec
-    private CommandSpec spec;
-
+public final class ClusterCommand extends CommandBase {
     record Status(String node, long pid, String state, boolean cut) {}
 
     @Command(description = "Starts a dead node on whatever its folder holds, without waiting for its peers.")
@@ -96,9 +90,5 @@ public final class ClusterCommand {
     @Command(description = "Stops every process. The folder stays, and 'up' brings the cluster back from it.")
     void down(@Mixin FolderOption dir) throws IOException, InterruptedException {
         dir.cluster().down();
-    }
-
-    private PrintWriter out() {
-        return spec.commandLine().getOut();
     }
 }

@@ -5,31 +5,24 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.larkspur.algebra.ByteSize;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
+import org.larkspur.cli.Subcommand;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "up",
         description = "Starts a cluster, or brings back the one in RUN. Returns once jobs can run.",
-        sortOptions = false,
-        footerHeading = "%nExamples:%n",
         footer = {
             "  larkspur cluster up --dir run --rows 100000",
             "  larkspur cluster up --dir run --data my-data --coordinators 3 --rtt-ms 20"
         })
-final class UpCommand implements Callable<Integer> {
+final class UpCommand extends Subcommand {
     private static final int DEFAULT_ANALYSTS = 200;
-
-    @Spec
-    private CommandSpec spec;
 
     @Mixin
     private FolderOption dir;
@@ -88,9 +81,9 @@ final class UpCommand implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
 
-        Startup startup = new Startup(dir.folder(), spec.commandLine().getErr());
+        Startup startup = new Startup(dir.folder(), err());
         if (startup.isFounded()) {
             Layout layout = dir.cluster().layout();
             checkSameCluster(layout);
@@ -102,13 +95,10 @@ final class UpCommand implements Callable<Integer> {
                     new Bootstrap(source.origin(), coordinators.orElse(1), analysts.orElse(DEFAULT_ANALYSTS));
             startup.found(founding, conditionsOver(ClusterSettings.STAND_IN));
         }
-        spec.commandLine()
-                .getOut()
-                .printf(
+        out().printf(
                         "The cluster is up at %s. Its tokens and nodes are in %s.%n",
                         Manifest.read(dir.folder()).api().getFirst(),
                         dir.folder().manifest());
-        return Exit.OK.code();
     }
 
     private void checkSameCluster(Layout layout) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.larkspur.cli.CommandBase;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Printing;
 import org.larkspur.cli.TextTable;
@@ -16,13 +17,11 @@ import picocli.CommandLine.Parameters;
         name = "doctor",
         description =
                 "Checks a node's certificates, disks and links, or with no CONFIG the consortium's sites and keys.",
-        sortOptions = false,
-        footerHeading = "%nExamples:%n",
         footer = {
             "  larkspur doctor /etc/larkspur/site.json",
             "  larkspur doctor --api https://hub.example:8443 --ca ca.pem"
         })
-public final class DoctorCommand implements Callable<Integer> {
+public final class DoctorCommand extends CommandBase implements Callable<Integer> {
     @Parameters(paramLabel = "CONFIG", arity = "0..1", description = "A site's or a coordinator's.")
     private Path config;
 

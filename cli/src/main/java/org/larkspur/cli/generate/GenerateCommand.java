@@ -3,29 +3,24 @@ package org.larkspur.cli.generate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Exit;
+import org.larkspur.cli.Subcommand;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.SiteNode;
 import org.larkspur.site.source.RowSource;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "generate",
         description = "Writes synthetic loan data for 14 lenders and 3 partners.",
-        footerHeading = "%nExamples:%n",
         footer = {
             "  larkspur generate --rows 100000 --out synthetic",
             "  larkspur generate --rows 100000 --seed 2 --out synthetic --csv --npy pooled"
         })
-public final class GenerateCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec command;
-
+public final class GenerateCommand extends Subcommand {
     @Option(
             names = "--rows",
             required = true,
@@ -66,15 +61,15 @@ public final class GenerateCommand implements Callable<Integer> {
     private Path store;
 
     @Override
-    public Integer call() throws IOException {
+    protected void run() throws IOException {
         if (rows < LoanBook.FEWEST_ROWS) {
-            throw new ParameterException(command.commandLine(), "--rows is at least " + LoanBook.FEWEST_ROWS);
+            throw new CommandFailure(Exit.USAGE, "--rows is at least " + LoanBook.FEWEST_ROWS);
         }
         if (out == null && npy == null && store == null) {
-            throw new ParameterException(command.commandLine(), "Say where to: --out, --npy or --store");
+            throw new CommandFailure(Exit.USAGE, "Say where to: --out, --npy or --store");
         }
         if (slice.length != 2 || slice[0] < 1 || slice[0] > slice[1]) {
-            throw new ParameterException(command.commandLine(), "--slice takes I and N, with I from 1 to N");
+            throw new CommandFailure(Exit.USAGE, "--slice takes I and N, with I from 1 to N");
         }
         LoanBook book = new LoanBook(rows, seed, missing);
         if (out != null) {
@@ -86,14 +81,12 @@ public final class GenerateCommand implements Callable<Integer> {
         if (store != null) {
             stock(SiteConfig.read(store), book);
         }
-        return 0;
     }
 
     private void stock(SiteConfig site, LoanBook book) throws IOException {
         Map<DatasetName, RowSource> datasets = GeneratedRows.of(book, site.name());
         if (datasets.isEmpty()) {
-            throw new ParameterException(
-                    command.commandLine(), "The sites are lender-01 to lender-14 and partner-1 to partner-3");
+            throw new CommandFailure(Exit.USAGE, "The sites are lender-01 to lender-14 and partner-1 to partner-3");
         }
         SiteNode.stock(site, datasets);
     }

@@ -1,7 +1,6 @@
 package org.larkspur.cli.main;
 
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Arrays;
@@ -9,12 +8,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.ByteSize;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.cli.Exit;
 import org.larkspur.cli.Installation;
+import org.larkspur.cli.Subcommand;
 import org.larkspur.cli.TextTable;
 import org.larkspur.cli.analyst.ProgressLine;
 import org.larkspur.cli.client.ApiClient;
@@ -29,17 +27,14 @@ import org.larkspur.cli.cluster.RunFolder;
 import org.larkspur.cli.cluster.Startup;
 import org.larkspur.cli.shaper.Traffic;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "demo",
         description =
                 "Starts a small 17-site consortium, fits three models, shows results, plans and traffic, and stops.",
-        footerHeading = "%nExample:%n",
         footer = "  larkspur demo --rows 200000")
-final class DemoCommand implements Callable<Integer> {
+final class DemoCommand extends Subcommand {
     private static final int SHOWN_VALUES = 6;
     private static final List<Model> MODELS = List.of(
             new Model("Ridge regression", "ridge-cg.dml", Map.of("X", "loans", "Y", "margins", "B", "beta")),
@@ -47,16 +42,13 @@ final class DemoCommand implements Callable<Integer> {
             new Model(
                     "Logistic regression", "logistic-descent.dml", Map.of("X", "loans", "Y", "defaults", "B", "beta")));
 
-    @Spec
-    private CommandSpec spec;
-
     @Option(names = "--rows", paramLabel = "N", description = "How many loans to generate. Default: ${DEFAULT-VALUE}.")
     private long rows = 100_000;
 
     private record Model(String title, String script, Map<String, Object> args) {}
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         RunFolder folder = new RunFolder(Files.createTempDirectory("larkspur-demo-"));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(folder)));
         out().printf(Locale.ROOT, "%,d loans at 14 lenders and 3 partners, each behind an 80 ms, 1 Gbps link.%n", rows);
@@ -67,7 +59,6 @@ final class DemoCommand implements Callable<Integer> {
         }
         showTraffic(LocalCluster.in(folder).traffic());
         out().println("\nStopping the cluster. To keep one running: larkspur cluster up --dir run --rows " + rows);
-        return Exit.OK.code();
     }
 
     private void fit(ApiClient api, Model model) throws IOException, InterruptedException {
@@ -108,9 +99,5 @@ final class DemoCommand implements Callable<Integer> {
         } catch (IOException | InterruptedException e) {
             System.err.println("larkspur: could not remove " + folder.root() + ": " + e.getMessage());
         }
-    }
-
-    private PrintWriter out() {
-        return spec.commandLine().getOut();
     }
 }

@@ -3,31 +3,24 @@ package org.larkspur.cli.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.larkspur.cli.CommandBase;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "authority",
         description = "Looks after the consortium's certificate authority.",
-        footerHeading = "%nExample:%n",
         footer = "  larkspur authority create ca")
-public final class AuthorityCommand {
-    @Spec
-    private CommandSpec spec;
-
+public final class AuthorityCommand extends CommandBase {
     @Command(description = "Creates the authority in FOLDER. Keep that folder offline: no node needs it.")
     void create(@Parameters(paramLabel = "FOLDER") Path folder) throws IOException {
         if (Files.exists(folder.resolve(Authority.KEY_FILE))) {
             throw new CommandFailure(folder + " holds an authority already, and a new one would disown every node");
         }
         Authority.create().save(folder);
-        spec.commandLine()
-                .getOut()
-                .println("Created the authority. Give analysts " + folder.resolve(Credentials.AUTHORITY_FILE) + ".");
+        out().println("Created the authority. Give analysts " + folder.resolve(Credentials.AUTHORITY_FILE) + ".");
     }
 }

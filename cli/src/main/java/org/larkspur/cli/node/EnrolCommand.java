@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.cli.CommandBase;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
@@ -13,10 +14,8 @@ import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
 import org.larkspur.protocol.identity.SigningRequest;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "enrol",
@@ -27,10 +26,7 @@ import picocli.CommandLine.Spec;
             "  larkspur enrol request lender-01 --keys /etc/larkspur/keys",
             "  larkspur enrol sign site lender-01 request.csr --authority ca --out for-lender-01"
         })
-public final class EnrolCommand {
-    @Spec
-    private CommandSpec spec;
-
+public final class EnrolCommand extends CommandBase {
     @Command(description = "Makes a node's key, and a signing request to send to the authority.")
     void request(
             @Parameters(paramLabel = "NAME") String name,
@@ -41,9 +37,7 @@ public final class EnrolCommand {
                     keys + " holds a key already. To renew its certificate, send the same request again.");
         }
         SigningRequest request = SigningRequest.create(new SiteId(name).name(), keys);
-        spec.commandLine()
-                .getOut()
-                .printf(
+        out().printf(
                         "Send %s to the authority.%nThe key's fingerprint is %s.%n",
                         keys.resolve(SigningRequest.FILE), request.fingerprint());
     }
@@ -74,9 +68,7 @@ public final class EnrolCommand {
         SigningRequest request = SigningRequest.read(file);
         Identity node = new Identity(new SiteId(name).name(), role);
         Authority.load(authority).enrol(request, node, Objects.requireNonNullElse(hosts, List.of()), out);
-        spec.commandLine()
-                .getOut()
-                .printf(
+        out().printf(
                         "Signed the key with fingerprint %s.%nOnce %s has confirmed that, send it the files in %s.%n",
                         request.fingerprint(), name, out);
     }

@@ -2,25 +2,18 @@ package org.larkspur.cli.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.Callable;
 import org.larkspur.algebra.id.DataVersion;
-import org.larkspur.cli.Exit;
+import org.larkspur.cli.Subcommand;
 import org.larkspur.site.SiteAdmin;
 import org.larkspur.site.SiteConfig;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "publish",
         description = "Has the site on this machine serve a new version of its data.",
-        footerHeading = "%nExample:%n",
         footer = "  larkspur publish /etc/larkspur/site.json /srv/loans/2026-q4")
-public final class PublishCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
+public final class PublishCommand extends Subcommand {
     @Parameters(index = "0", paramLabel = "CONFIG", description = "The site's configuration.")
     private Path config;
 
@@ -31,9 +24,8 @@ public final class PublishCommand implements Callable<Integer> {
     private Path folder;
 
     @Override
-    public Integer call() throws IOException {
+    protected void run() throws IOException {
         DataVersion version = SiteAdmin.publish(SiteConfig.read(config), folder.toAbsolutePath());
-        spec.commandLine().getOut().println("Now serving version " + version + ".");
-        return Exit.OK.code();
+        out().println("Now serving version " + version + ".");
     }
 }

@@ -3,8 +3,7 @@ package org.larkspur.cli.node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.Callable;
-import org.larkspur.cli.Exit;
+import org.larkspur.cli.Subcommand;
 import org.larkspur.site.SiteConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -13,9 +12,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "site",
         description = "Runs a site in the foreground, with a JVM sized from its configuration.",
-        footerHeading = "%nExample:%n",
         footer = "  larkspur site /etc/larkspur/site.json")
-public final class SiteCommand implements Callable<Integer> {
+public final class SiteCommand extends Subcommand {
     @Parameters(paramLabel = "CONFIG", description = "A JSON file: see docs/operations.md.")
     private Path config;
 
@@ -26,12 +24,11 @@ public final class SiteCommand implements Callable<Integer> {
     private Optional<Path> workers = Optional.empty();
 
     @Override
-    public Integer call() throws IOException {
+    protected void run() throws IOException {
         SiteConfig site = SiteConfig.read(config);
         ExecHandoff.to(
                 workers.isPresent()
                         ? SparkProcess.gateway(config, site, workers.get())
                         : JavaCommand.site(config, site));
-        return Exit.OK.code();
     }
 }

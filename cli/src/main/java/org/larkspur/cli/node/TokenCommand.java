@@ -4,29 +4,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.cli.CommandBase;
 import org.larkspur.cli.CommandFailure;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "token",
         description = "Admits and removes analysts. Copy the changed file to every coordinator.",
-        footerHeading = "%nExample:%n",
         footer = "  larkspur token issue /etc/larkspur/tokens.sha256 ada@bank.example")
-public final class TokenCommand {
-    @Spec
-    private CommandSpec spec;
-
+public final class TokenCommand extends CommandBase {
     @Command(description = "Prints a new token, this once, and adds its hash to the coordinators' FILE.")
     void issue(@Parameters(paramLabel = "FILE") Path file, @Parameters(paramLabel = "ANALYST") String analyst)
             throws IOException {
-        spec.commandLine()
-                .getOut()
-                .println(new TokenFile(file)
-                        .issue(List.of(new AnalystId(analyst)))
-                        .get(analyst));
+        out().println(new TokenFile(file).issue(List.of(new AnalystId(analyst))).get(analyst));
     }
 
     @Command(description = "Takes all of an analyst's tokens out of FILE.")

@@ -16,7 +16,7 @@ import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.kernels.scan.CarefulSum;
+import org.larkspur.kernels.dense.CompensatedSum;
 
 /** Recognises {@link ColumnView}s. Every iteration brings the same ones, so they are remembered by lineage. */
 public final class ViewFinder {
@@ -173,7 +173,7 @@ public final class ViewFinder {
     private double shifted(double shift, double less, double scale) {
         double more = less / scale;
         double sum = shift + more;
-        roundedShift |= Math.fma(more, scale, -less) != 0 || CarefulSum.lost(shift, more, sum) != 0;
+        roundedShift |= Math.fma(more, scale, -less) != 0 || CompensatedSum.lost(shift, more, sum) != 0;
         return sum;
     }
 

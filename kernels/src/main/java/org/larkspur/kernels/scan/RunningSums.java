@@ -5,6 +5,7 @@ import static org.larkspur.kernels.scan.Lanes.SPECIES;
 
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
+import org.larkspur.kernels.dense.CompensatedSum;
 
 /**
  * Each column's sum of {@code (cell - shift) * weight}: plain within a batch of rows and compensated across batches, so
@@ -84,7 +85,7 @@ public final class RunningSums {
     public void merge(RunningSums other) {
         for (int col = 0; col < sums.length; col++) {
             double after = sums[col] + other.sums[col];
-            carries[col] += other.carries[col] + CarefulSum.lost(sums[col], other.sums[col], after);
+            carries[col] += other.carries[col] + CompensatedSum.lost(sums[col], other.sums[col], after);
             sums[col] = after;
             mass[col] += other.mass[col];
             hits[col] += other.hits[col];

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.kernels.dense.CompensatedSum;
 
 class KernelAgreementTest {
     private static final int ROWS = 192;
@@ -273,7 +274,7 @@ class KernelAgreementTest {
         double[] none = new double[stride];
         RunningSums sums = new RunningSums(none, none);
         double[] open = new double[stride];
-        CarefulSum scalar = new CarefulSum();
+        CompensatedSum scalar = new CompensatedSum();
         double plain = 0;
         for (int batch = 0; batch < batches; batch++) {
             open[0] = 0.1;

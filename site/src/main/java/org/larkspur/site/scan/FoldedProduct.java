@@ -2,7 +2,7 @@ package org.larkspur.site.scan;
 
 import org.larkspur.algebra.Matrix;
 import org.larkspur.gate.view.ColumnView;
-import org.larkspur.kernels.scan.CarefulSum;
+import org.larkspur.kernels.dense.CompensatedSum;
 import org.larkspur.kernels.scan.VectorFunctions;
 
 /**
@@ -31,7 +31,7 @@ final class FoldedProduct {
         double[] shifts = folded.columns().shifts();
         coefficients = new double[view.cols()];
         weights = new double[shifts.length];
-        CarefulSum offsets = new CarefulSum();
+        CompensatedSum offsets = new CompensatedSum();
         double largestShift = 0;
         for (int column = 0; column < view.cols(); column++) {
             int col = view.columns()[column];
