@@ -1,13 +1,9 @@
 package org.larkspur.accuracy;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import org.larkspur.language.Progress;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.PlannedRun;
-import org.larkspur.planner.Question;
-import org.larkspur.planner.Reply;
 
 /** Runs one plan of a script against a source of replies. */
 public final class AccuracyCheck {
@@ -39,24 +35,5 @@ public final class AccuracyCheck {
                 : new CheckedRun(start, source, perturbedRuns, true)
                         .verdict(tolerance)
                         .orElseThrow();
-    }
-
-    /** Runs the script alone. Nothing vouches for the result, and there is none if a premise of the plan fails. */
-    public Optional<Progress.Finished> runUnchecked() throws InterruptedException {
-        PlannedRun run = start.apply(Rounding.NONE);
-        int rounds = 0;
-        for (List<Question> questions = run.questions(); !questions.isEmpty(); questions = run.questions()) {
-            CheckedRun.requireFewRounds(++rounds);
-            List<Round.Request> requests = questions.stream()
-                    .map(question -> new Round.Request(question, Asker.OWN))
-                    .toList();
-            List<Reply> replies = source.answer(new Round(requests, run::liveRows)).stream()
-                    .map(Combined::reply)
-                    .toList();
-            if (run.answer(replies).isPresent()) {
-                return Optional.empty();
-            }
-        }
-        return Optional.of(run.result());
     }
 }

@@ -26,10 +26,6 @@ record PooledCopy(LoanBook book, long firstRow, long rows) {
     private static final Dataset LENDER =
             new Dataset("lender", List.of(new Column("lender", (borrower, _, _) -> borrower.lender() + 1)));
 
-    PooledCopy(LoanBook book) {
-        this(book, 0, book.rows());
-    }
-
     /** One of so many equal runs of rows, counted from 1. */
     static PooledCopy slice(LoanBook book, int number, int slices) {
         long first = book.rows() * (number - 1) / slices;

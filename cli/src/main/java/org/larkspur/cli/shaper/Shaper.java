@@ -80,7 +80,8 @@ final class Shaper implements AutoCloseable {
                 Socket caller = listener.accept();
                 unanswered.add(caller);
                 threads.execute(() -> answer(caller, route, unanswered));
-                if (unanswered.size() > MAX_UNANSWERED && unanswered.poll() instanceof Socket oldest) {
+                Socket oldest = unanswered.size() > MAX_UNANSWERED ? unanswered.poll() : null;
+                if (oldest != null) {
                     oldest.close();
                 }
             } catch (IOException e) {

@@ -30,7 +30,7 @@ class LoanBookTest {
     void theSitesFilesHoldExactlyThePooledMatricesInKeyOrder(FileFormat format) throws Exception {
         LoanBook book = new LoanBook(1_234, 7);
         new DataFolder(book, format).write(folder.resolve("sites"));
-        new PooledCopy(book).write(folder);
+        PooledCopy.slice(book, 1, 1).write(folder);
 
         for (String dataset : List.of("loans", "telco")) {
             assertThat(inKeyOrder(folder + "/sites/*/" + dataset + "." + format.extension))
@@ -53,7 +53,7 @@ class LoanBookTest {
                     .sendTo((_, cells, from) -> stored.put(cells, from, 400));
         }
 
-        new PooledCopy(book).write(folder);
+        PooledCopy.slice(book, 1, 1).write(folder);
         assertThat(sliced.flip()).isEqualTo(stored.flip()).isEqualTo(pooled("loans"));
     }
 

@@ -59,10 +59,6 @@ public final class ApiServer implements AutoCloseable {
         });
     }
 
-    public int port() {
-        return javalin.port();
-    }
-
     /** Each as a method and a path, such as {@code GET /v1/jobs/{id}}. */
     List<String> routes() {
         return javalin.unsafe.internalRouter.allHttpHandlers().stream()

@@ -92,14 +92,6 @@ public final class Bilinear {
         return Collections.max(needs(), Comparator.comparingLong(Coverage::cells));
     }
 
-    /**
-     * @param tables one for each of {@link #needs}, in order
-     * @return nothing if a cell that it needs was withheld, or if too many digits cancel
-     */
-    public Optional<Matrix> evaluate(List<GramTable> tables) {
-        return evaluate(tables, Map.of());
-    }
-
     /** The blocks that need a cell which their table lacks. */
     public List<Patch> patches(List<GramTable> tables) {
         List<Patch> patches = new ArrayList<>();

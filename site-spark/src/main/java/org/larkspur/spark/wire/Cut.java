@@ -43,10 +43,6 @@ public record Cut(List<Integer> bounds) {
         return new Shard(Math.max(0, index * STEPS - LEEWAY), Math.min(parts, (index + 1) * STEPS + LEEWAY), parts);
     }
 
-    public int shards() {
-        return bounds.size() - 1;
-    }
-
     public Shard shard(int index) {
         return new Shard(bounds.get(index), bounds.get(index + 1), bounds.getLast());
     }
