@@ -28,6 +28,6 @@ def lane_of(test) -> str:
     """Tests that share a cluster share a lane, so that it is started once."""
     if test.path.name in ("test_accuracy.py", "test_differential.py"):
         return "accuracy"
-    if test.path.name in ("test_cluster.py", "test_deployment.py"):
+    if test.path.name in ("test_cluster.py", "test_deployment.py", "test_log_archive.py"):
         return "processes"
     return next((cluster for cluster in ("consortium", "small") if cluster in test.fixturenames), "others")

@@ -22,6 +22,11 @@ RECORD = 16_000
 FRAME_LIMITS = {1: 256, 3: 4, 4: 36, 6: 8, 7: 64, 8: 4}
 
 
+def copies(line: dict) -> int:
+    """An idle site logs a series of identical heartbeats in one line, before it sends the first."""
+    return int(line["what"].split()[0]) if line["what"].endswith(" heartbeats") else 1
+
+
 def vouches_for_start(line: dict | None, message: bytes) -> bool:
     return line is not None and hashlib.sha256(message[: line["bytes"]]).hexdigest() == line["sha256"]
 
@@ -33,6 +38,15 @@ def test_every_byte_inside_tls_is_a_logged_release(outcomes, cluster, tap, site)
     starts = {}
     for index, line in enumerate(log):
         starts.setdefault(line["bytes"], {}).setdefault(line["sha256"], []).append(index)
+
+    unsent = {line["sha256"]: copies(line) for line in log if copies(line) > 1}
+    lengths = set(unsent.values())
+
+    def is_of_a_series(message):
+        for digest in unsent.keys() & {hashlib.sha256(message * length).hexdigest() for length in lengths}:
+            unsent[digest] -= 1
+            return unsent[digest] >= 0
+        return False
 
     def is_logged(message):
         """A message is the payloads of consecutive lines, and no line may serve twice."""
@@ -47,7 +61,7 @@ def test_every_byte_inside_tls_is_a_logged_release(outcomes, cluster, tap, site)
         return False
 
     log.append(None)
-    assert sent and not [message for message in sent if not is_logged(message)]
+    assert sent and not [message for message in sent if not (is_of_a_series(message) or is_logged(message))]
     for stream in tap.streams(site):
         assert all(len(payload) <= FRAME_LIMITS[kind] for kind, _, payload in frames(stream) if kind != DATA)
 
@@ -63,11 +77,12 @@ def test_the_bytes_on_each_link_agree_with_its_log(outcomes, cluster):
     cluster.run_all([(script.text, {}) for script in [*HOSTILE.values(), *LAWFUL.values()]])
     end = reading()
     for site in SITES:
-        sizes = [line["bytes"] for line in cluster.boundary_log(site)]
+        log = cluster.boundary_log(site)
         # A line is on disk before it is sent, so the last before a reading may be counted after it.
-        at_most, at_least = sizes[max(0, start[site][0] - 2) : end[site][2]], sizes[start[site][2] : end[site][0] - 2]
-        framing = sum(FRAMING * (1 + size // RECORD) for size in at_most)
-        assert 0 < sum(at_least) <= end[site][1] - start[site][1] <= sum(at_most) + framing
+        at_most = log[max(0, start[site][0] - 2) : end[site][2]]
+        at_least = [line for line in log[start[site][2] : end[site][0] - 2] if copies(line) == 1]
+        most = sum(line["bytes"] + FRAMING * (copies(line) + line["bytes"] // RECORD) for line in at_most)
+        assert 0 < sum(line["bytes"] for line in at_least) <= end[site][1] - start[site][1] <= most
 
 
 def edited(line: str, **fields) -> str:

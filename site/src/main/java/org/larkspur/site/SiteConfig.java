@@ -14,6 +14,7 @@ import org.larkspur.site.disk.JsonFile;
  * @param stateDir the imported data and the spill space, all of which can be rebuilt
  * @param sourceDir the first version's {@code <dataset>.parquet} or {@code .csv} files, which must stay there
  * @param boundaryLogCopy the boundary log's second copy, outside {@code stateDir}
+ * @param boundaryLogArchives folders that each receive the log's old segments, compressed; with none, they stay in the log
  * @param markDir what a site with an old or empty disk must still know: its fence, and what it has published
  * @param keyDigestSecret a file of random bytes that all sites share and no coordinator holds
  * @param siteSecret a file of random bytes that only this site holds; it keys version names and admits publications
@@ -28,6 +29,7 @@ public record SiteConfig(
         Path sourceDir,
         Path boundaryLog,
         Path boundaryLogCopy,
+        List<Path> boundaryLogArchives,
         Path markDir,
         Path policyFile,
         Tls tls,
@@ -54,6 +56,7 @@ public record SiteConfig(
     public SiteConfig {
         coordinators = List.copyOf(coordinators);
         partners = List.copyOf(partners);
+        boundaryLogArchives = List.copyOf(boundaryLogArchives);
         if (memoryBytes <= 0 || scanThreads <= 0) {
             throw new IllegalArgumentException("memory_bytes and scan_threads must be positive");
         }
@@ -64,10 +67,13 @@ public record SiteConfig(
             throw new IllegalArgumentException(
                     "boundary_log_copy and mark_dir must lie outside state_dir, and the log's copies apart");
         }
+        if (boundaryLogArchives.stream().anyMatch(archive -> lies(archive, stateDir))) {
+            throw new IllegalArgumentException("boundary_log_archives must lie outside state_dir");
+        }
     }
 
     public static SiteConfig read(Path file) throws IOException {
-        return JsonFile.read(file, SiteConfig.class, Map.of("disk_share", "1"));
+        return JsonFile.read(file, SiteConfig.class, Map.of("disk_share", 1, "boundary_log_archives", List.of()));
     }
 
     public void write(Path file) throws IOException {

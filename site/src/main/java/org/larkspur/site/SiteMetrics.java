@@ -21,6 +21,10 @@ final class SiteMetrics {
     SiteMetrics(Supplier<Optional<SiteNode>> node) {
         this.node = node;
         gauge("ready", "1 while the site can answer", site -> site.log().failing() ? 0 : 1);
+        gauge(
+                "log_archive_failing",
+                "1 while old segments cannot be archived",
+                site -> site.archiver().failing() ? 1 : 0);
         gauge("row.memory.bytes", "Memory that grows with rows", scan(ScanGauges::rowMemoryBytes));
         gauge("row.memory.peak.bytes", "The most row memory ever held", scan(ScanGauges::rowMemoryPeakBytes));
         gauge("row.memory.budget.bytes", "The most row memory allowed", scan(ScanGauges::rowMemoryBudgetBytes));

@@ -16,6 +16,7 @@ import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.LinkDialer;
 import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.boundary.LogArchiver;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
 import org.larkspur.site.masked.MaskedJoins;
@@ -30,7 +31,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A site's parts, put together: the store feeds the scan, whose verdicts the gateway logs and then sends. */
-public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Gateway gateway, ProtocolVersion protocol)
+public record SiteNode(
+        SiteStore store,
+        Evaluator evaluator,
+        BoundaryLog log,
+        LogArchiver archiver,
+        Gateway gateway,
+        ProtocolVersion protocol)
         implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
     /** Longer than the 120 s for which a job waits for a site. */
@@ -69,7 +76,10 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Ga
                 config.coordinators().stream()
                         .map(at -> new Endpoint(at.name(), at.host(), at.port()))
                         .toList());
-        return new SiteNode(store, evaluator, log, gateway, protocol);
+        LogArchiver archiver =
+                new LogArchiver(config.boundaryLog(), config.boundaryLogCopy(), config.boundaryLogArchives());
+        archiver.start(Scheduler.system());
+        return new SiteNode(store, evaluator, log, archiver, gateway, protocol);
     }
 
     /** Takes the first version from a program, for data too large to hold twice. A site that has one keeps it. */
@@ -116,6 +126,7 @@ public record SiteNode(SiteStore store, Evaluator evaluator, BoundaryLog log, Ga
     @Override
     public void close() {
         silence();
+        archiver.close();
         evaluator.close();
         store.close();
     }

@@ -53,6 +53,7 @@ class SiteMainTest {
                     loans("source", 1),
                     root.resolve("log"),
                     root.resolve("log-copy"),
+                    List.of(),
                     root.resolve("marks"),
                     root.resolve("policy.json"),
                     new SiteConfig.Tls(root.resolve("cert.pem"), root.resolve("key.pem"), root.resolve("ca.pem")),

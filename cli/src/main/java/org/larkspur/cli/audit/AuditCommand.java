@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.larkspur.cli.CommandBase;
 import org.larkspur.cli.Exit;
@@ -34,6 +35,9 @@ public final class AuditCommand extends CommandBase implements Callable<Integer>
             description = "An anchor exported from the coordinators, which shows a rollback.")
     private Path anchor;
 
+    @Option(names = "--archive", paramLabel = "FOLDER", description = "Where the log's older segments are kept.")
+    private Path archive;
+
     @Option(names = "--html", paramLabel = "FILE", description = "Also write a report for a compliance officer.")
     private Path html;
 
@@ -42,7 +46,8 @@ public final class AuditCommand extends CommandBase implements Callable<Integer>
 
     @Override
     public Integer call() throws IOException {
-        Findings findings = Audit.of(folder, anchor == null ? Anchors.NONE : Anchors.read(anchor));
+        Findings findings =
+                Audit.of(folder, Optional.ofNullable(archive), anchor == null ? Anchors.NONE : Anchors.read(anchor));
         if (html != null) {
             Files.writeString(html, new HtmlReport(findings).page());
         }

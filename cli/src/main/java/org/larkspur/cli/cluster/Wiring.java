@@ -85,6 +85,7 @@ record Wiring(RunFolder folder, Layout layout) {
                 node.source(),
                 node.boundaryLog(),
                 node.boundaryLogCopy(),
+                List.of(),
                 node.marks(),
                 node.policy(),
                 new SiteConfig.Tls(

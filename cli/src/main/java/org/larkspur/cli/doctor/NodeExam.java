@@ -41,6 +41,7 @@ final class NodeExam {
         findings.add(Finding.of("state", () -> DiskChecks.room("state", site.stateDir(), sizeOf(site.sourceDir()))));
         findings.add(DiskChecks.room("boundary log", site.boundaryLog(), 0));
         findings.add(DiskChecks.apart("boundary log's copy", site.boundaryLogCopy(), site.boundaryLog()));
+        site.boundaryLogArchives().forEach(archive -> findings.add(DiskChecks.room("log archive", archive, 0)));
         findings.add(DiskChecks.apart("marks", site.markDir(), site.stateDir()));
         site.coordinators().forEach(peer -> findings.add(Reachability.of(peer.name(), peer.host(), peer.port(), keys)));
         ProtocolChecks.at(

@@ -17,10 +17,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,7 +86,7 @@ class GatewayTest {
                 Set.of());
         world.ask(job, mixed);
         world.ask(job, mixed);
-        world.advance(5);
+        world.advance(2);
 
         List<JsonNode> lines = site.lines();
         assertThat(lines)
@@ -103,6 +106,24 @@ class GatewayTest {
             }
         }
         assertThat(unmatched).isEmpty();
+    }
+
+    @Test
+    void anIdleSiteLogsOneLineForFifteenHeartbeatsBeforeItSendsTheFirst() throws Exception {
+        world.advance(10);
+        int before = site.lines().size();
+        world.advance(300);
+
+        List<JsonNode> lines = site.lines();
+        assertThat(lines.size() - before).as("lines to both coordinators").isEqualTo(2 * 300 / 30);
+        Map<ByteString, Long> repeats = world.sentBy.get(site.id).stream()
+                .collect(Collectors.groupingBy(message -> message, Collectors.counting()));
+        repeats.values().removeIf(times -> times == 1);
+        assertThat(repeats).hasSizeGreaterThanOrEqualTo(10).allSatisfy((heartbeat, times) -> {
+            ByteString series = ByteString.copyFrom(Collections.nCopies(15, heartbeat));
+            assertThat(times).isLessThanOrEqualTo(15);
+            assertThat(lines).anyMatch(line -> vouchesForStartOf(line, series));
+        });
     }
 
     @Test

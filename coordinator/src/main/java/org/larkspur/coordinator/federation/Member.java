@@ -42,6 +42,7 @@ final class Member {
     /** Present from the first announcement on the main link until that link ends: only then is the site sent work. */
     private Optional<DictionaryMirror> session = Optional.empty();
 
+    private long lastEcho = Long.MIN_VALUE;
     private volatile Optional<Announcement> announcement = Optional.empty();
     private volatile Optional<Anchor> anchor = Optional.empty();
 
@@ -135,7 +136,11 @@ final class Member {
     /** A site that follows a newer leader is as good as unreachable for this one. */
     synchronized void heard(Wire.Heartbeat heartbeat, long term) {
         anchor(Anchor.decode(heartbeat.getLogHead()));
-        measurements.record(heartbeat, clock.nanos() - heartbeat.getEcho());
+        // An idle site repeats its last heartbeat, whose echo then measures nothing.
+        if (heartbeat.getEcho() != lastEcho) {
+            lastEcho = heartbeat.getEcho();
+            measurements.record(heartbeat, clock.nanos() - lastEcho);
+        }
         if (term == Hub.FOLLOWING || heartbeat.getFence() <= term) {
             silence.heard();
         }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,13 +13,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.site.disk.JsonFile;
 
 /**
- * Verifies one copy of a boundary log from its files alone, whether or not the site is running. Without an anchor it
- * cannot see lines cut from the end since the last orderly stop, nor a chain that was forged anew from some line on.
+ * Verifies one copy of a boundary log and its archive from their files alone, whether or not the site is running.
+ * Without an anchor it cannot see lines cut from the end since the last orderly stop, nor a chain that was forged anew
+ * from some line on.
  */
 public final class Audit {
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -27,6 +32,9 @@ public final class Audit {
     private static final Duration REREAD_AFTER = Duration.ofMillis(10);
 
     private final LogFolder folder;
+    /** The log comes first, so that a segment which is archived during the audit is found in one or the other. */
+    private final List<Path> places;
+
     private final Anchors anchors;
     private final Receipts receipts = new Receipts();
     private final OptIns optIns = new OptIns();
@@ -38,24 +46,32 @@ public final class Audit {
     private String site = "";
     private LogHead head = LogHead.START;
 
-    private Audit(LogFolder folder, Anchors anchors) {
-        this.folder = folder;
+    private Audit(Path folder, Optional<Path> archive, Anchors anchors) {
+        this.folder = new LogFolder(folder);
+        this.places = Stream.concat(Stream.of(folder), archive.stream()).toList();
         this.anchors = anchors;
     }
 
     public static Findings of(Path folder, Anchors anchors) throws IOException {
-        return new Audit(new LogFolder(folder), anchors).run();
+        return of(folder, Optional.empty(), anchors);
+    }
+
+    public static Findings of(Path folder, Optional<Path> archive, Anchors anchors) throws IOException {
+        return new Audit(folder, archive, anchors).run();
     }
 
     private Findings run() throws IOException {
         readSeal();
-        List<Path> files = folder.files();
-        if (files.isEmpty()) {
+        Set<String> segments = new TreeSet<>();
+        for (Path place : places) {
+            for (Path file : new LogFolder(place).files()) {
+                segments.add(file.getFileName().toString().replaceFirst("\\.gz$", ""));
+            }
+        }
+        if (segments.isEmpty()) {
             report(folder.path().toString(), "there is no boundary log here");
         }
-        for (Path file : files) {
-            readFile(file);
-        }
+        segments.forEach(this::readSegment);
         Optional<LogHead> anchor = anchors.of(site);
         if (anchors.given() && anchor.isEmpty()) {
             report("the anchor", "it has no entry for this log's site");
@@ -83,18 +99,40 @@ public final class Audit {
         }
     }
 
-    private void readFile(Path file) throws IOException {
-        byte[] content = Files.readAllBytes(file);
-        for (int i = 0; i < REREADS && endsInMidLine(content); i++) {
-            LockSupport.parkNanos(REREAD_AFTER.toNanos()); // A running site may be writing that line just now.
-            content = Files.readAllBytes(file);
+    private void readSegment(String name) {
+        byte[] content = new byte[0];
+        for (Path place : places) {
+            for (Path file : List.of(place.resolve(name), place.resolve(name + LogFolder.GZIP))) {
+                byte[] copy = contentOf(file);
+                if (LogFolder.startsWith(copy, content)) {
+                    content = copy;
+                } else if (!LogFolder.startsWith(content, copy)) {
+                    report(file.toString(), "it differs from another copy of that segment");
+                }
+            }
         }
         List<byte[]> lines = LogFolder.split(content);
         for (int i = 0; i < lines.size(); i++) {
-            readLine(lines.get(i), file.getFileName() + ", line " + (i + 1));
+            readLine(lines.get(i), name + ", line " + (i + 1));
         }
         if (endsInMidLine(content)) {
-            report(file.getFileName().toString(), "it ends in the middle of a line");
+            report(name, "it ends in the middle of a line");
+        }
+    }
+
+    private byte[] contentOf(Path file) {
+        try {
+            byte[] content = LogFolder.read(file);
+            for (int i = 0; i < REREADS && endsInMidLine(content); i++) {
+                LockSupport.parkNanos(REREAD_AFTER.toNanos()); // A running site may be writing that line just now.
+                content = LogFolder.read(file);
+            }
+            return content;
+        } catch (NoSuchFileException elsewhere) {
+            return new byte[0];
+        } catch (IOException e) {
+            report(file.toString(), "it cannot be read: " + e.getMessage());
+            return new byte[0];
         }
     }
 
@@ -104,6 +142,8 @@ public final class Audit {
         Optional<Line> line = Line.read(bytes);
         if (line.isEmpty() || !json.isObject()) {
             report(place, "it is not as the site wrote it");
+        } else if (head.seq() == 0 && line.get().head().seq() > 1) {
+            report(place, "the lines before it are missing; if they are archived, give --archive");
         } else if (line.get().head().seq() != head.seq() + 1) {
             report(
                     place,

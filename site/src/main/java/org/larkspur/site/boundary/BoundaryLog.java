@@ -1,6 +1,5 @@
 package org.larkspur.site.boundary;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -12,6 +11,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -101,13 +101,19 @@ public final class BoundaryLog implements AutoCloseable {
         return head;
     }
 
-    /** Whether the log still has this line. If not, both copies were rolled back, and the site must not serve. */
+    /**
+     * Whether the log passed through this line. If not, both copies were rolled back, and the site must not serve. An
+     * earlier line that neither copy has any more is archived, and left to the audit.
+     */
     public boolean holds(LogHead anchor) {
         LogHead now = head;
         if (anchor.seq() <= 0 || anchor.seq() >= now.seq()) {
             return anchor.seq() == 0 || anchor.equals(now);
         }
-        return folders.stream().anyMatch(folder -> holds(folder, anchor));
+        List<String> hashes = folders.stream()
+                .flatMap(folder -> hashOfLine(folder, anchor.seq()).stream())
+                .toList();
+        return hashes.isEmpty() || hashes.contains(anchor.hash());
     }
 
     /** Whether the last attempt to write failed. */
@@ -159,17 +165,17 @@ public final class BoundaryLog implements AutoCloseable {
         }
     }
 
-    private static boolean holds(LogFolder folder, LogHead anchor) {
+    private static Optional<String> hashOfLine(LogFolder folder, long seq) {
         try {
-            Long firstSeq = folder.firstSeqs().floor(anchor.seq());
-            if (firstSeq == null) {
-                return false;
-            }
-            List<byte[]> lines = LogFolder.split(Files.readAllBytes(folder.file(firstSeq)));
-            long index = anchor.seq() - firstSeq;
-            return index < lines.size() && Sha256.hex(lines.get((int) index)).equals(anchor.hash());
-        } catch (IOException e) {
-            return false;
+            Long firstSeq = folder.firstSeqs().floor(seq);
+            return firstSeq == null
+                    ? Optional.empty()
+                    : LogFolder.split(LogFolder.read(folder.file(firstSeq))).stream()
+                            .skip(seq - firstSeq)
+                            .findFirst()
+                            .map(Sha256::hex);
+        } catch (IOException archivedMeanwhile) {
+            return Optional.empty();
         }
     }
 
@@ -219,19 +225,17 @@ public final class BoundaryLog implements AutoCloseable {
         }
         rotateIfDue();
         String time = TIME.format(Instant.now());
-        ByteArrayOutputStream text = new ByteArrayOutputStream(group.size() * 1024);
+        List<Line> lines = new ArrayList<>();
         LogHead end = head;
         for (Entry entry : group) {
             for (String description : entry.descriptions()) {
-                Line line = Line.after(end, time, site, description);
-                text.writeBytes(line.bytes());
-                text.write('\n');
-                end = line.head();
+                lines.add(Line.after(end, time, site, description));
+                end = lines.getLast().head();
             }
         }
-        byte[] lines = text.toByteArray();
+        byte[] text = LogFolder.join(lines);
         for (LogCopy copy : copies) {
-            copy.write(lines);
+            copy.write(text);
         }
         for (LogCopy copy : copies) {
             copy.sync();

@@ -1,6 +1,5 @@
 package org.larkspur.site.boundary;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.larkspur.site.disk.Durable;
@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the two copies whole and equal at start. A line that either copy still holds is kept, even if its release was
- * never sent: the log may say too much, but never too little.
+ * never sent: the log may say too much, but never too little. Segments that neither copy has are taken to be archived,
+ * and only an audit can tell whether they are.
  */
 final class Reconciliation {
     private static final Logger LOG = LoggerFactory.getLogger(Reconciliation.class);
@@ -32,32 +33,27 @@ final class Reconciliation {
         this.second = second;
     }
 
-    /** @throws IOException if a line before the end is lost from both copies */
+    /** @throws IOException if a line in the middle of a segment is lost from both copies */
     LogHead run() throws IOException {
         Durable.createFolder(first.path());
         Durable.createFolder(second.path());
+        LogHead head = LogHead.START;
+        for (long firstSeq : newestFirst()) {
+            if (head.seq() == 0 || !equalInBoth(firstSeq)) {
+                List<Line> lines = mend(firstSeq);
+                if (head.seq() == 0 && !lines.isEmpty()) {
+                    head = lines.getLast().head();
+                }
+            }
+        }
+        return head;
+    }
+
+    /** The first line of each segment that either copy has. */
+    Set<Long> newestFirst() throws IOException {
         TreeSet<Long> firstSeqs = first.firstSeqs();
         firstSeqs.addAll(second.firstSeqs());
-        Optional<LogHead> head = Optional.empty();
-        long next = 1;
-        for (long firstSeq : firstSeqs.descendingSet()) {
-            if (head.isPresent() && equalInBoth(firstSeq)) {
-                next = firstSeq;
-                continue;
-            }
-            List<Line> lines = mend(firstSeq);
-            if (head.isPresent() && firstSeq + lines.size() != next) {
-                throw lost(firstSeq + lines.size());
-            }
-            if (!lines.isEmpty()) {
-                head = head.or(() -> Optional.of(lines.getLast().head()));
-                next = firstSeq;
-            }
-        }
-        if (next != 1) {
-            throw lost(1);
-        }
-        return head.orElse(LogHead.START);
+        return firstSeqs.descendingSet();
     }
 
     private boolean equalInBoth(long firstSeq) throws IOException {
@@ -66,7 +62,8 @@ final class Reconciliation {
         return Files.exists(one) && Files.exists(other) && Files.mismatch(one, other) < 0;
     }
 
-    private List<Line> mend(long firstSeq) throws IOException {
+    /** Gives both copies every line of this segment that either has. */
+    List<Line> mend(long firstSeq) throws IOException {
         byte[] oneContent = contentOf(first.file(firstSeq));
         byte[] otherContent = contentOf(second.file(firstSeq));
         Map<Long, Line> one = soundLines(oneContent);
@@ -76,15 +73,13 @@ final class Reconciliation {
                 .orElseThrow();
         long end = firstSeq + lines.size();
         if (Stream.concat(one.keySet().stream(), other.keySet().stream()).anyMatch(seq -> seq >= end)) {
-            throw lost(end);
+            throw new IOException(
+                    "line %d of the boundary log is lost from both %s and %s; restore either from a backup"
+                            .formatted(end, first.path(), second.path()));
         }
-        ByteArrayOutputStream whole = new ByteArrayOutputStream();
-        for (Line line : lines) {
-            whole.writeBytes(line.bytes());
-            whole.write('\n');
-        }
-        replace(first.file(firstSeq), oneContent, whole.toByteArray());
-        replace(second.file(firstSeq), otherContent, whole.toByteArray());
+        byte[] whole = LogFolder.join(lines);
+        replace(first.file(firstSeq), oneContent, whole);
+        replace(second.file(firstSeq), otherContent, whole);
         return lines;
     }
 
@@ -130,10 +125,5 @@ final class Reconciliation {
 
     private static byte[] contentOf(Path file) throws IOException {
         return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
-    }
-
-    private IOException lost(long seq) {
-        return new IOException("line %d of the boundary log is lost from both %s and %s; restore either from a backup"
-                .formatted(seq, first.path(), second.path()));
     }
 }

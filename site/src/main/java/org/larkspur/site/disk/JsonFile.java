@@ -38,9 +38,9 @@ public final class JsonFile {
     }
 
     /** As strict, but for the settings that have {@code defaults}. */
-    public static <T> T read(Path file, Class<T> type, Map<String, String> defaults) throws IOException {
+    public static <T> T read(Path file, Class<T> type, Map<String, ?> defaults) throws IOException {
         ObjectNode settings = read(file, ObjectNode.class);
-        defaults.forEach((name, value) -> settings.putIfAbsent(name, settings.textNode(value)));
+        defaults.forEach((name, value) -> settings.putIfAbsent(name, JSON.valueToTree(value)));
         return JSON.treeToValue(settings, type);
     }
 

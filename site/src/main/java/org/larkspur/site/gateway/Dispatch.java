@@ -2,6 +2,7 @@ package org.larkspur.site.gateway;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.larkspur.algebra.Lineage;
@@ -23,7 +24,6 @@ import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.masked.Assignment;
 import org.larkspur.site.masked.Share;
-import org.larkspur.site.scan.ScanGauges;
 
 /**
  * One message on its way out, cut into the parts that each get a line in the boundary log. The factories below are all
@@ -48,24 +48,12 @@ final class Dispatch {
         return control(Release.control(to, "announcement", message.toByteArray()));
     }
 
-    static Dispatch heartbeat(String to, long echo, long fence, LogHead head, ScanGauges gauges) {
-        Wire.Heartbeat.Builder heartbeat = Wire.Heartbeat.newBuilder()
-                .setEcho(echo)
-                .setFence(fence)
-                .setLogHead(Wire.Anchor.newBuilder().setSeq(head.seq()).setHash(head.hash()))
-                .setScanBytesPerSecond(gauges.scanBytesPerSecond())
-                .setFlopsPerSecond(gauges.flopsPerSecond())
-                .setMemoryBytes(gauges.rowMemoryBudgetBytes())
-                .setMemoryUsedBytes(coarseMemoryUse(gauges))
-                .setConsumers(gauges.consumers());
-        Wire.FromSite message =
-                Wire.FromSite.newBuilder().setHeartbeat(heartbeat).build();
-        return control(Release.control(to, "heartbeat", message.toByteArray()));
-    }
-
-    /** In whole percent of the budget, since the exact figure would tell how many rows a refused cohort has. */
-    private static long coarseMemoryUse(ScanGauges gauges) {
-        return gauges.rowMemoryBytes() - gauges.rowMemoryBytes() % Math.max(1, gauges.rowMemoryBudgetBytes() / 100);
+    /** One line for so many copies of a heartbeat, one after another. */
+    static Dispatch heartbeats(String to, Wire.Heartbeat heartbeat, int copies) {
+        ByteString one =
+                Wire.FromSite.newBuilder().setHeartbeat(heartbeat).build().toByteString();
+        byte[] all = ByteString.copyFrom(Collections.nCopies(copies, one)).toByteArray();
+        return control(Release.control(to, copies == 1 ? "heartbeat" : copies + " heartbeats", all));
     }
 
     /** @param unannounced that of the pinned version, unless it is the one that the coordinator last heard of */

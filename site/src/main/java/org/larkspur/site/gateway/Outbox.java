@@ -1,9 +1,14 @@
 package org.larkspur.site.gateway;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.gate.Verdict;
@@ -12,7 +17,6 @@ import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.site.boundary.BoundaryLog;
-import org.larkspur.site.boundary.Logged;
 import org.larkspur.site.memory.Quota;
 
 /** Holds a session's links, so that nothing else in the site can write to them. */
@@ -21,6 +25,8 @@ final class Outbox {
     private final BoundaryLog log;
     private final Unsent unsent;
     private final Map<Lane, Link> links = new ConcurrentHashMap<>();
+    private final Queue<ByteString> spareHeartbeats = new ConcurrentLinkedQueue<>();
+    private final AtomicLong activity = new AtomicLong();
     private volatile boolean closed;
 
     /** @param memory has a limit well short of the backlog at which a link closes itself */
@@ -39,25 +45,40 @@ final class Outbox {
         }
     }
 
-    /**
-     * Dispatches leave in the order of these calls. One that cannot be logged ends the session, since the coordinator
-     * would otherwise wait for ever: it asks again when the site is back, and gives up if the site stays away.
-     */
-    synchronized void post(Dispatch dispatch) {
-        if (!closed) {
-            long bytes = dispatch.releases().stream()
-                    .mapToLong(release -> release.payload().length)
-                    .sum();
-            unsent.update(bytes, backlog());
-            var _ = log.append(dispatch.releases()).whenComplete((logged, failure) -> {
-                if (failure == null) {
-                    send(dispatch.lane(), logged);
-                    unsent.update(-bytes, backlog());
-                } else {
-                    close();
-                }
-            });
+    /** Dispatches leave in the order of these calls. */
+    void post(Dispatch dispatch) {
+        activity.incrementAndGet();
+        logThen(dispatch, message -> {
+            activity.incrementAndGet();
+            links.get(dispatch.lane()).send(message);
+        });
+    }
+
+    /** Sends the first of the dispatch's copies, and keeps the others for {@link #repeatHeartbeat}. */
+    void postHeartbeats(Dispatch dispatch, int copies) {
+        spareHeartbeats.clear();
+        logThen(dispatch, series -> {
+            int size = series.size() / copies;
+            spareHeartbeats.clear();
+            links.get(Lane.MAIN).send(series.substring(0, size));
+            for (int start = size; start < series.size(); start += size) {
+                spareHeartbeats.add(series.substring(start, start + size));
+            }
+        });
+    }
+
+    /** @return false if every heartbeat that was logged has been sent */
+    boolean repeatHeartbeat() {
+        ByteString heartbeat = spareHeartbeats.poll();
+        if (heartbeat != null) {
+            links.get(Lane.MAIN).send(heartbeat);
         }
+        return heartbeat != null;
+    }
+
+    /** Changes whenever anything but a heartbeat is posted, and again when it has been logged. */
+    long activity() {
+        return activity.get();
     }
 
     /** A small site can build tables faster than its share of the coordinator's link carries them. */
@@ -86,7 +107,24 @@ final class Outbox {
         return bytes;
     }
 
-    private void send(Lane lane, Logged logged) {
-        links.get(lane).send(UnsafeByteOperations.unsafeWrap(logged.message()));
+    /**
+     * A dispatch that cannot be logged ends the session, since the coordinator would otherwise wait for ever: it asks
+     * again when the site is back, and gives up if the site stays away.
+     */
+    private synchronized void logThen(Dispatch dispatch, Consumer<ByteString> send) {
+        if (!closed) {
+            long bytes = dispatch.releases().stream()
+                    .mapToLong(release -> release.payload().length)
+                    .sum();
+            unsent.update(bytes, backlog());
+            var _ = log.append(dispatch.releases()).whenComplete((logged, failure) -> {
+                if (failure == null) {
+                    send.accept(UnsafeByteOperations.unsafeWrap(logged.message()));
+                    unsent.update(-bytes, backlog());
+                } else {
+                    close();
+                }
+            });
+        }
     }
 }

@@ -44,6 +44,7 @@ final class Session {
     private final MaskedSteps masked;
     private final Steps steps;
     private final Refusals refusals;
+    private final Heartbeats heartbeats;
     private final List<Ear> ears = new ArrayList<>();
     private Optional<CatalogAnnouncement> announced = Optional.empty();
 
@@ -51,6 +52,7 @@ final class Session {
         this.masked = new MaskedSteps(coordinator, joins, site, outbox);
         this.steps = new Steps(coordinator, attempts, site, masked, outbox);
         this.refusals = new Refusals(coordinator, outbox);
+        this.heartbeats = new Heartbeats(coordinator, site, outbox);
         this.coordinator = coordinator;
         this.attempts = attempts;
         this.site = site;
@@ -107,7 +109,7 @@ final class Session {
                 beat.getLeasesList().stream().map(Identifiers::decode).toList(),
                 beat.getNamesAll());
         announce();
-        outbox.post(Dispatch.heartbeat(coordinator, beat.getSentAt(), attempts.fence(), site.logHead(), site.gauges()));
+        heartbeats.answer(beat, attempts.fence());
     }
 
     private synchronized void announce() {

@@ -1,0 +1,60 @@
+package org.larkspur.site.gateway;
+
+import org.larkspur.protocol.Wire;
+import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.scan.ScanGauges;
+
+/**
+ * Answers one coordinator's beats. While the site has nothing new to say, one line of the boundary log covers a series
+ * of identical heartbeats, and is on disk before the first of them leaves.
+ */
+final class Heartbeats {
+    /** Half a minute's worth. */
+    private static final int SERIES = 15;
+
+    /** All that can be news to a coordinator, apart from lines that record only heartbeats. */
+    private record Status(long activity, Wire.Heartbeat figures) {}
+
+    private final String coordinator;
+    private final Condition site;
+    private final Outbox outbox;
+    private Status reported = new Status(-1, Wire.Heartbeat.getDefaultInstance());
+
+    Heartbeats(String coordinator, Condition site, Outbox outbox) {
+        this.coordinator = coordinator;
+        this.site = site;
+        this.outbox = outbox;
+    }
+
+    void answer(Wire.Beat beat, long fence) {
+        Status status = new Status(outbox.activity(), figures(fence, site.gauges()));
+        // A greeting or an inquiry waits for its own echo.
+        boolean quiet = beat.getNamesAll() && status.equals(reported);
+        reported = status;
+        if (!quiet || !outbox.repeatHeartbeat()) {
+            LogHead head = site.logHead();
+            Wire.Heartbeat heartbeat = status.figures().toBuilder()
+                    .setEcho(beat.getSentAt())
+                    .setLogHead(Wire.Anchor.newBuilder().setSeq(head.seq()).setHash(head.hash()))
+                    .build();
+            int copies = quiet ? SERIES : 1;
+            outbox.postHeartbeats(Dispatch.heartbeats(coordinator, heartbeat, copies), copies);
+        }
+    }
+
+    private static Wire.Heartbeat figures(long fence, ScanGauges gauges) {
+        return Wire.Heartbeat.newBuilder()
+                .setFence(fence)
+                .setScanBytesPerSecond(gauges.scanBytesPerSecond())
+                .setFlopsPerSecond(gauges.flopsPerSecond())
+                .setMemoryBytes(gauges.rowMemoryBudgetBytes())
+                .setMemoryUsedBytes(coarseMemoryUse(gauges))
+                .setConsumers(gauges.consumers())
+                .build();
+    }
+
+    /** In whole percent of the budget, since the exact figure would tell how many rows a refused cohort has. */
+    private static long coarseMemoryUse(ScanGauges gauges) {
+        return gauges.rowMemoryBytes() - gauges.rowMemoryBytes() % Math.max(1, gauges.rowMemoryBudgetBytes() / 100);
+    }
+}

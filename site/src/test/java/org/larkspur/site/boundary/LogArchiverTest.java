@@ -1,0 +1,155 @@
+package org.larkspur.site.boundary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogArchiverTest {
+    @TempDir
+    Path first;
+
+    @TempDir
+    Path second;
+
+    @TempDir
+    Path archive;
+
+    @TempDir
+    Path secondArchive;
+
+    private LogHead earlyLine;
+    private byte[] oldest;
+
+    /** The seal of the orderly stop names a line that will be archived, as it does after weeks without one. */
+    @BeforeEach
+    void writeSeveralSegments() throws IOException {
+        try (BoundaryLog log = open()) {
+            Logs.append(log, 3);
+            earlyLine = log.head();
+        }
+        byte[] seal = Files.readAllBytes(new LogFolder(first).seal());
+        try (BoundaryLog log = open()) {
+            Logs.append(log, 27);
+        }
+        Files.write(new LogFolder(first).seal(), seal);
+        oldest = Files.readAllBytes(new LogFolder(first).file(1));
+    }
+
+    @Test
+    void theLogIsWholeWithEitherArchiveAndNotWithout() throws IOException {
+        archive();
+        assertArchivedAndRestartable();
+        assertThat(Audit.of(first, Anchors.NONE).problems().getFirst().what()).contains("--archive");
+    }
+
+    /** The steps: a draft is begun; the first archive has the segment; both have; the first copy has let go of it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void aCrashAfterAnyStepIsMadeGood(int step) throws IOException {
+        Path file = new LogFolder(archive).compressedFile(1);
+        Files.write(archive.resolve("." + file.getFileName() + ".draft"), new byte[] {31});
+        if (step >= 1) {
+            Files.write(file, LogFolder.compress(oldest));
+        }
+        if (step >= 2) {
+            Files.copy(file, new LogFolder(secondArchive).compressedFile(1));
+        }
+        if (step >= 3) {
+            Files.delete(new LogFolder(first).file(1));
+        }
+        assertThat(audit(first, archive).problems()).isEmpty();
+        open().close();
+        archive();
+        assertArchivedAndRestartable();
+    }
+
+    @Test
+    void aBackupMayBringBackTheBeginningOfAnArchivedSegment() throws IOException {
+        archive();
+        Files.write(new LogFolder(first).file(1), Arrays.copyOf(oldest, 700));
+        open().close();
+        archive();
+        assertArchivedAndRestartable();
+    }
+
+    @Test
+    void aSegmentThatRottedInOneCopyIsArchivedFromTheOther() throws IOException {
+        oldest[100] ^= 1;
+        Files.write(new LogFolder(first).file(1), oldest);
+        archive();
+        assertArchivedAndRestartable();
+    }
+
+    @Test
+    void aSegmentStaysInTheLogWhileAnyArchiveHasAnotherOfItsName() throws IOException {
+        Files.write(new LogFolder(secondArchive).compressedFile(1), LogFolder.compress(new byte[] {'\n'}));
+        assertThat(archive().failing()).isTrue();
+        assertThat(Audit.of(first, Anchors.NONE).clean()).isTrue();
+        assertThat(audit(first, secondArchive).clean()).isFalse();
+    }
+
+    @Test
+    void theLossOfAnyArchivedSegmentOrOfItsEndFailsTheAudit() throws IOException {
+        archive();
+        for (Path file : new LogFolder(archive).files()) {
+            byte[] stored = Files.readAllBytes(file);
+            List<Line> lines = LogFolder.split(LogFolder.read(file)).stream()
+                    .map(line -> Line.read(line).orElseThrow())
+                    .toList();
+            Files.write(file, LogFolder.compress(LogFolder.join(lines.subList(0, lines.size() - 1))));
+            assertThat(audit(first, archive).clean()).isFalse();
+            Files.write(file, Arrays.copyOf(stored, stored.length - 1));
+            assertThat(audit(first, archive).clean()).isFalse();
+            Files.delete(file);
+            assertThat(audit(first, archive).clean()).isFalse();
+            Files.write(file, stored);
+        }
+        assertThat(audit(first, archive).clean()).isTrue();
+    }
+
+    @Test
+    void anOperatorMayMoveOldSegmentsAwayByHand() throws IOException {
+        Files.move(new LogFolder(first).file(1), new LogFolder(archive).file(1));
+        Files.delete(new LogFolder(second).file(1));
+        open().close();
+        assertThat(audit(first, archive).problems()).isEmpty();
+    }
+
+    private void assertArchivedAndRestartable() throws IOException {
+        assertThat(new LogFolder(first).files()).hasSize(2);
+        assertThat(new LogFolder(second).files()).hasSize(2);
+        try (BoundaryLog log = open()) {
+            assertThat(log.holds(earlyLine)).isTrue();
+            Logs.append(log, 1);
+        }
+        for (Findings findings : List.of(audit(first, archive), audit(second, secondArchive))) {
+            assertThat(findings.problems()).isEmpty();
+            assertThat(findings.total().lines()).isEqualTo(31);
+        }
+    }
+
+    private LogArchiver archive() {
+        LogArchiver archiver = new LogArchiver(first, second, List.of(archive, secondArchive));
+        archiver.archiveOldSegments();
+        return archiver;
+    }
+
+    private BoundaryLog open() throws IOException {
+        return new BoundaryLog(Logs.SITE, first, second, 2000, FileChannel::write);
+    }
+
+    private static Findings audit(Path log, Path archive) throws IOException {
+        return Audit.of(log, Optional.of(archive), Anchors.NONE);
+    }
+}
