@@ -13,9 +13,11 @@ from typing import Callable, Iterator
 from ..harness.api import ENDED, Api
 from ..harness.cluster import ANALYSTS, Cluster
 from .record import Exchange, Order, Record
-from .work import Work
+from .work import Work, forced_plan
 
 POLL_SECONDS = 10
+CLOSE_POLL_SECONDS = 0.1
+SECONDS_BETWEEN_TURNS = 1
 REVISITORS = 4
 REVISIT_GAP_SECONDS = 0.4
 RECENT_ORDERS = 30
@@ -75,6 +77,17 @@ class Analysts:
 
         self._background += [_spawn(arrive), *(_spawn(revisit) for _ in range(REVISITORS))]
 
+    def one_after_another(self, works: Iterator[Work]) -> None:
+        """Until `finish`, keeps one of these jobs running."""
+
+        def take_turns():
+            while not self._closing.wait(SECONDS_BETWEEN_TURNS):
+                order = self.place(next(works))
+                while not order.ending and not self._closing.wait(CLOSE_POLL_SECONDS):
+                    pass
+
+        self._background.append(_spawn(take_turns))
+
     def in_flight(self) -> list[Order]:
         return [order for order in self._record.orders if order.job_id and not order.ending]
 
@@ -104,11 +117,13 @@ class Analysts:
         self._abandoned.set()
 
     def _follow(self, order: Order) -> None:
+        """A predicted loop is watched closely, so that the record shows how far it had got when a fault came."""
         with self._connect(order) as api:
             while not self._abandoned.is_set():
                 with suppress(TimeoutError):
                     if order.job_id or self._submit(api, order):
-                        if not self._read(api, order, f"?wait={POLL_SECONDS}"):
+                        if not self._read(api, order, "" if order.must_predict else f"?wait={POLL_SECONDS}"):
+                            time.sleep(CLOSE_POLL_SECONDS * order.must_predict)
                             continue
                     return
 
@@ -118,7 +133,8 @@ class Analysts:
             self._submit(api, order)
 
     def _submit(self, api: Api, order: Order) -> bool:
-        return api.submit(*order.work.submission(), request_id=order.request_id).status == 202
+        work = order.work
+        return api.submit(*work.submission(), request_id=order.request_id, **forced_plan(work)).status == 202
 
     def _read(self, api: Api, order: Order, query: str) -> bool:
         """Whether there is nothing more to wait for."""

@@ -76,6 +76,20 @@ class Order:
     def cancelled(self) -> bool:
         return any(exchange.method == "DELETE" for exchange in self.exchanges)
 
+    @property
+    def must_predict(self) -> bool:
+        return getattr(self.work, "loops", None) == "predict"
+
+    def was_predicting_at(self, fault: "Fault") -> bool:
+        """Seen past its first pass before the fault, and short of its last one afterwards. It ended predicted."""
+        final = self.result.get("stats", {})
+        passes = [(view, view.reply["stats"]["prediction_passes"]) for view in self.views]
+        return (
+            final.get("predicted_iterations", 0) > 0
+            and any(view.received < fault.ordered and made > 0 for view, made in passes)
+            and any(view.sent > fault.struck and made < final["prediction_passes"] for view, made in passes)
+        )
+
     def met(self, fault: "Fault") -> bool:
         return fault.ordered < self.ending.received and self.placed < fault.recovered
 
@@ -96,6 +110,7 @@ class Fault:
     lifted: float = math.inf
     recovered: float = math.inf
     intermediates_when_lifted: float | None = None
+    aimed_at_prediction: bool = False
 
     @property
     def site(self) -> str:

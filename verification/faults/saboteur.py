@@ -48,13 +48,15 @@ class Saboteur:
             if node in self._watch.coordinators:
                 shutil.copytree(self._marks(node), self._backup(node) / "marks")
 
-    def rot(self, site: str, byte_of_cell: int) -> None:
+    def rot(self, site: str, byte_of_cell: int) -> Fault:
         """Changes cells all over the largest file of a site that runs on. It stands still, so it sees no new time."""
         in_flight, ordered = len(self._analysts.in_flight()), time.time()
         with stopped(self._pid(site)):
             file = max(filter(Path.is_file, self._disk(site).rglob("*")), key=lambda each: each.stat().st_size)
             flip(file, range(byte_of_cell, file.stat().st_size, 8 * CELLS_BETWEEN_FLIPS))
-        self._record.faults.append(Fault("rot", site, ordered, time.time(), in_flight, lifted=time.time()))
+        fault = Fault("rot", site, ordered, time.time(), in_flight, lifted=time.time())
+        self._record.faults.append(fault)
+        return fault
 
     def strike(self, kind: str, node: str) -> Fault:
         pid, in_flight, ordered = self._pid(node), len(self._analysts.in_flight()), time.time()

@@ -1,4 +1,4 @@
-"""The scenarios. Short jobs arrive throughout each, and each publishes new data while jobs run."""
+"""The scenarios. Short jobs and predicted loops arrive throughout each, and each publishes new data while jobs run."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -124,6 +124,37 @@ def resumed(stage: Stage) -> None:
     saboteur.publish(site)
     stage.await_round_trips(carriers, 170)
     _lift_all(stage, [(saboteur.strike("kill", node), "kept") for node in (saboteur.leader(), site)])
+
+
+def predicted(stage: Stage) -> None:
+    """Each kind of fault strikes between two passes of a predicted loop: at a lender, and then at the leader."""
+    saboteur, lender = stage.saboteur, stage.book.size.lenders[0]
+    stage.await_round_trips(stage.burst(), 10)
+    for kind, node, seconds, disk in (
+        ("kill", lender, 0, "kept"),
+        ("kill", lender, 0, "empty"),
+        ("pause", lender, 10, "kept"),
+        ("cut", lender, PAUSE_SECONDS + 5, "kept"),
+        ("kill", None, 5, "kept"),
+        ("pause", None, 10, "kept"),
+        ("cut", None, 10, "kept"),
+    ):
+        node = node or saboteur.leader()
+        orders = stage.predictions_under_way()
+        # A cut takes longer than a few passes, so the loops are held up meanwhile.
+        delay = saboteur.strike("pause", lender) if kind == "cut" else None
+        fault = saboteur.strike(kind, node)
+        fault.aimed_at_prediction = True
+        if delay:
+            saboteur.lift(delay)
+        if (kind, node) == ("pause", lender):
+            saboteur.publish(stage.book.publishers[0])
+        _hold(stage, fault, seconds, disk)
+        stage.await_end(orders)
+    orders = stage.predictions_under_way()
+    saboteur.rot(lender, 5).aimed_at_prediction = True
+    stage.await_end(orders)
+    saboteur.await_recovery()
 
 
 def coordinator_disks(stage: Stage) -> None:
@@ -377,6 +408,7 @@ class Scenario:
 SCENARIOS = {
     "random": Scenario(random_faults),
     "outages": Scenario(outages),
+    "predicted": Scenario(predicted),
     "absences": Scenario(absences, coordinators=1),
     "coordinator-disks": Scenario(coordinator_disks),
     "workers-lost": Scenario(workers_lost, coordinators=1, workers=3),

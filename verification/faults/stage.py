@@ -7,6 +7,7 @@ from random import Random
 from typing import Iterator
 
 from ..benchmarks.burst.cohorts import PERCENTILE_COLUMNS
+from ..benchmarks.burst.jobs import Logistic
 from ..benchmarks.burst.mixes import mix
 from ..harness.api import ENDED
 from .analysts import Analysts
@@ -17,6 +18,7 @@ from .watch import Watch
 from .work import Carrier, Joined, Model, Probe, Products, Work
 
 ITERATIONS = 300
+DESCENTS = 4
 PROBED_ROWS = 25
 
 
@@ -37,12 +39,30 @@ class Stage:
 
     def start_arrivals(self) -> None:
         self.analysts.keep_coming(self._short_jobs(Random(self.seed)), self.book.size.arrivals_per_second)
+        self.analysts.one_after_another(itertools.cycle(self.descents("predict")))
 
     def burst(self) -> list[Order]:
-        """The benchmark's burst, and after it a few jobs that carry a vector, which it returns."""
+        """The benchmark's burst, two stepped descents, and a few jobs that carry a vector, which it returns."""
         for arrival in mix("burst", self.seed, self.book.size.burst, ITERATIONS):
             self.analysts.place(Model(arrival.job))
+        for work in self.descents("step")[:2]:
+            self.analysts.place(work)
         return self.carriers(self.book.size.burst // 20 + 2, ITERATIONS)
+
+    def descents(self, loops: str) -> list[Model]:
+        """The first few logistic jobs of the burst."""
+        jobs = [arrival.job for arrival in mix("burst", self.seed, self.book.size.burst, ITERATIONS)]
+        return [Model(job, loops) for job in jobs if isinstance(job, Logistic)][:DESCENTS]
+
+    def predictions_under_way(self) -> list[Order]:
+        """Places predicted loops, and returns them as soon as one has made its first pass."""
+        orders = [self.analysts.place(work) for work in self.descents("predict")]
+        deadline = time.monotonic() + self.book.size.patience
+        while not any(view.reply["stats"]["prediction_passes"] for order in orders for view in order.views[-1:]):
+            if all(order.ending for order in orders) or time.monotonic() > deadline:
+                raise Inconclusive(f"{orders[0]} and the others were never seen to predict")
+            time.sleep(0.01)
+        return orders
 
     def carriers(self, count: int, iterations: int) -> list[Order]:
         """No two alike, so that no two can share a vector."""

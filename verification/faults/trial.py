@@ -14,7 +14,7 @@ from ..harness.cluster import Cluster, eventually, running_cluster
 from ..harness.command import CommandFailed, larkspur
 from .analysts import Analysts
 from .book import Book
-from .checks import boundary, explanations, ledger, memory, outages, perimeter, results
+from .checks import boundary, explanations, ledger, memory, outages, perimeter, prediction, results
 from .checks.findings import Findings
 from .record import Record
 from .saboteur import Saboteur
@@ -55,7 +55,7 @@ class Trial:
         record.save(self.folder / "record.jsonl")
         self._audit(record, anchors)
         findings.figures.append(_faults_in_words(record, time.monotonic() - started))
-        for promise in (ledger, explanations, results, outages, boundary, perimeter, memory):
+        for promise in (ledger, explanations, results, prediction, outages, boundary, perimeter, memory):
             promise.check(record, findings)
         if not findings.violations:
             for bulk in ("cluster", "backups"):

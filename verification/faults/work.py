@@ -1,6 +1,6 @@
 """What the analysts ask for. Each kind knows its script, its datasets, and how many of a site's rows it rests on."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache
 
 import numpy as np
@@ -19,6 +19,7 @@ class Model:
     """A job of the benchmark's burst."""
 
     job: jobs.Job
+    loops: str | None = field(default=None, compare=False, repr=False)  # "step" or "predict". The answer is the same
     datasets = ("loans",)
 
     def submission(self) -> tuple[str, dict]:
@@ -277,6 +278,12 @@ class Reweighted:
 
 
 Work = Model | Carrier | Chain | Products | Joined | Probe | Wide | Weighted | Reweighted
+
+
+def forced_plan(work: Work) -> dict:
+    """Scenarios and checks take these loops' round trips for their iterations."""
+    loops = "step" if isinstance(work, Carrier | Chain | Reweighted) else getattr(work, "loops", None)
+    return {"force": {"loops": loops}} if loops else {}
 
 
 def sites_of(work: Work, book: Book) -> set[str]:
