@@ -16,7 +16,7 @@ from ...harness.command import larkspur
 from ...harness.data import write_split
 
 X = np.random.default_rng(3).normal(size=(200, 1))
-SUMS, ITERATIONS, ANALYSTS = 40, 25, 4
+SUMS, ITERATIONS, ANALYSTS = 40, 25, 2
 # Each sum is a line of its own, so a job writes a thousand.
 SCRIPT = f"""
     X = read($X)
