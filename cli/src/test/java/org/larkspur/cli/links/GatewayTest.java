@@ -116,13 +116,15 @@ class GatewayTest {
 
         List<JsonNode> lines = site.lines();
         assertThat(lines.size() - before).as("lines to both coordinators").isEqualTo(2 * 300 / 30);
-        Map<ByteString, Long> repeats = world.sentBy.get(site.id).stream()
+        Map<ByteString, Long> sent = world.sentBy.get(site.id).stream()
                 .collect(Collectors.groupingBy(message -> message, Collectors.counting()));
-        repeats.values().removeIf(times -> times == 1);
-        assertThat(repeats).hasSizeGreaterThanOrEqualTo(10).allSatisfy((heartbeat, times) -> {
-            ByteString series = ByteString.copyFrom(Collections.nCopies(15, heartbeat));
-            assertThat(times).isLessThanOrEqualTo(15);
-            assertThat(lines).anyMatch(line -> vouchesForStartOf(line, series));
+        assertThat(world.sentBy.get(site.id)).hasSizeGreaterThan(2 * 300 / 2);
+        assertThat(sent).allSatisfy((message, times) -> {
+            ByteString series = ByteString.copyFrom(Collections.nCopies(15, message));
+            long logged = lines.stream()
+                    .mapToLong(line -> vouchesForStartOf(line, message) ? 1 : vouchesForStartOf(line, series) ? 15 : 0)
+                    .sum();
+            assertThat(times).isLessThanOrEqualTo(logged);
         });
     }
 
