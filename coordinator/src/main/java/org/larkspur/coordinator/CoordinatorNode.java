@@ -67,7 +67,7 @@ public final class CoordinatorNode implements AutoCloseable {
         }
         for (CoordinatorNode next = new CoordinatorNode(config); ; next = startOnceAble(config)) {
             try (CoordinatorNode node = next) {
-                while (node.ledger.standing().role() != ReplicaStatus.Role.STOPPED) {
+                while (node.ledger.status().role() != ReplicaStatus.Role.STOPPED) {
                     Thread.sleep(DISK_WATCH_PERIOD);
                 }
                 LOG.error("the ledger could not write to its disk; the coordinator will start again once it can");
@@ -139,7 +139,7 @@ public final class CoordinatorNode implements AutoCloseable {
         new JvmMemoryMetrics().bindTo(meters);
         Map<String, Supplier<Number>> gauges = Map.of(
                 "leads",
-                () -> ledger.standing().role() == ReplicaStatus.Role.LEADER ? 1 : 0,
+                () -> ledger.status().role() == ReplicaStatus.Role.LEADER ? 1 : 0,
                 "jobs.running",
                 jobs::running,
                 "jobs.queued",

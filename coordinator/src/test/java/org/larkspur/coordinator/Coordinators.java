@@ -224,7 +224,7 @@ public final class Coordinators implements AutoCloseable {
         }
 
         public void awaitRole(ReplicaStatus.Role role) {
-            await().atMost(PATIENCE).until(() -> ledger.standing().role() == role);
+            await().atMost(PATIENCE).until(() -> ledger.status().role() == role);
         }
 
         public Analyst as(String analyst) {
@@ -241,7 +241,7 @@ public final class Coordinators implements AutoCloseable {
 
         public boolean leads() {
             Ledger running = ledger;
-            return running != null && running.standing().role() == ReplicaStatus.Role.LEADER;
+            return running != null && running.status().role() == ReplicaStatus.Role.LEADER;
         }
 
         @Override

@@ -14,7 +14,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.gate.view.ColumnView;
-import org.larkspur.gate.view.Datasets;
+import org.larkspur.gate.view.DatasetStatistics;
 import org.larkspur.gate.view.ViewFinder;
 
 /**
@@ -25,17 +25,17 @@ public final class BoundProof {
     /** Folded shifts and scales round otherwise than the script's own steps. */
     private static final double SLACK = 0x1p-30;
 
-    private final Datasets datasets;
+    private final DatasetStatistics datasets;
     private final Map<RowExpr, ColumnView> views;
     private final Map<RowExpr, Interval> intervals = new IdentityHashMap<>();
 
-    private BoundProof(Datasets datasets, Map<RowExpr, ColumnView> views) {
+    private BoundProof(DatasetStatistics datasets, Map<RowExpr, ColumnView> views) {
         this.datasets = datasets;
         this.views = views;
     }
 
     /** Empty if the fragment needs a pass. */
-    public static Optional<Verdict> settle(Rules rules, Datasets datasets, Fragment fragment) {
+    public static Optional<Verdict> settle(Rules rules, DatasetStatistics datasets, Fragment fragment) {
         return Bound.countedBy(fragment)
                 .filter(bound -> fragment.cohort().filters().isEmpty() && holds(datasets, bound))
                 .map(_ -> {
@@ -46,14 +46,14 @@ public final class BoundProof {
     }
 
     /** The fragment, or one with the same answer that only counts the cohort. */
-    public static Fragment simplify(Datasets datasets, Fragment fragment) {
+    public static Fragment simplify(DatasetStatistics datasets, Fragment fragment) {
         return Bound.countedBy(fragment)
                 .filter(bound -> !fragment.cohort().filters().isEmpty() && holds(datasets, bound))
                 .map(_ -> Bound.countOfAll(fragment.cohort()))
                 .orElse(fragment);
     }
 
-    private static boolean holds(Datasets datasets, Bound bound) {
+    private static boolean holds(DatasetStatistics datasets, Bound bound) {
         List<RowExpr> nodes = RowExpr.inputsFirst(List.of(bound.value()));
         if (nodes.stream().anyMatch(node -> node.op() instanceof RowOp.Keep)) {
             return false;

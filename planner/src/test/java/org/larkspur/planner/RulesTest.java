@@ -20,9 +20,9 @@ import org.larkspur.language.Demand;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rehearsal;
 import org.larkspur.language.machine.Script;
+import org.larkspur.planner.rewrite.RewriteRules;
 import org.larkspur.planner.rewrite.RowTraits;
 import org.larkspur.planner.rewrite.Rule;
-import org.larkspur.planner.rewrite.Rules;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.planner.rewrite.Stage;
 
@@ -49,7 +49,7 @@ class RulesTest {
     }
 
     private static Map<String, Rule> rules() {
-        Rules rules = new Rules(RowTraits.memo(), new SiteGroups(CATALOG));
+        RewriteRules rules = new RewriteRules(RowTraits.memo(), new SiteGroups(CATALOG));
         return Stream.of(Stage.values())
                 .flatMap(stage -> rules.of(stage).stream())
                 .collect(Collectors.toMap(rule -> rule.getClass().getSimpleName(), rule -> rule));

@@ -22,6 +22,6 @@ public final class GatewayMain {
         SiteMain.serve(
                 Path.of(arguments[0]),
                 (store, own) -> new DividedScan(
-                        store, own, names, desk -> new SparkDriver(settings.driver(), desk), System::nanoTime));
+                        store, own, names, endpoint -> new SparkDriver(settings.driver(), endpoint), System::nanoTime));
     }
 }

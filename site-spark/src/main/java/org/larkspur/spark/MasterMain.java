@@ -40,21 +40,21 @@ public final class MasterMain {
         RpcEnv rpc = Master.startRpcEnvAndEndpoint(config.masterHost(), settings.masterPort(), 0, settings.daemon())
                 ._1();
         MasterMain running = new MasterMain(rpc.setupEndpointRef(rpc.address(), Master.ENDPOINT_NAME()));
-        try (OperatorPages _ = running.vitals().serveAt(config.masterHttp())) {
+        try (OperatorPages _ = running.health().serveAt(config.masterHttp())) {
             rpc.awaitTermination();
         }
     }
 
-    private ProcessHealth vitals() {
-        ProcessHealth vitals = new ProcessHealth(
+    private ProcessHealth health() {
+        ProcessHealth health = new ProcessHealth(
                 "master", () -> state().isPresent() ? Optional.empty() : Optional.of("not answering"));
-        vitals.gauge(
+        health.gauge(
                 "workers",
                 "Workers that are registered and alive",
                 () -> read(state ->
                         Stream.of(state.workers()).filter(WorkerInfo::isAlive).count()));
-        vitals.gauge("gateways", "Gateways that are registered", () -> read(state -> state.activeApps().length));
-        return vitals;
+        health.gauge("gateways", "Gateways that are registered", () -> read(state -> state.activeApps().length));
+        return health;
     }
 
     private double read(ToLongFunction<MasterStateResponse> figure) {

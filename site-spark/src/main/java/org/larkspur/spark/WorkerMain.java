@@ -25,7 +25,7 @@ public final class WorkerMain {
         WorkersConfig config = WorkersConfig.read(Path.of(arguments[0]));
         WorkersConfig.Worker own = config.worker(arguments[1]);
         Worker worker = start(config, own);
-        try (OperatorPages _ = vitals(worker, config, own).serveAt(config.workerHttp())) {
+        try (OperatorPages _ = health(worker, config, own).serveAt(config.workerHttp())) {
             worker.rpcEnv().awaitTermination();
         }
     }
@@ -53,17 +53,17 @@ public final class WorkerMain {
         return worker;
     }
 
-    private static ProcessHealth vitals(Worker worker, WorkersConfig config, WorkersConfig.Worker own) {
-        ProcessHealth vitals = new ProcessHealth("worker", () -> trouble(worker));
-        vitals.gauge("registered", "1 while it is connected to the master", () -> isRegistered(worker) ? 1 : 0);
-        vitals.gauge(
+    private static ProcessHealth health(Worker worker, WorkersConfig config, WorkersConfig.Worker own) {
+        ProcessHealth health = new ProcessHealth("worker", () -> trouble(worker));
+        health.gauge("registered", "1 while it is connected to the master", () -> isRegistered(worker) ? 1 : 0);
+        health.gauge(
                 "executors", "Processes that scan", () -> worker.executors().size());
-        vitals.gauge("threads", "Threads with which an executor scans", config::workerThreads);
-        vitals.gauge(
+        health.gauge("threads", "Threads with which an executor scans", config::workerThreads);
+        health.gauge(
                 "disk.free.bytes",
                 "Room left for blocks and spill",
                 () -> own.stateDir().toFile().getUsableSpace());
-        return vitals;
+        return health;
     }
 
     private static Optional<String> trouble(Worker worker) {

@@ -64,12 +64,12 @@ class LostWorkersTest {
 
     @Test
     void eachBlockIsHeldTwiceSoALostWorkerMovesNone() throws IOException {
-        assertThat(workforce().fetchedBytes()).isEqualTo(HELD_BYTES);
+        assertThat(workerGauges().fetchedBytes()).isEqualTo(HELD_BYTES);
         yard.kill(1);
         yard.agreed(SUMS);
         yard.pass(Duration.ofSeconds(5));
         yard.agreed(SUMS);
-        assertThat(workforce()).isEqualTo(new WorkerGauges(2, 2, 0, HELD_BYTES));
+        assertThat(workerGauges()).isEqualTo(new WorkerGauges(2, 2, 0, HELD_BYTES));
     }
 
     @Test
@@ -78,11 +78,11 @@ class LostWorkersTest {
         yard.kill(1);
         yard.pass(Duration.ofSeconds(5));
         yard.agreed(SUMS);
-        assertThat(workforce()).isEqualTo(new WorkerGauges(1, 1, 0, HELD_BYTES + 2 * BLOCK_BYTES));
+        assertThat(workerGauges()).isEqualTo(new WorkerGauges(1, 1, 0, HELD_BYTES + 2 * BLOCK_BYTES));
         yard.kill(2);
         yard.agreed(SUMS);
         yard.agreed(new Fragment.Moments(ALL, Loans.ordinary(), Loans.ordinary(), RowExpr.ONE));
-        assertThat(workforce().passesAtWorkers()).isEqualTo(1);
+        assertThat(workerGauges().passesAtWorkers()).isEqualTo(1);
     }
 
     @Test
@@ -102,7 +102,7 @@ class LostWorkersTest {
             yard.pass(Duration.ofSeconds(1));
         }
         Yard.assertSame(answer.join(), yard.start(yard.embedded, "job", SUMS).join());
-        assertThat(workforce().passesInGateway()).isZero();
+        assertThat(workerGauges().passesInGateway()).isZero();
     }
 
     @Test
@@ -110,7 +110,7 @@ class LostWorkersTest {
         yard.kill(0);
         spoilFirstBlockAt(0);
         yard.start(0);
-        assertThat(workforce().fetchedBytes()).isEqualTo(HELD_BYTES + BLOCK_BYTES);
+        assertThat(workerGauges().fetchedBytes()).isEqualTo(HELD_BYTES + BLOCK_BYTES);
         yard.agreed(SUMS);
     }
 
@@ -119,7 +119,7 @@ class LostWorkersTest {
         yard.agreed(SUMS);
         spoilFirstBlockAt(0);
         yard.agreed(SUMS);
-        assertThat(workforce().fetchedBytes()).isEqualTo(HELD_BYTES + BLOCK_BYTES);
+        assertThat(workerGauges().fetchedBytes()).isEqualTo(HELD_BYTES + BLOCK_BYTES);
     }
 
     @Test
@@ -154,7 +154,7 @@ class LostWorkersTest {
         assertThat(recall(SCORE)).isEqualTo(new Answer.Forgotten());
         Yard.assertSame(keep(SCORE), whole);
         Yard.assertSame(recall(SCORE), whole);
-        assertThat(workforce().passesInGateway()).isZero();
+        assertThat(workerGauges().passesInGateway()).isZero();
     }
 
     @Test
@@ -166,12 +166,12 @@ class LostWorkersTest {
             yard.pass(Duration.ofSeconds(10));
             Yard.assertSame(recall(SCORE), whole);
         }
-        assertThat(workforce().passesAtWorkers()).isZero();
+        assertThat(workerGauges().passesAtWorkers()).isZero();
         yard.start(2);
         assertThat(recall(SCORE)).isEqualTo(new Answer.Forgotten());
         Yard.assertSame(keep(SCORE), whole);
         Yard.assertSame(recall(SCORE), whole);
-        assertThat(workforce().passesAtWorkers()).isPositive();
+        assertThat(workerGauges().passesAtWorkers()).isPositive();
     }
 
     @Test
@@ -182,10 +182,10 @@ class LostWorkersTest {
         yard.start(1);
         yard.pass(Duration.ofSeconds(29));
         yard.agreed(SUMS);
-        assertThat(workforce().passesAtWorkers()).isZero();
+        assertThat(workerGauges().passesAtWorkers()).isZero();
         yard.pass(Duration.ofSeconds(1));
         yard.agreed(SUMS);
-        assertThat(workforce().passesAtWorkers()).isOne();
+        assertThat(workerGauges().passesAtWorkers()).isOne();
     }
 
     @Test
@@ -194,10 +194,10 @@ class LostWorkersTest {
             yard.warmUpForever(worker);
         }
         yard.pass(Duration.ZERO);
-        assertThat(workforce().ready()).isZero();
+        assertThat(workerGauges().ready()).isZero();
         yard.agreed(SUMS);
         yard.pass(Duration.ZERO);
-        assertThat(workforce().ready()).isEqualTo(3);
+        assertThat(workerGauges().ready()).isEqualTo(3);
     }
 
     @Test
@@ -213,8 +213,8 @@ class LostWorkersTest {
         assertThat(yard.rowsInSlowShard).isLessThan(2 * Table.BLOCK_ROWS);
         Yard.assertSame(recall(SCORE), whole);
         assertThat(yard.rowsInSlowShard).isEqualTo(2 * Table.BLOCK_ROWS);
-        assertThat(workforce().fetchedBytes()).isEqualTo(HELD_BYTES);
-        assertThat(workforce().passesInGateway()).isZero();
+        assertThat(workerGauges().fetchedBytes()).isEqualTo(HELD_BYTES);
+        assertThat(workerGauges().passesInGateway()).isZero();
     }
 
     private void loseEveryWorker() throws IOException {
@@ -285,8 +285,8 @@ class LostWorkersTest {
         }
     }
 
-    private WorkerGauges workforce() {
-        return yard.divided.workforce();
+    private WorkerGauges workerGauges() {
+        return yard.divided.workerGauges();
     }
 
     @Test
@@ -297,6 +297,6 @@ class LostWorkersTest {
         yard.kill(1);
         yard.pass(Duration.ofSeconds(5));
         yard.agreed(sums);
-        assertThat(workforce().passesInGateway()).isZero();
+        assertThat(workerGauges().passesInGateway()).isZero();
     }
 }

@@ -47,10 +47,10 @@ class SiteTotalTest {
 
     @AfterEach
     void nothingWasLeftToTheGateway() {
-        WorkerGauges workforce = yard.divided.workforce();
+        WorkerGauges workerGauges = yard.divided.workerGauges();
         yard.demolish();
-        assertThat(workforce.passesAtWorkers()).isPositive();
-        assertThat(workforce.passesInGateway()).isZero();
+        assertThat(workerGauges.passesAtWorkers()).isPositive();
+        assertThat(workerGauges.passesInGateway()).isZero();
     }
 
     @Test
@@ -88,7 +88,7 @@ class SiteTotalTest {
         RowExpr wide = RowExpr.concat(
                 List.of(ordinary(), ordinary(), column(Loans.SIXTY_ONES), column(Loans.ONE_SPIKE_A_BLOCK)));
         yard.agreed(new Fragment.Cross(ALL, wide, column(Loans.HEAVY_TAIL)));
-        assertThat(yard.divided.workforce().passesAtWorkers()).isEqualTo(2);
+        assertThat(yard.divided.workerGauges().passesAtWorkers()).isEqualTo(2);
     }
 
     @Test
@@ -172,9 +172,9 @@ class SiteTotalTest {
                 RowExpr.ONE,
                 Matrix.filled(ordinary().cols(), 1, cell));
         assertThat(yard.agreed(product.apply(1.0))).isInstanceOf(Cells.class);
-        long passes = yard.divided.workforce().passesAtWorkers();
+        long passes = yard.divided.workerGauges().passesAtWorkers();
         assertThat(yard.agreed(product.apply(2.0))).isInstanceOf(Cells.class);
-        assertThat(yard.divided.workforce().passesAtWorkers()).isEqualTo(passes);
+        assertThat(yard.divided.workerGauges().passesAtWorkers()).isEqualTo(passes);
     }
 
     @Test

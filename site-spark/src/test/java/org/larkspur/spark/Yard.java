@@ -71,7 +71,7 @@ final class Yard implements Cluster {
     private final Map<String, ShardScanner> stations = new ConcurrentHashMap<>();
     private final Set<String> paused = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> demolished = new CompletableFuture<>();
-    private GatewayEndpoint desk;
+    private GatewayEndpoint endpoint;
     private int executors;
 
     Yard(Path root, int workers) throws IOException {
@@ -99,7 +99,7 @@ final class Yard implements Cluster {
     }
 
     private Cluster answeredBy(GatewayEndpoint gateway) {
-        desk = gateway;
+        endpoint = gateway;
         return this;
     }
 
@@ -108,8 +108,8 @@ final class Yard implements Cluster {
     }
 
     void start(int worker) throws IOException {
-        WorkerIncarnation post = new WorkerIncarnation(name(worker), String.valueOf(executors++), name(worker));
-        stations.put(name(worker), new ShardScanner(post, root.resolve(name(worker)), 2, MEMORY, desk));
+        WorkerIncarnation incarnation = new WorkerIncarnation(name(worker), String.valueOf(executors++), name(worker));
+        stations.put(name(worker), new ShardScanner(incarnation, root.resolve(name(worker)), 2, MEMORY, endpoint));
         pass(Duration.ZERO);
     }
 
@@ -131,9 +131,9 @@ final class Yard implements Cluster {
         nanos.addAndGet(time.toNanos());
         for (Map.Entry<String, ShardScanner> worker : stations.entrySet()) {
             if (!paused.contains(worker.getKey())) {
-                worker.getValue().pulse();
-                worker.getValue().restock();
-                worker.getValue().pulse();
+                worker.getValue().heartbeat();
+                worker.getValue().refill();
+                worker.getValue().heartbeat();
             }
         }
     }
@@ -195,49 +195,50 @@ final class Yard implements Cluster {
     }
 
     @Override
-    public CompletableFuture<List<byte[]>> run(byte[] batch, List<Seat> seats) {
-        if (seats.stream().anyMatch(seat -> paused.contains(seat.first().worker()))) {
+    public CompletableFuture<List<byte[]>> run(byte[] batch, List<Location> locations) {
+        if (locations.stream()
+                .anyMatch(location -> paused.contains(location.first().worker()))) {
             stalled.complete(null);
             return new CompletableFuture<>();
         }
         return CompletableFuture.supplyAsync(
-                () -> IntStream.range(0, seats.size())
-                        .mapToObj(i -> retimed(run(batch, i, seats.get(i))))
+                () -> IntStream.range(0, locations.size())
+                        .mapToObj(i -> retimed(run(batch, i, locations.get(i))))
                         .toList(),
                 Thread::startVirtualThread);
     }
 
-    private byte[] retimed(byte[] parcel) {
-        Outcome.Report report = ObjectCodec.unpackTight(parcel, Outcome.Report.class);
+    private byte[] retimed(byte[] payload) {
+        Outcome.Report report = ObjectCodec.unpackTight(payload, Outcome.Report.class);
         List<Outcome> outcomes = new ArrayList<>(report.outcomes());
         boolean slow = report.shard() == slowShard;
         long pass = Duration.ofSeconds(slow ? 20 : 1).toNanos();
         for (int i = 0; i < outcomes.size(); i++) {
             if (outcomes.get(i) instanceof Outcome.Found found) {
-                outcomes.set(i, new Outcome.Found(found.census(), found.findings(), pass));
+                outcomes.set(i, new Outcome.Found(found.filterCounts(), found.findings(), pass));
                 if (slow) {
-                    rowsInSlowShard = found.census().rows();
+                    rowsInSlowShard = found.filterCounts().rows();
                 }
             }
         }
         return ObjectCodec.packTight(new Outcome.Report(report.shard(), outcomes));
     }
 
-    private byte[] run(byte[] batch, int shard, Seat seat) {
-        Optional<byte[]> first = run(batch, shard, seat.first());
+    private byte[] run(byte[] batch, int shard, Location location) {
+        Optional<byte[]> first = run(batch, shard, location.first());
         if (first.isPresent() && !speculating) {
             return first.get();
         }
-        return seat.second()
+        return location.second()
                 .flatMap(standby -> run(batch, shard, standby))
                 .or(() -> first)
                 .orElseThrow();
     }
 
-    private Optional<byte[]> run(byte[] batch, int shard, WorkerIncarnation post) {
+    private Optional<byte[]> run(byte[] batch, int shard, WorkerIncarnation incarnation) {
         try {
-            ShardScanner station = stations.get(post.worker());
-            return station == null ? Optional.empty() : Optional.of(station.scan(shard, batch, () -> false));
+            ShardScanner scanner = stations.get(incarnation.worker());
+            return scanner == null ? Optional.empty() : Optional.of(scanner.scan(shard, batch, () -> false));
         } catch (IOException e) {
             return Optional.empty();
         }

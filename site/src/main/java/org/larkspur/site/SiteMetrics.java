@@ -36,13 +36,13 @@ final class SiteMetrics {
         gauge("intermediates", "Intermediates held, in memory or spilled", scan(ScanGauges::intermediates));
         gauge("scan.consumers", "Fragments in the shared scan, or waiting for it", scan(ScanGauges::consumers));
         gauge("versions", "Data versions held", site -> site.store().versionsHeld());
-        gauge("workers", "Workers that answer and hold their blocks", workforce(WorkerGauges::ready));
-        counter("workers.passes", "Passes that the workers took", workforce(WorkerGauges::passesAtWorkers));
+        gauge("workers", "Workers that answer and hold their blocks", workerGauges(WorkerGauges::ready));
+        counter("workers.passes", "Passes that the workers took", workerGauges(WorkerGauges::passesAtWorkers));
         counter(
                 "workers.passes.missed",
                 "Passes that the gateway took in their place",
-                workforce(WorkerGauges::passesInGateway));
-        counter("workers.fetched.bytes", "Blocks sent to workers", workforce(WorkerGauges::fetchedBytes));
+                workerGauges(WorkerGauges::passesInGateway));
+        counter("workers.fetched.bytes", "Blocks sent to workers", workerGauges(WorkerGauges::fetchedBytes));
         counter("scanned.bytes", "Read from the store by the scan", scan(ScanGauges::scannedBytes));
         counter("passes", "Blocks read, in passes over their tables", scan(ScanGauges::passes));
         counter(
@@ -80,8 +80,8 @@ final class SiteMetrics {
         return site -> value.applyAsDouble(site.evaluator().gauges());
     }
 
-    private static ToDoubleFunction<SiteNode> workforce(ToDoubleFunction<WorkerGauges> value) {
-        return site -> value.applyAsDouble(site.evaluator().workforce());
+    private static ToDoubleFunction<SiteNode> workerGauges(ToDoubleFunction<WorkerGauges> value) {
+        return site -> value.applyAsDouble(site.evaluator().workerGauges());
     }
 
     private static double cpuSeconds() {

@@ -44,7 +44,7 @@ public record SiteNode(
     private static final Duration GRACE = Duration.ofMinutes(3);
 
     private static final Duration UPKEEP_PERIOD = Duration.ofSeconds(1);
-    /** Goes round a lender of 480 GB in eight hours, for about a thousandth of a core. */
+    /** Checks all of a lender of 480 GB in eight hours, for about a thousandth of a core. */
     private static final long SCRUB_BYTES_PER_PERIOD = 16L << 20;
 
     /** Returns once the site can serve, which may take an import. It does not wait for a coordinator. */

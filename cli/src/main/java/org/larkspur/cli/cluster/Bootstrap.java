@@ -33,7 +33,7 @@ public record Bootstrap(Origin origin, int coordinators, int analysts) {
     }
 
     /** The layout that this returns has no ports yet. */
-    Layout furnish(RunFolder folder, ClusterSettings conditions) throws IOException {
+    Layout prepare(RunFolder folder, ClusterSettings conditions) throws IOException {
         List<String> names = IntStream.rangeClosed(1, coordinators)
                 .mapToObj(n -> "coordinator-" + n)
                 .toList();

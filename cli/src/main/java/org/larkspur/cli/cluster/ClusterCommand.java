@@ -73,8 +73,8 @@ public final class ClusterCommand extends CommandBase {
                     state,
                     layout.cut().contains(node)));
         }
-        for (SparkProcesses crew : layout.crews()) {
-            for (String member : crew.members()) {
+        for (SparkProcesses spark : layout.sparkClusters()) {
+            for (String member : spark.members()) {
                 nodes.add(new Status(
                         member,
                         new Daemon(dir.folder().node(member)).scannerPid(),

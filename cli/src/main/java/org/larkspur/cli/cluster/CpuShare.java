@@ -15,7 +15,7 @@ record CpuShare(int threads, int niceness) {
     /** More threads than cores, so that a site that lags can use the cores of those that are done. */
     private static final double THREADS_PER_CORE = 2;
 
-    /** Messages, the log and the twins cost a site about as much as this share of the rows, however few it holds. */
+    /** Messages, the log and the perturbed runs cost a site about as much as this share of the rows, however few it holds. */
     private static final double OVERHEAD = 0.015;
 
     /** Each step of niceness divides the kernel's weight by this. */

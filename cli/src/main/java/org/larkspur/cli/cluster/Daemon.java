@@ -83,7 +83,7 @@ record Daemon(RunFolder.Node folder) {
     }
 
     /** Why it stopped: its own one-line error if it left one, or else the end of what it wrote. */
-    String lastWords() throws IOException {
+    String lastError() throws IOException {
         List<String> lines = new String(Files.readAllBytes(folder.output()), StandardCharsets.UTF_8)
                 .lines()
                 .toList();

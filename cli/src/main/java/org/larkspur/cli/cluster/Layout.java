@@ -45,21 +45,23 @@ record Layout(
         return Stream.concat(coordinators.stream(), shares.keySet().stream()).toList();
     }
 
-    List<SparkProcesses> crews() {
+    List<SparkProcesses> sparkClusters() {
         return sites().stream()
                 .filter(conditions.workers()::containsKey)
                 .map(site -> new SparkProcesses(site, conditions.workers().get(site)))
                 .toList();
     }
 
-    /** The crew to which a master or a worker belongs. */
-    Optional<SparkProcesses> crewWith(String member) {
-        return crews().stream().filter(crew -> crew.members().contains(member)).findAny();
+    /** The Spark cluster to which a master or a worker belongs. */
+    Optional<SparkProcesses> sparkClusterOf(String member) {
+        return sparkClusters().stream()
+                .filter(spark -> spark.members().contains(member))
+                .findAny();
     }
 
     /** The nodes, and the masters and workers inside sites. */
     List<String> processes() {
-        return Stream.concat(crews().stream().flatMap(crew -> crew.members().stream()), nodes().stream())
+        return Stream.concat(sparkClusters().stream().flatMap(spark -> spark.members().stream()), nodes().stream())
                 .toList();
     }
 
@@ -79,7 +81,7 @@ record Layout(
                 coordinators,
                 sites(),
                 hosts(),
-                crews().stream().map(SparkProcesses::site).toList());
+                sparkClusters().stream().map(SparkProcesses::site).toList());
     }
 
     Layout with(ClusterSettings changed, int newFirstPort) {

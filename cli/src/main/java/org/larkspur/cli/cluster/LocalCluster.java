@@ -66,8 +66,8 @@ public final class LocalCluster {
             }
             ensureShaper();
             spawn(node);
-            if (layout.crewWith(node)
-                    .filter(crew -> crew.workers().contains(node))
+            if (layout.sparkClusterOf(node)
+                    .filter(spark -> spark.workers().contains(node))
                     .isPresent()) {
                 Polling.await(
                         SCANNER_START,
@@ -90,7 +90,7 @@ public final class LocalCluster {
             checkShaper();
             layout = layout.withCut(cut);
             shaper().cutOnly(layout.cutOnShaper());
-            if (layout.crewWith(node).isPresent()) {
+            if (layout.sparkClusterOf(node).isPresent()) {
                 new Daemon(folder.node(node)).setStopped(isCut);
             }
             Json.write(folder.layout(), layout);
@@ -141,15 +141,15 @@ public final class LocalCluster {
         return process.isAlive() && process.info().command().isPresent();
     }
 
-    /** Returns the registrar's process if it had to be started. */
-    Optional<Process> ensureRegistrar() throws IOException {
-        Daemon daemon = new Daemon(folder.registrar());
-        if (layout.crews().isEmpty() || daemon.isRunning()) {
+    /** Returns the manifest updater's process if it had to be started. */
+    Optional<Process> ensureManifestUpdater() throws IOException {
+        Daemon daemon = new Daemon(folder.manifestUpdater());
+        if (layout.sparkClusters().isEmpty() || daemon.isRunning()) {
             return Optional.empty();
         }
-        Files.createDirectories(folder.registrar().root());
-        return Optional.of(daemon.start(
-                JavaCommand.watcher(ManifestUpdater.class, folder.registrar().config())));
+        Files.createDirectories(folder.manifestUpdater().root());
+        return Optional.of(daemon.start(JavaCommand.watcher(
+                ManifestUpdater.class, folder.manifestUpdater().config())));
     }
 
     /** Returns the shaper's process if it had to be started. */
@@ -165,7 +165,7 @@ public final class LocalCluster {
         Process process = daemon.start(command);
         if (!Polling.await(SHAPER_START, () -> !process.isAlive() || shaperTakesCuts()) || !process.isAlive()) {
             process.destroyForcibly();
-            throw new CommandFailure("the shaper could not start: " + daemon.lastWords());
+            throw new CommandFailure("the shaper could not start: " + daemon.lastError());
         }
         return Optional.of(process);
     }
@@ -187,14 +187,14 @@ public final class LocalCluster {
 
     private List<String> commandOf(String name) throws IOException {
         RunFolder.Node node = folder.node(name);
-        Optional<SparkProcesses> crew = layout.crewWith(name);
+        Optional<SparkProcesses> spark = layout.sparkClusterOf(name);
         if (layout.coordinators().contains(name)) {
             return JavaCommand.coordinator(node.config());
         }
         CpuShare share = new Wiring(folder, layout)
-                .cpuShare(crew.map(SparkProcesses::site).orElse(name));
-        if (crew.isPresent()) {
-            return share.applyTo(crew.get().command(folder, name));
+                .cpuShare(spark.map(SparkProcesses::site).orElse(name));
+        if (spark.isPresent()) {
+            return share.applyTo(spark.get().command(folder, name));
         }
         SiteConfig site = SiteConfig.read(node.config());
         return share.applyTo(
@@ -222,7 +222,8 @@ public final class LocalCluster {
 
     private List<Daemon> daemons() {
         return Stream.concat(
-                        layout.processes().stream().map(folder::node), Stream.of(folder.shaper(), folder.registrar()))
+                        layout.processes().stream().map(folder::node),
+                        Stream.of(folder.shaper(), folder.manifestUpdater()))
                 .map(Daemon::new)
                 .toList();
     }

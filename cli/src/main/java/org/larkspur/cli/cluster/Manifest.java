@@ -56,14 +56,14 @@ public record Manifest(
             URI metrics = wiring.siteHttp(name).resolve("/metrics");
             nodes.put(name, Node.in(site, new Daemon(site).pid(), site.boundaryLog(), metrics));
         }
-        for (SparkProcesses crew : layout.crews()) {
-            RunFolder.Node master = folder.node(crew.master());
+        for (SparkProcesses spark : layout.sparkClusters()) {
+            RunFolder.Node master = folder.node(spark.master());
             masters.put(
-                    crew.master(),
-                    Node.in(master, new Daemon(master).pid(), null, crew.metrics(wiring, crew.master())));
-            for (String name : crew.workers()) {
+                    spark.master(),
+                    Node.in(master, new Daemon(master).pid(), null, spark.metrics(wiring, spark.master())));
+            for (String name : spark.workers()) {
                 RunFolder.Node worker = folder.node(name);
-                nodes.put(name, Node.in(worker, new Daemon(worker).scannerPid(), null, crew.metrics(wiring, name)));
+                nodes.put(name, Node.in(worker, new Daemon(worker).scannerPid(), null, spark.metrics(wiring, name)));
             }
         }
         List<URI> api = layout.coordinators().stream().map(wiring::api).toList();

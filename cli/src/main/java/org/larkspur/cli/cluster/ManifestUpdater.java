@@ -31,8 +31,8 @@ public final class ManifestUpdater {
 
     private static boolean isStale(RunFolder folder) throws IOException {
         Map<String, Manifest.Node> listed = Manifest.read(folder).nodes();
-        for (SparkProcesses crew : LocalCluster.in(folder).layout().crews()) {
-            for (String worker : crew.workers()) {
+        for (SparkProcesses spark : LocalCluster.in(folder).layout().sparkClusters()) {
+            for (String worker : spark.workers()) {
                 long pid = listed.get(worker).pid();
                 Daemon daemon = new Daemon(folder.node(worker));
                 // Looking for a process's children reads all of /proc, so it waits until the last one has gone.

@@ -14,7 +14,7 @@ import org.larkspur.site.WorkersConfig;
  * A cluster's ports: one unbroken range, below those that the kernel hands to outgoing connections, so that a dead
  * node's ports are still free when it returns. The shaper holds the range's two ends, which keeps other clusters out.
  */
-record Ports(int first, List<String> coordinators, List<String> sites, List<String> hosts, List<String> crewed) {
+record Ports(int first, List<String> coordinators, List<String> sites, List<String> hosts, List<String> sparkSites) {
     static final String HOST = "127.0.0.1";
 
     private static final PortRange SAFE = PortRange.ofThisMachine();
@@ -53,13 +53,13 @@ record Ports(int first, List<String> coordinators, List<String> sites, List<Stri
 
     /** The first of those that a site's gateway, master and workers use among themselves. */
     int spark(String site) {
-        return firstOfCrews() + crewed.indexOf(site) * WorkersConfig.PORTS;
+        return firstOfSpark() + sparkSites.indexOf(site) * WorkersConfig.PORTS;
     }
 
     /** The shaper's port that leads from a node to a coordinator. */
     int route(String node, String coordinator) {
         int caller = sites.contains(node) ? coordinators.size() + sites.indexOf(node) : coordinators.indexOf(node);
-        int firstOfRoutes = firstOfCrews() + crewed.size() * WorkersConfig.PORTS;
+        int firstOfRoutes = firstOfSpark() + sparkSites.size() * WorkersConfig.PORTS;
         return firstOfRoutes + caller * coordinators.size() + coordinators.indexOf(coordinator);
     }
 
@@ -74,7 +74,7 @@ record Ports(int first, List<String> coordinators, List<String> sites, List<Stri
         return first + 1 + PER_COORDINATOR * coordinators.size();
     }
 
-    private int firstOfCrews() {
+    private int firstOfSpark() {
         return firstOfSites() + sites.size() + hosts.size() * (sites.size() + 1);
     }
 
@@ -90,7 +90,7 @@ record Ports(int first, List<String> coordinators, List<String> sites, List<Stri
                 return candidate;
             }
             int start = ThreadLocalRandom.current().nextInt(SAFE.start(), SAFE.end() - (last() - first));
-            candidate = new Ports(start, coordinators, sites, hosts, crewed);
+            candidate = new Ports(start, coordinators, sites, hosts, sparkSites);
         }
         throw new CommandFailure("found no " + (last() - first + 1) + " free ports in a row");
     }

@@ -99,8 +99,8 @@ public record RunFolder(Path root) {
         return new Node(root.resolve("shaper"));
     }
 
-    Node registrar() {
-        return new Node(root.resolve("registrar"));
+    Node manifestUpdater() {
+        return new Node(root.resolve("manifest-updater"));
     }
 
     Path nodes() {

@@ -39,21 +39,21 @@ public final class Startup {
     }
 
     /** Whether a cluster has been up in this folder before. */
-    boolean isFounded() {
+    boolean exists() {
         return Files.exists(folder.layout()) && !Files.exists(folder.unfinished());
     }
 
-    public void found(Bootstrap founding, ClusterSettings conditions) throws IOException, InterruptedException {
+    public void create(Bootstrap bootstrap, ClusterSettings conditions) throws IOException, InterruptedException {
         Files.createDirectories(folder.root());
         try (FileChannel _ = folder.lock()) {
-            clearFailedFounding();
+            clearFailedBootstrap();
             Files.createFile(folder.unfinished());
             progress.println("Preparing the sites' data and keys ...");
-            Layout layout = founding.furnish(folder, conditions);
+            Layout layout = bootstrap.prepare(folder, conditions);
             launchOnFreePorts(layout);
             Files.delete(folder.unfinished());
         } catch (CommandFailure failure) {
-            throw new CommandFailure(failure.exit(), withOriginalPaths(failure.getMessage(), founding.origin()));
+            throw new CommandFailure(failure.exit(), withOriginalPaths(failure.getMessage(), bootstrap.origin()));
         }
     }
 
@@ -91,7 +91,7 @@ public final class Startup {
                 : message;
     }
 
-    private void clearFailedFounding() throws IOException, InterruptedException {
+    private void clearFailedBootstrap() throws IOException, InterruptedException {
         if (Files.exists(folder.unfinished())) {
             if (Files.exists(folder.layout())) {
                 LocalCluster.in(folder).stopAll();
@@ -133,7 +133,8 @@ public final class Startup {
                 }
             }
             Manifest.write(folder, layout);
-            cluster.ensureRegistrar().ifPresent(registrar -> started.put("the registrar", registrar));
+            cluster.ensureManifestUpdater()
+                    .ifPresent(manifestUpdater -> started.put("the manifest updater", manifestUpdater));
             progress.println("Waiting for " + layout.sites().size() + " sites to load their data and connect ...");
             awaitReady(layout, new Health(wiring));
             Manifest.write(folder, layout);
@@ -150,12 +151,12 @@ public final class Startup {
         for (String site : layout.sites()) {
             await(layout, IMPORT_LIMIT, site + " is still importing", () -> health.of(site) == Health.State.READY);
         }
-        for (SparkProcesses crew : layout.crews()) {
+        for (SparkProcesses spark : layout.sparkClusters()) {
             await(
                     layout,
                     WORKERS_LIMIT,
-                    crew.site() + " lacks some of its workers",
-                    () -> health.readyWorkers(crew.site()) == crew.size());
+                    spark.site() + " lacks some of its workers",
+                    () -> health.readyWorkers(spark.site()) == spark.size());
         }
         await(layout, SILENCE_LIMIT, "no coordinator has heard from every site", () -> {
             for (String coordinator : layout.coordinators()) {
@@ -177,7 +178,7 @@ public final class Startup {
     private boolean allAlive(Layout layout) throws IOException {
         for (String name : layout.processes()) {
             if (started.containsKey(name) && !started.get(name).isAlive()) {
-                throw new CommandFailure(name + " could not start: " + new Daemon(folder.node(name)).lastWords());
+                throw new CommandFailure(name + " could not start: " + new Daemon(folder.node(name)).lastError());
             }
         }
         return true;

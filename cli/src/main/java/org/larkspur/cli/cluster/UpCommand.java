@@ -84,16 +84,16 @@ final class UpCommand extends Subcommand {
     protected void run() throws IOException, InterruptedException {
 
         Startup startup = new Startup(dir.folder(), err());
-        if (startup.isFounded()) {
+        if (startup.exists()) {
             Layout layout = dir.cluster().layout();
             checkSameCluster(layout);
             startup.bringBack(conditionsOver(layout.conditions()));
         } else if (source == null) {
             throw new CommandFailure(Exit.USAGE, "a new cluster needs --data DATA or --rows N");
         } else {
-            Bootstrap founding =
+            Bootstrap bootstrap =
                     new Bootstrap(source.origin(), coordinators.orElse(1), analysts.orElse(DEFAULT_ANALYSTS));
-            startup.found(founding, conditionsOver(ClusterSettings.STAND_IN));
+            startup.create(bootstrap, conditionsOver(ClusterSettings.STAND_IN));
         }
         out().printf(
                         "The cluster is up at %s. Its tokens and nodes are in %s.%n",
@@ -102,27 +102,27 @@ final class UpCommand extends Subcommand {
     }
 
     private void checkSameCluster(Layout layout) {
-        int founders = layout.coordinators().size();
+        int existing = layout.coordinators().size();
         int tokens = layout.tokens().size();
         if ((source != null && !source.origin().toString().equals(layout.origin()))
-                || coordinators.orElse(founders) != founders
+                || coordinators.orElse(existing) != existing
                 || analysts.orElse(tokens) != tokens) {
             throw new CommandFailure(
                     Exit.USAGE,
                     "%s holds a cluster made with %s --coordinators %d --analysts %d. Leave these out to bring it back, or choose another --dir."
-                            .formatted(dir.folder().root(), layout.origin(), founders, tokens));
+                            .formatted(dir.folder().root(), layout.origin(), existing, tokens));
         }
     }
 
     private ClusterSettings conditionsOver(ClusterSettings usual) {
-        Map<String, Integer> crews = new HashMap<>(usual.workers());
-        crews.putAll(workers);
-        crews.values().removeIf(count -> count == 0);
+        Map<String, Integer> merged = new HashMap<>(usual.workers());
+        merged.putAll(workers);
+        merged.values().removeIf(count -> count == 0);
         return new ClusterSettings(
                 rttMs.orElse(usual.rttMs()),
                 mbit.orElse(usual.mbit()),
                 siteMemory.map(ByteSize::bytes).orElse(usual.siteMemoryBytes()),
                 allowMaskedJoins || usual.maskedJoins(),
-                crews);
+                merged);
     }
 }

@@ -22,8 +22,8 @@ record Wiring(RunFolder folder, Layout layout) {
         for (String name : layout.sites()) {
             site(name).write(folder.node(name).config());
         }
-        for (SparkProcesses crew : layout.crews()) {
-            crew.writeConfigs(this);
+        for (SparkProcesses spark : layout.sparkClusters()) {
+            spark.writeConfigs(this);
         }
     }
 

@@ -25,8 +25,8 @@ final class Outcomes {
                 .mapToDouble(rows -> Math.clamp(FEWEST_DEFAULTS / rows, DEFAULT_RATE, HIGHEST_DEFAULT_RATE))
                 .toArray();
         return single("defaults", "defaulted", (borrower, noise, _) -> {
-            double standing = Borrower.percentile(0.6 * borrower.score(risk) + 0.8 * noise.nextGaussian());
-            return standing < rates[borrower.lender()] ? 1 : 0;
+            double status = Borrower.percentile(0.6 * borrower.score(risk) + 0.8 * noise.nextGaussian());
+            return status < rates[borrower.lender()] ? 1 : 0;
         });
     }
 

@@ -52,7 +52,7 @@ final class DemoCommand extends Subcommand {
         RunFolder folder = new RunFolder(Files.createTempDirectory("larkspur-demo-"));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(folder)));
         out().printf(Locale.ROOT, "%,d loans at 14 lenders and 3 partners, each behind an 80 ms, 1 Gbps link.%n", rows);
-        new Startup(folder, out()).found(new Bootstrap(new Origin.Generated(rows), 1, 1), ClusterSettings.STAND_IN);
+        new Startup(folder, out()).create(new Bootstrap(new Origin.Generated(rows), 1, 1), ClusterSettings.STAND_IN);
         ApiClient api = Manifest.read(folder).client(Duration.ofMinutes(1));
         for (Model model : MODELS) {
             fit(api, model);

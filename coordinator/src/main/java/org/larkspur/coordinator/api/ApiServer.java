@@ -32,7 +32,7 @@ public final class ApiServer implements AutoCloseable {
             throws IOException {
         this.config = config;
         this.ledger = ledger;
-        Authenticator door = new Authenticator(new TokenRegistry(config.tokensFile()));
+        Authenticator authenticator = new Authenticator(new TokenRegistry(config.tokensFile()));
         javalin = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;
             settings.startup.showOldJavalinVersionWarning = false;
@@ -44,7 +44,11 @@ public final class ApiServer implements AutoCloseable {
             settings.requestLogger.http((http, millis) -> meters.timer(
                             "larkspur.api.requests", "status", Integer.toString(http.statusCode()))
                     .record(Duration.ofNanos((long) (millis * 1e6))));
-            route(settings.routes, door, new JobRoutes(jobs, sites), new ConsortiumRoutes(ledger, jobs, sites));
+            route(
+                    settings.routes,
+                    authenticator,
+                    new JobRoutes(jobs, sites),
+                    new ConsortiumRoutes(ledger, jobs, sites));
             ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators());
             ConsoleRoutes console = new ConsoleRoutes(ledger, origins);
             settings.routes.before("/v1/*", origins::admit);
@@ -72,19 +76,20 @@ public final class ApiServer implements AutoCloseable {
         javalin.stop();
     }
 
-    private static void route(RoutesConfig routes, Authenticator door, JobRoutes jobs, ConsortiumRoutes consortium) {
-        routes.post("/v1/jobs", door.guard(jobs::submit));
-        routes.post("/v1/explain", door.guard(jobs::explain));
-        routes.get("/v1/jobs", door.guard(jobs::list));
-        routes.get("/v1/jobs/{id}", door.guard(jobs::show));
-        routes.delete("/v1/jobs/{id}", door.guard(jobs::cancel));
-        routes.get("/v1/jobs/{id}/plan", door.guard(jobs::plan));
+    private static void route(
+            RoutesConfig routes, Authenticator authenticator, JobRoutes jobs, ConsortiumRoutes consortium) {
+        routes.post("/v1/jobs", authenticator.guard(jobs::submit));
+        routes.post("/v1/explain", authenticator.guard(jobs::explain));
+        routes.get("/v1/jobs", authenticator.guard(jobs::list));
+        routes.get("/v1/jobs/{id}", authenticator.guard(jobs::show));
+        routes.delete("/v1/jobs/{id}", authenticator.guard(jobs::cancel));
+        routes.get("/v1/jobs/{id}/plan", authenticator.guard(jobs::plan));
         // Angle brackets let the name hold slashes: scripts written for files name their outputs with paths.
-        routes.get("/v1/jobs/{id}/outputs/<name>", door.guard(jobs::output));
-        routes.get("/v1/datasets", door.guard((_, http) -> consortium.datasets(http)));
-        routes.get("/v1/sites", door.guard((_, http) -> consortium.sites(http)));
-        routes.get("/v1/sites/{site}/anchor", door.guard((_, http) -> consortium.anchor(http)));
-        routes.get("/v1/anchors", door.guard((_, http) -> consortium.anchors(http)));
+        routes.get("/v1/jobs/{id}/outputs/<name>", authenticator.guard(jobs::output));
+        routes.get("/v1/datasets", authenticator.guard((_, http) -> consortium.datasets(http)));
+        routes.get("/v1/sites", authenticator.guard((_, http) -> consortium.sites(http)));
+        routes.get("/v1/sites/{site}/anchor", authenticator.guard((_, http) -> consortium.anchor(http)));
+        routes.get("/v1/anchors", authenticator.guard((_, http) -> consortium.anchors(http)));
         routes.get("/health", consortium::health);
         routes.get(
                 "/openapi.yaml",
@@ -100,7 +105,7 @@ public final class ApiServer implements AutoCloseable {
         if (failure instanceof IOException) {
             LOG.error("{} could not be read from the ledger", http.path(), failure);
         }
-        Optional<URI> leader = ledger.standing().leader().map(config.coordinators()::get);
+        Optional<URI> leader = ledger.status().leader().map(config.coordinators()::get);
         if ((failure instanceof NotLeading || failure instanceof IOException) && leader.isPresent()) {
             String query = http.queryString() == null ? "" : "?" + http.queryString();
             http.status(307)

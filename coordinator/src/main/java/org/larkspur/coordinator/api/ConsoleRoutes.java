@@ -39,7 +39,7 @@ final class ConsoleRoutes {
     }
 
     void coordinators(Context http) {
-        String leader = ledger.standing().leader().map(origins.byName()::get).orElse(null);
+        String leader = ledger.status().leader().map(origins.byName()::get).orElse(null);
         ApiJson.reply(http, new Coordinators(origins.all(), leader));
     }
 

@@ -96,20 +96,20 @@ final class ConsortiumRoutes {
     }
 
     void health(Context http) {
-        ReplicaStatus standing = ledger.standing();
-        boolean leads = standing.role() == ReplicaStatus.Role.LEADER;
+        ReplicaStatus status = ledger.status();
+        boolean leads = status.role() == ReplicaStatus.Role.LEADER;
         List<String> missing = describeSites().stream()
                 .filter(site -> !site.reachable() || site.version() == null)
                 .map(Site::name)
                 .toList();
         boolean ready = leads && missing.isEmpty();
-        String role = standing.role().name().toLowerCase(Locale.ROOT);
+        String role = status.role().name().toLowerCase(Locale.ROOT);
         ApiJson.reply(
                 http.status(ready ? 200 : 503),
                 new Health(
                         ready,
                         role,
-                        standing.leader().orElse(null),
+                        status.leader().orElse(null),
                         missing,
                         ProtocolVersion.CURRENT,
                         ledger.protocol().mismatches()));

@@ -18,7 +18,7 @@ import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.planner.Question;
-import org.larkspur.planner.kept.KeptValues;
+import org.larkspur.planner.kept.KeptValueTracker;
 
 /** The questions that a round holds, each asked once, and the sites' answers. */
 final class RoundTrip {
@@ -44,7 +44,7 @@ final class RoundTrip {
         entries.forEach((lineage, entry) -> entry.sent = toSend.get(lineage));
     }
 
-    void make(Federation federation, KeptValues keeping) throws InterruptedException {
+    void make(Federation federation, KeptValueTracker keeping) throws InterruptedException {
         Collection<Entry> whole = entries.values();
         Set<SiteId> forgetful = new HashSet<>();
         for (int replays = 0; replays <= MOST_REPLAYS; replays++) {
@@ -79,7 +79,7 @@ final class RoundTrip {
     }
 
     /** The answers are of no use. If a stage fails, the step after it says that a value is missing. */
-    private void replayStages(Federation federation, KeptValues keeping, Set<SiteId> forgetful)
+    private void replayStages(Federation federation, KeptValueTracker keeping, Set<SiteId> forgetful)
             throws InterruptedException {
         List<Map<SiteId, Work>> steps = new ArrayList<>();
         for (SiteId site : forgetful) {
@@ -100,7 +100,7 @@ final class RoundTrip {
     }
 
     /** Sites with the same questions get the same object, which is then encoded once. */
-    private Map<SiteId, Work> work(KeptValues keeping, Set<SiteId> forgetful, UnaryOperator<Fragment> replay) {
+    private Map<SiteId, Work> work(KeptValueTracker keeping, Set<SiteId> forgetful, UnaryOperator<Fragment> replay) {
         Map<SiteId, List<Entry>> lists = new HashMap<>();
         entries.values()
                 .forEach(entry -> entry.sites.forEach(site ->

@@ -12,13 +12,13 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.planner.Question;
-import org.larkspur.planner.kept.KeptValues;
+import org.larkspur.planner.kept.KeptValueTracker;
 
 /** Answers each round of one attempt by a round trip to its sites, and tracks what they keep between rounds. */
 final class SiteReplies implements ReplySource {
     private final Federation federation;
     private final Combine combine;
-    private final KeptValues keeping = new KeptValues();
+    private final KeptValueTracker keeping = new KeptValueTracker();
 
     SiteReplies(Federation federation, Combine combine) {
         this.federation = federation;

@@ -36,17 +36,17 @@ public final class Jobs implements Leadership, AutoCloseable {
     private final Ledger ledger;
     private final Engine engine;
     private final JobLimits limits;
-    private final Function<AttemptId, Optional<String>> holdUps;
+    private final Function<AttemptId, Optional<String>> waitReasons;
     private final JobDocuments documents;
     private final Explainer explainer;
     private volatile Dispatcher dispatcher;
 
-    /** @param holdUps says what a running attempt is waiting for, if anything */
-    public Jobs(Ledger ledger, Engine engine, JobLimits limits, Function<AttemptId, Optional<String>> holdUps) {
+    /** @param waitReasons says what a running attempt is waiting for, if anything */
+    public Jobs(Ledger ledger, Engine engine, JobLimits limits, Function<AttemptId, Optional<String>> waitReasons) {
         this.ledger = ledger;
         this.engine = engine;
         this.limits = limits;
-        this.holdUps = holdUps;
+        this.waitReasons = waitReasons;
         documents = new JobDocuments(ledger);
         explainer = new Explainer(engine);
     }
@@ -112,7 +112,7 @@ public final class Jobs implements Leadership, AutoCloseable {
     /** Empty if there is no such job, or it is another analyst's. */
     public Optional<JobStatus> status(AnalystId analyst, JobId id, Duration patience)
             throws IOException, InterruptedException {
-        if (ledger.standing().role() != ReplicaStatus.Role.CATCHING_UP) {
+        if (ledger.status().role() != ReplicaStatus.Role.CATCHING_UP) {
             Optional<Job> ended = own(analyst, id).filter(Job::hasEnded);
             if (ended.isPresent()) {
                 return Optional.of(finalStatus(ended.get()));
@@ -206,6 +206,6 @@ public final class Jobs implements Leadership, AutoCloseable {
     }
 
     private Optional<String> waitingFor(Job job, Dispatcher leading) {
-        return leading.reasonToWait(job).or(() -> holdUps.apply(new AttemptId(job.id(), job.attempt())));
+        return leading.reasonToWait(job).or(() -> waitReasons.apply(new AttemptId(job.id(), job.attempt())));
     }
 }

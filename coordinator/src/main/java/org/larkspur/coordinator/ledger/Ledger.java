@@ -44,7 +44,7 @@ public final class Ledger implements Closeable {
         watcher = FatalErrors.essential("ledger-watch").start(() -> watch(leadership));
     }
 
-    public ReplicaStatus standing() {
+    public ReplicaStatus status() {
         DivisionInfo raft = replica.info();
         // A leader that is stepping down still names itself for a moment.
         Optional<String> leader = Optional.ofNullable(raft.getLeaderId())

@@ -18,7 +18,7 @@ final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     static final Duration BETWEEN_ROUNDS = Duration.ofMinutes(10);
 
-    /** Goes round the 64 GiB that are retained in little more than an hour. */
+    /** Checks all the 64 GiB that are retained in little more than an hour. */
     private static final long SCRUB_BYTES_PER_MILLI = 16 << 10;
 
     /** Each coordinator has packs of its own, but all cut a document at the same places. */

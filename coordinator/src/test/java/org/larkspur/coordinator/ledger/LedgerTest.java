@@ -35,7 +35,7 @@ class LedgerTest {
                 public void stepDown() {}
             });
 
-            await().atMost(Coordinators.PATIENCE).until(() -> ledger.standing().role() == ReplicaStatus.Role.LEADER);
+            await().atMost(Coordinators.PATIENCE).until(() -> ledger.status().role() == ReplicaStatus.Role.LEADER);
         }
     }
 }

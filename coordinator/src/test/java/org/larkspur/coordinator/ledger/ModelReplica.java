@@ -33,7 +33,7 @@ final class ModelReplica {
     Disk disk = Disk.EMPTY;
     HighWaterMark mark;
     RecoveryGuard recoveryGuard;
-    boolean standing;
+    boolean status;
     boolean leading;
 
     ModelReplica(int id, Path markFolder) {
@@ -56,7 +56,7 @@ final class ModelReplica {
             mark.close();
         }
         mark = null;
-        standing = false;
+        status = false;
         leading = false;
     }
 
@@ -70,7 +70,7 @@ final class ModelReplica {
             return false;
         }
         write(new Disk(disk.term() + 1, id, disk.log()));
-        standing = true;
+        status = true;
         return true;
     }
 
@@ -94,7 +94,7 @@ final class ModelReplica {
             return false;
         }
         learn(term);
-        standing = false;
+        status = false;
         if (entries.size() > disk.log().size()
                 || !disk.log().subList(0, entries.size()).equals(entries)) {
             write(new Disk(term, disk.votedFor(), entries));
@@ -112,7 +112,7 @@ final class ModelReplica {
 
     void learn(long term) throws IOException {
         if (term > disk.term()) {
-            standing = false;
+            status = false;
             leading = false;
             write(new Disk(term, -1, disk.log()));
         }

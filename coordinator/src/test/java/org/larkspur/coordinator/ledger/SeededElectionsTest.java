@@ -129,7 +129,7 @@ class SeededElectionsTest {
                 long term = peer.termToTell();
                 reply(node, () -> {
                     node.learn(term);
-                    if (granted && node.standing && node.disk.term() == position.raftTerm()) {
+                    if (granted && node.status && node.disk.term() == position.raftTerm()) {
                         elect(node);
                     }
                 });
@@ -147,7 +147,7 @@ class SeededElectionsTest {
                 .containsAll(acknowledged.keySet().stream()
                         .filter(entry -> acknowledged.get(entry) < term)
                         .toList());
-        node.standing = false;
+        node.status = false;
         node.leading = true;
     }
 

@@ -11,7 +11,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.gate.view.ColumnView;
-import org.larkspur.gate.view.Datasets;
+import org.larkspur.gate.view.DatasetStatistics;
 
 /** Every case in which a rule is not applied where its wording might reach. Each is decided before a row is read. */
 public final class Exemptions {
@@ -27,7 +27,7 @@ public final class Exemptions {
      * of a product it is judged as if it were stored so, without a look through the shift. Otherwise every category would
      * need 50 defaults at every site.
      */
-    public static boolean isSignedLabel(ColumnView narrowSide, Datasets datasets) {
+    public static boolean isSignedLabel(ColumnView narrowSide, DatasetStatistics datasets) {
         DatasetName dataset = narrowSide.dataset().orElseThrow();
         return narrowSide.cols() == 1
                 && narrowSide.shifts()[0] == 0.5
@@ -38,7 +38,7 @@ public final class Exemptions {
      * Whether the vector divides the rows as the data do, and not as the script chooses. A constant divides nothing. A
      * dataset's own 0/1 column, or its complement, is judged on all the site's rows instead of the cohort's.
      */
-    static boolean isStored(RowExpr vector, Map<RowExpr, ColumnView> views, Rules rules, Datasets datasets) {
+    static boolean isStored(RowExpr vector, Map<RowExpr, ColumnView> views, Rules rules, DatasetStatistics datasets) {
         if (findsMissingCells(vector, views)) {
             return true;
         }

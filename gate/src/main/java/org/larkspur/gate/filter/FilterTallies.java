@@ -11,7 +11,7 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.FilterEvidence;
 import org.larkspur.gate.Rules;
-import org.larkspur.gate.view.Datasets;
+import org.larkspur.gate.view.DatasetStatistics;
 
 /** The evidence on a program's {@link InnerFilter}s, under names that mean the same in every process. */
 public record FilterTallies(Map<Name, List<FilterEvidence>> columns) {
@@ -55,7 +55,7 @@ public record FilterTallies(Map<Name, List<FilterEvidence>> columns) {
     }
 
     /** What rule 5 says of the filters inside one aggregate's operands. The recipe is read only if some count is narrow. */
-    public Optional<Refusal> refusal(Rules rules, Datasets datasets, List<RowExpr> operands) {
+    public Optional<Refusal> refusal(Rules rules, DatasetStatistics datasets, List<RowExpr> operands) {
         Set<Name> narrow = new HashSet<>();
         columns.forEach((name, evidence) -> {
             if (evidence.stream().anyMatch(column -> column.narrow(rules))) {

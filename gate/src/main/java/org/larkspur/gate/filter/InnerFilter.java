@@ -13,7 +13,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.FilterEvidence;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.view.ColumnView;
-import org.larkspur.gate.view.Datasets;
+import org.larkspur.gate.view.DatasetStatistics;
 import org.larkspur.gate.view.ViewFinder;
 
 /**
@@ -25,14 +25,15 @@ import org.larkspur.gate.view.ViewFinder;
  */
 public record InnerFilter(RowExpr vector, boolean condition) {
     /** The inputs of a node that may filter it. */
-    public static List<InnerFilter> of(RowExpr node, Map<RowExpr, ColumnView> views, Rules rules, Datasets datasets) {
+    public static List<InnerFilter> of(
+            RowExpr node, Map<RowExpr, ColumnView> views, Rules rules, DatasetStatistics datasets) {
         List<InnerFilter> filters = suspects(node, views);
         filters.removeIf(filter -> Exemptions.isStored(filter.vector, views, rules, datasets));
         return filters;
     }
 
     /** The filters anywhere inside one aggregate's operands. */
-    static Stream<InnerFilter> in(List<RowExpr> operands, Rules rules, Datasets datasets) {
+    static Stream<InnerFilter> in(List<RowExpr> operands, Rules rules, DatasetStatistics datasets) {
         List<RowExpr> nodes = RowExpr.inputsFirst(operands);
         Map<RowExpr, ColumnView> views = ViewFinder.among(nodes);
         Set<RowExpr> joints = Exemptions.jointsIn(operands);

@@ -74,7 +74,7 @@ public record ColumnView(
      * Whether its values are the script's up to the last bits, so that it may be computed in place of the script's steps.
      * That takes exact shifts, and cells that none of those steps could have made overflow or underflow.
      */
-    public boolean isFaithful(Datasets datasets) {
+    public boolean isFaithful(DatasetStatistics datasets) {
         if (dataset.isEmpty() || !rescaled) {
             return exactShifts;
         }

@@ -111,7 +111,7 @@ final class Constructors {
         return call.tabulate(length, 1, (row, _) -> from + row * step);
     }
 
-    /** The same numbers in every run, since the twins and a later attempt must draw what this run does. */
+    /** The same numbers in every run, since the perturbed runs and a later attempt must draw what this run does. */
     private static Value rand(Call call) {
         long rows = call.size("rows");
         long cols = call.size("cols");

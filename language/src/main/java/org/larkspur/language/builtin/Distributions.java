@@ -65,7 +65,7 @@ final class Distributions {
         };
     }
 
-    /** The search goes by the probability below, which is known only to its last place. So a twin's is disturbed. */
+    /** The search goes by the probability below, which is known only to its last place. So a perturbed run's is disturbed. */
     private static Value quantiles(Call call, String family) {
         boolean lower = call.flag("lower.tail", true);
         Rounding rounding = call.graph().rounding();

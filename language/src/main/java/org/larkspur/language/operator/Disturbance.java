@@ -6,7 +6,7 @@ import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.Products;
 import org.larkspur.language.Rounding;
 
-/** Applies a twin's {@link Rounding} to central results, sparing those that any order of operations gets exactly. */
+/** Applies a perturbed run's {@link Rounding} to central results, sparing those that any order of operations gets exactly. */
 public final class Disturbance {
     /** A difference that keeps more than this share of its operands is far too accurate to matter. */
     private static final double CANCELLED = 0x1p-12;
@@ -51,7 +51,7 @@ public final class Disturbance {
 
     /**
      * The result of adding to or subtracting from {@code left}. Where it cancels, it is a small multiple of the operands'
-     * last place, and a twin often lands on the very same multiple. So a twin's is put between two of them.
+     * last place, and a perturbed run often lands on the very same multiple. So its own is put between two of them.
      */
     static Matrix difference(Rounding rounding, Matrix left, Matrix difference) {
         if (rounding.isExact()) {
@@ -101,7 +101,7 @@ public final class Disturbance {
 
     /**
      * The input of a solver. Equal cells change each in its own way here: otherwise a column that is a copy of another
-     * would stay one, and every twin would settle their tie as the script does.
+     * would stay one, and every perturbed run would settle their tie as the script does.
      */
     public static Matrix system(Rounding rounding, Matrix input) {
         return input(rounding, input, at -> 1 - at * GOLDEN_RATIO % 1 / 2);

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.planner.kept.KeptValues;
+import org.larkspur.planner.kept.KeptValueTracker;
 import org.larkspur.planner.kept.Materialization;
 import org.larkspur.planner.kept.MaterializationPolicy;
 import org.larkspur.planner.physical.Aggregate;
@@ -26,7 +26,7 @@ import org.larkspur.planner.rewrite.Stage;
 
 /**
  * What a rehearsal's passes would take under any choice of the values to fuse, keep and recompute. It finds out by sending
- * them through the same router and {@link KeptValues} as a run would.
+ * them through the same router and {@link KeptValueTracker} as a run would.
  */
 public final class PassTrials {
     /** A recomputed chain that has grown this long is hopeless, and the trial takes the rest to be recomputed too. */
@@ -77,7 +77,7 @@ public final class PassTrials {
         private final Lowering lowering = new Lowering(groups);
         private final Router router;
         private final ScanLoads scans = new ScanLoads(groups);
-        private final KeptValues keeping = new KeptValues();
+        private final KeptValueTracker keeping = new KeptValueTracker();
         private final NavigableMap<Integer, PlanNode.Materialize> kept = new TreeMap<>();
         private Optional<Integer> firstFused = Optional.empty();
         private int mostColumns;

@@ -21,7 +21,7 @@ import org.larkspur.algebra.rows.RowOp;
  * judge, and the site keeps those values for the next stage to start from.
  */
 final class Checkpoints {
-    /** About 600 iterations of a script and its twin on 400 columns, and an eighth of what a step may weigh on the wire. */
+    /** About 600 iterations of a script and its perturbed run on 400 columns, and an eighth of what a step may weigh on the wire. */
     private static final long BYTES_OF_A_STAGE = 4 << 20;
 
     private static final int BYTES_OF_A_NODE = 64;

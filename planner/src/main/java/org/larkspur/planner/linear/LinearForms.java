@@ -100,7 +100,7 @@ final class LinearForms {
 
     /**
      * Two plain columns are added in the rows, where one site has both. A row's end less its start is exact, but the
-     * same difference of their sums may lose most of its digits, and alike in every twin.
+     * same difference of their sums may lose most of its digits, and alike in every perturbed run.
      */
     private Optional<LinearForm> sum(RowExpr node, Optional<LinearForm> left, Optional<LinearForm> right) {
         boolean inTheRows = !traits.of(node).fitted()

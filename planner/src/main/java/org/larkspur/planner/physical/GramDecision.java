@@ -25,7 +25,7 @@ public record GramDecision(GramPlace place, Map<RowExpr, BitSet> columns, boolea
         return new GramDecision(place, columns, sumsFromSquare);
     }
 
-    /** The table to build so as to meet this need and the ones to come. Masked columns are too dear to add on a guess. */
+    /** The table to build so as to meet this need and the ones to come. Masked columns are too costly to add on a guess. */
     public Coverage tableFor(Coverage need, SiteGroups groups) {
         Coverage table = sumsFromSquare && need.key().isMargin() ? need.square() : need;
         TableKey key = table.key();

@@ -23,9 +23,9 @@ import org.larkspur.planner.masked.CrossSiteRefusal;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.masked.SplitFactors;
 import org.larkspur.planner.masked.SplitTerms;
+import org.larkspur.planner.rewrite.RewriteRules;
 import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
-import org.larkspur.planner.rewrite.Rules;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.planner.rewrite.Stage;
 
@@ -33,13 +33,13 @@ import org.larkspur.planner.rewrite.Stage;
 public final class Lowering {
     final SiteGroups groups;
     final RowMemo<RowTraits> traits = RowTraits.memo();
-    final Rules rules;
+    final RewriteRules rules;
     private final HoistGram hoistGram;
     private final SeparateSites separateSites;
 
     public Lowering(SiteGroups groups) {
         this.groups = groups;
-        this.rules = new Rules(traits, groups);
+        this.rules = new RewriteRules(traits, groups);
         this.hoistGram = new HoistGram(traits, groups);
         this.separateSites = new SeparateSites(groups);
     }

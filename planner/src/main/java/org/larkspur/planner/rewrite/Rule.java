@@ -8,7 +8,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 
 /**
- * A rewrite that leaves an aggregate's value as it is, up to rounding. {@link Rules} lists them in order. Costing,
+ * A rewrite that leaves an aggregate's value as it is, up to rounding. {@link RewriteRules} lists them in order. Costing,
  * explain and approvals see only the fragments that come out, so they need not know of any rule.
  *
  * <p>An instance serves one run, and may remember what it has seen. A recipe can be thousands of steps deep, so walk it

@@ -11,7 +11,7 @@ import org.larkspur.protocol.Wire;
  */
 final class DictionaryEntry {
     /** What one link's dictionary may weigh, at either end. */
-    static final int BOOK_WEIGHT = 16 << 20;
+    static final int DICTIONARY_WEIGHT = 16 << 20;
     /** Allows for the objects that hold a node. */
     static final int NODE_WEIGHT = 256;
 

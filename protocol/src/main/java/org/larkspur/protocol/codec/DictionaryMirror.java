@@ -6,16 +6,16 @@ import java.util.Set;
 import org.larkspur.protocol.Wire;
 
 /**
- * Which dictionary entries the {@link WorkDecoder} at the far end of one link knows. When the book is full, both ends empty it:
- * the dictionary entries that are still in use come back with the next step that needs them.
+ * Which dictionary entries the {@link WorkDecoder} at the far end of one link knows. When the dictionary is full, both ends empty it:
+ * the entries that are still in use come back with the next step that needs them.
  */
 public final class DictionaryMirror {
     private final Set<Long> known = new HashSet<>();
     private long weight;
 
-    void teach(List<DictionaryEntry> dictionaryEntries, Wire.Step.Builder step) {
+    void defineMissing(List<DictionaryEntry> dictionaryEntries, Wire.Step.Builder step) {
         define(dictionaryEntries, step);
-        if (weight > DictionaryEntry.BOOK_WEIGHT) {
+        if (weight > DictionaryEntry.DICTIONARY_WEIGHT) {
             known.clear();
             weight = 0;
             define(dictionaryEntries, step.clearDefinitions().setForgetDictionaryEntries(true));

@@ -35,7 +35,7 @@ public final class EncodedWork {
      * messages, so the work's bytes are shared and not copied for each site.
      */
     public ByteString message(Wire.Step.Builder head, DictionaryMirror mirror) {
-        mirror.teach(dictionaryEntries, head);
+        mirror.defineMissing(dictionaryEntries, head);
         return Wire.ToSite.newBuilder().setStep(head).build().toByteString().concat(tail);
     }
 }

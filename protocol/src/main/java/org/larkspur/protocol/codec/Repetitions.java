@@ -12,7 +12,7 @@ import org.larkspur.algebra.rows.RowOp;
 /** Notices which sub-expressions one attempt sends again in a later round trip, and makes dictionary entries of them. */
 final class Repetitions {
     private static final int MAX_WEIGHT = 1 << 20;
-    /** A chain that grows with every iteration is no dictionary entry, and defining a dictionary entry may recurse this far. */
+    /** A chain that grows with every iteration is never an entry, and defining an entry may recurse this far. */
     private static final int MAX_DEPTH = 48;
 
     private static final class Sighting {

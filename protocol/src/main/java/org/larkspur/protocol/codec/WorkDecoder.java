@@ -56,7 +56,7 @@ public final class WorkDecoder {
         }
         for (Wire.Definition definition : step.getDefinitionsList()) {
             weight += DictionaryEntry.weightOf(definition);
-            require(weight <= DictionaryEntry.BOOK_WEIGHT, "more entries than the dictionary holds");
+            require(weight <= DictionaryEntry.DICTIONARY_WEIGHT, "more entries than the dictionary holds");
             try {
                 dictionary.put(
                         definition.getDictionaryEntry(), Nodes.decode(definition.getNode(), this::dictionaryEntry));

@@ -19,7 +19,7 @@ public interface Link {
         void received(ByteString message);
 
         /** Some bytes have come, perhaps only part of a message: a long one on a slow link is not silence. */
-        default void stirred() {}
+        default void bytesArrived() {}
 
         /** Called once, whichever end closed it, and also if it never came up. */
         void closed();

@@ -65,7 +65,7 @@ public final class LinkDialer implements Dialer {
                 return new ClientStreamTracer() {
                     @Override
                     public void inboundWireSize(long bytes) {
-                        listener.stirred();
+                        listener.bytesArrived();
                     }
                 };
             }

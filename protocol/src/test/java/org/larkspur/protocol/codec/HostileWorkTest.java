@@ -78,7 +78,7 @@ class HostileWorkTest {
     void theDictionaryHasALimit() {
         Wire.Step.Builder step = Wire.Step.newBuilder();
         for (int dictionaryEntry = 0;
-                dictionaryEntry <= DictionaryEntry.BOOK_WEIGHT / DictionaryEntry.NODE_WEIGHT;
+                dictionaryEntry <= DictionaryEntry.DICTIONARY_WEIGHT / DictionaryEntry.NODE_WEIGHT;
                 dictionaryEntry++) {
             step.addDefinitions(Wire.Definition.newBuilder()
                     .setDictionaryEntry(dictionaryEntry)

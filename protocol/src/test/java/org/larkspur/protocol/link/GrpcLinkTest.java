@@ -47,7 +47,7 @@ class GrpcLinkTest {
         }
 
         @Override
-        public void stirred() {
+        public void bytesArrived() {
             stirrings.incrementAndGet();
         }
 

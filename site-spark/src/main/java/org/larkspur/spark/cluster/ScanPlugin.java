@@ -21,20 +21,20 @@ import org.larkspur.spark.worker.ShardScanner;
  * plugins and tasks by itself, so both ends are found through a field of this class.
  */
 public final class ScanPlugin implements SparkPlugin {
-    private static final CompletableFuture<ShardScanner> STATION = new CompletableFuture<>();
-    private static volatile GatewayEndpoint desk;
+    private static final CompletableFuture<ShardScanner> SCANNER = new CompletableFuture<>();
+    private static volatile GatewayEndpoint endpoint;
 
     static void answerWith(GatewayEndpoint current) {
-        desk = current;
+        endpoint = current;
     }
 
-    static ShardScanner station() {
-        return STATION.join();
+    static ShardScanner scanner() {
+        return SCANNER.join();
     }
 
     @Override
     public DriverPlugin driverPlugin() {
-        GatewayEndpoint answering = desk;
+        GatewayEndpoint answering = endpoint;
         return new DriverPlugin() {
             @Override
             public Object receive(Object call) throws IOException {
@@ -50,7 +50,7 @@ public final class ScanPlugin implements SparkPlugin {
             public void init(PluginContext context, Map<String, String> extra) {
                 FatalErrors.install();
                 try {
-                    STATION.complete(open(context));
+                    SCANNER.complete(open(context));
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
@@ -61,15 +61,15 @@ public final class ScanPlugin implements SparkPlugin {
     private static ShardScanner open(PluginContext context) throws IOException {
         WorkersConfig config = WorkersConfig.read(Path.of(System.getenv(WorkersConfig.FILE_VARIABLE)));
         WorkersConfig.Worker worker = config.worker(System.getenv(WorkersConfig.NAME_VARIABLE));
-        ShardScanner station = new ShardScanner(
+        ShardScanner scanner = new ShardScanner(
                 new WorkerIncarnation(worker.name(), context.executorID(), worker.host()),
                 worker.stateDir(),
                 config.workerThreads(),
                 config.workerMemoryBytes(),
                 call -> ask(context, call));
-        station.warmUp(busy -> SiteWarmUp.run(config.scratchDir().resolve("warm-up-" + worker.name()), busy));
-        station.keepInTouch();
-        return station;
+        scanner.warmUp(busy -> SiteWarmUp.run(config.scratchDir().resolve("warm-up-" + worker.name()), busy));
+        scanner.startHeartbeats();
+        return scanner;
     }
 
     private static byte[] ask(PluginContext context, byte[] call) throws IOException {

@@ -19,12 +19,12 @@ final class ShardTask extends AbstractFunction1<Iterator<byte[]>, byte[]> implem
     /** From this attempt on, a worker takes a shard that it was not meant for. */
     private static final int LAST_RESORT = 4;
 
-    /** For each shard, the names of the workers in its seat. */
+    /** For each shard, the names of the workers that should scan it. */
     private final List<List<String>> meantFor;
 
-    ShardTask(List<Cluster.Seat> seats) {
-        meantFor = seats.stream()
-                .map(seat -> Stream.concat(Stream.of(seat.first()), seat.second().stream())
+    ShardTask(List<Cluster.Location> locations) {
+        meantFor = locations.stream()
+                .map(location -> Stream.concat(Stream.of(location.first()), location.second().stream())
                         .map(WorkerIncarnation::worker)
                         .toList())
                 .toList();
@@ -38,12 +38,12 @@ final class ShardTask extends AbstractFunction1<Iterator<byte[]>, byte[]> implem
     @Override
     public byte[] apply(Iterator<byte[]> batch) {
         TaskContext task = TaskContext.get();
-        ShardScanner station = ScanPlugin.station();
-        if (!mayRun(station.name(), task.partitionId(), task.attemptNumber())) {
+        ShardScanner scanner = ScanPlugin.scanner();
+        if (!mayRun(scanner.name(), task.partitionId(), task.attemptNumber())) {
             throw new IllegalStateException("another worker holds this shard");
         }
         try {
-            return station.scan(task.partitionId(), batch.next(), task::isInterrupted);
+            return scanner.scan(task.partitionId(), batch.next(), task::isInterrupted);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

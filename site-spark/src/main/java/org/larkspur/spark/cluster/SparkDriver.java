@@ -12,7 +12,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.spark.gateway.Cluster;
-import org.larkspur.spark.gateway.Cluster.Seat;
+import org.larkspur.spark.gateway.Cluster.Location;
 import org.larkspur.spark.wire.GatewayEndpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,15 +34,15 @@ public final class SparkDriver implements Cluster {
     private static final int LOOKS_FOR_RETURN = 20;
 
     private final SparkConf conf;
-    private final Thread keeper;
+    private final Thread registrant;
     private volatile Optional<SparkContext> context = Optional.empty();
     private volatile boolean closed;
 
     /** Returns without waiting for the master. */
-    public SparkDriver(SparkConf conf, GatewayEndpoint desk) {
+    public SparkDriver(SparkConf conf, GatewayEndpoint endpoint) {
         this.conf = conf;
-        ScanPlugin.answerWith(desk);
-        keeper = FatalErrors.essential("spark-driver").start(this::keepRegistered);
+        ScanPlugin.answerWith(endpoint);
+        registrant = FatalErrors.essential("spark-driver").start(this::keepRegistered);
     }
 
     @Override
@@ -51,16 +51,17 @@ public final class SparkDriver implements Cluster {
     }
 
     @Override
-    public CompletableFuture<List<byte[]>> run(byte[] batch, List<Seat> seats) {
+    public CompletableFuture<List<byte[]>> run(byte[] batch, List<Location> locations) {
         SparkContext spark = context.orElseThrow();
-        List<Tuple2<byte[], Seq<String>>> tasks =
-                seats.stream().map(seat -> new Tuple2<>(batch, locations(seat))).toList();
+        List<Tuple2<byte[], Seq<String>>> tasks = locations.stream()
+                .map(location -> new Tuple2<>(batch, locations(location)))
+                .toList();
         RDD<byte[]> shards = spark.makeRDD(seq(tasks), ClassTag.apply(byte[].class));
-        byte[][] results = new byte[seats.size()][];
+        byte[][] results = new byte[locations.size()][];
         SimpleFutureAction<List<byte[]>> job = spark.submitJob(
                 shards,
-                new ShardTask(seats),
-                seq(IntStream.range(0, seats.size())
+                new ShardTask(locations),
+                seq(IntStream.range(0, locations.size())
                         .<Object>mapToObj(shard -> shard)
                         .toList()),
                 (shard, result) -> {
@@ -82,10 +83,10 @@ public final class SparkDriver implements Cluster {
         return done;
     }
 
-    static Seq<String> locations(Seat seat) {
-        List<String> locations = new ArrayList<>(
-                List.of("executor_" + seat.first().host() + "_" + seat.first().executor()));
-        seat.second().ifPresent(standby -> locations.add(standby.host()));
+    static Seq<String> locations(Location location) {
+        List<String> locations = new ArrayList<>(List.of(
+                "executor_" + location.first().host() + "_" + location.first().executor()));
+        location.second().ifPresent(standby -> locations.add(standby.host()));
         return seq(locations);
     }
 
@@ -141,7 +142,7 @@ public final class SparkDriver implements Cluster {
     public void close() {
         closed = true;
         try {
-            keeper.join();
+            registrant.join();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -16,10 +16,10 @@ import org.larkspur.site.store.Secret;
 
 /** What Spark is told. An operator may override the driver's tuning with {@code -Dspark...}, but not its security. */
 public final class SparkSettings {
-    /** What Spark takes for a worker's cores. A task only waits for the worker's scan, so these are seats and not threads. */
+    /** What Spark takes for a worker's cores. A task only waits for the worker's scan, so these are slots and not threads. */
     public static final int SLOTS = 128;
 
-    /** What a site's process needs besides its budget, and room for Spark and for the parcels in hand. */
+    /** What a site's process needs besides its budget, and room for Spark and for the messages in hand. */
     private static final long HEAP_BEYOND_BUDGET = WorkMemory.BYTES + (740L << 20);
 
     /** The gateway's flags, but for those that size it for its own machine or name its files. */

@@ -20,7 +20,7 @@ final class Balance {
     /** Shorter passes show little but the jitter of the workers' threads. */
     private static final Duration SHORTEST_PASS = Duration.ofMillis(30);
 
-    /** A worker that lags has more consumers aboard at once, and so seems slower than it is. */
+    /** A worker that lags has more consumers in its scan at once, and so seems slower than it is. */
     private static final double DAMPING = 0.7;
 
     /** So that one pause does not move a bound all the way. */

@@ -15,7 +15,7 @@ import org.larkspur.gate.Declined;
 import org.larkspur.protocol.FatalErrors;
 
 /**
- * Sends waiting consumers off in batches, each of which is one Spark job. The gap before a batch grows with the number under
+ * Sends waiting consumers to the workers in batches, each of which is one Spark job. The gap before a batch grows with the number under
  * way. So a batch leaves at once and nearly together, and however long a pass takes, a latecomer waits a small part of it.
  */
 final class BatchDispatcher implements AutoCloseable {
@@ -30,7 +30,7 @@ final class BatchDispatcher implements AutoCloseable {
     private final int mostConsumers;
     private final long firstGapNanos;
     private final long mostBytes;
-    private final Consumer<List<WaitingConsumer<?>>> journey;
+    private final Consumer<List<WaitingConsumer<?>>> runBatch;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
     private final Deque<WaitingConsumer<?>> waiting = new ArrayDeque<>();
@@ -43,13 +43,13 @@ final class BatchDispatcher implements AutoCloseable {
 
     /**
      * @param mostBytes of one lane of every consumer under way, which is about what each shard sends back
-     * @param journey takes a batch to its end, on a thread of its own
+     * @param runBatch takes a batch to its end, on a thread of its own
      */
-    BatchDispatcher(int mostConsumers, Duration firstGap, long mostBytes, Consumer<List<WaitingConsumer<?>>> journey) {
+    BatchDispatcher(int mostConsumers, Duration firstGap, long mostBytes, Consumer<List<WaitingConsumer<?>>> runBatch) {
         this.mostConsumers = mostConsumers;
         this.firstGapNanos = firstGap.toNanos();
         this.mostBytes = mostBytes;
-        this.journey = journey;
+        this.runBatch = runBatch;
         FatalErrors.essential("batch-dispatcher").start(this::dispatch);
     }
 
@@ -92,7 +92,7 @@ final class BatchDispatcher implements AutoCloseable {
                 } else if (gapLeft > 0) {
                     changed.await(gapLeft, TimeUnit.NANOSECONDS);
                 } else {
-                    depart();
+                    sendBatch();
                 }
             }
         } catch (InterruptedException e) {
@@ -102,7 +102,7 @@ final class BatchDispatcher implements AutoCloseable {
         }
     }
 
-    /** While the workers have work, nothing is lost by waiting for a lull, so that a batch stays in one batch. */
+    /** While the workers have work, nothing is lost by waiting for a lull, so that consumers that come together stay in one batch. */
     private long due() {
         long afterGap = waitingSince + (long) (firstGapNanos * Math.pow(GAP_GROWTH, underWay));
         long afterLull = Math.min(lastArrival + LULL * firstGapNanos, waitingSince + LONGEST_GATHERING * firstGapNanos);
@@ -114,7 +114,7 @@ final class BatchDispatcher implements AutoCloseable {
                 || bytesUnderWay + waitingConsumer.consumer().bytesPerLane() <= mostBytes;
     }
 
-    private void depart() {
+    private void sendBatch() {
         List<WaitingConsumer<?>> batch = new ArrayList<>();
         long before = bytesUnderWay;
         while (!waiting.isEmpty() && batch.size() < mostConsumers && fits(waiting.peek())) {
@@ -126,14 +126,14 @@ final class BatchDispatcher implements AutoCloseable {
         long bytes = bytesUnderWay - before;
         Thread.ofVirtual().name("batch").start(() -> {
             try {
-                journey.accept(batch);
+                runBatch.accept(batch);
             } finally {
-                arrived(batch.size(), bytes);
+                batchEnded(batch.size(), bytes);
             }
         });
     }
 
-    private void arrived(int consumers, long bytes) {
+    private void batchEnded(int consumers, long bytes) {
         lock.lock();
         try {
             underWay--;

@@ -26,23 +26,23 @@ import org.larkspur.spark.wire.TableMetadata;
 final class BlockServer implements GatewayEndpoint {
     private final SiteStore store;
     private final WorkerRegistry registry;
-    private final RemoteAttempts guests;
+    private final RemoteAttempts registrations;
 
     /** The versions that workers may hold. Their blocks may be read only under a pin. */
     private final Map<DataVersion, List<StoredTable>> versions = new ConcurrentHashMap<>();
 
     private final AtomicLong fetchedBytes = new AtomicLong();
 
-    BlockServer(SiteStore store, WorkerRegistry registry, RemoteAttempts guests) {
+    BlockServer(SiteStore store, WorkerRegistry registry, RemoteAttempts registrations) {
         this.store = store;
         this.registry = registry;
-        this.guests = guests;
+        this.registrations = registrations;
     }
 
     @Override
-    public byte[] answer(byte[] parcel) throws IOException {
-        return switch (ObjectCodec.unpack(parcel, GatewayCall.class)) {
-            case GatewayCall.Pulse pulse -> ObjectCodec.pack(ordersFor(pulse));
+    public byte[] answer(byte[] payload) throws IOException {
+        return switch (ObjectCodec.unpack(payload, GatewayCall.class)) {
+            case GatewayCall.Heartbeat heartbeat -> ObjectCodec.pack(assignmentFor(heartbeat));
             case GatewayCall.Describe(DataVersion version) -> ObjectCodec.pack(describe(version));
             case GatewayCall.Fetch(String digest, int block) -> fetch(digest, block);
         };
@@ -52,7 +52,7 @@ final class BlockServer implements GatewayEndpoint {
         return fetchedBytes.get();
     }
 
-    private ShardAssignment ordersFor(GatewayCall.Pulse pulse) {
+    private ShardAssignment assignmentFor(GatewayCall.Heartbeat heartbeat) {
         Snapshot current = store.current();
         remember(current);
         versions.keySet().removeIf(version -> !isHeld(version));
@@ -61,7 +61,10 @@ final class BlockServer implements GatewayEndpoint {
                 .map(StoredTable::digest)
                 .collect(Collectors.toSet());
         return new ShardAssignment(
-                current.version(), registry.hear(pulse), digests, guests.departedAmong(pulse.guests()));
+                current.version(),
+                registry.hear(heartbeat),
+                digests,
+                registrations.endedAmong(heartbeat.registrations()));
     }
 
     private boolean isHeld(DataVersion version) {

@@ -48,7 +48,7 @@ public final class DividedScan implements Scan {
 
     private final Scan own;
     private final WorkerRegistry registry;
-    private final RemoteAttempts guests = new RemoteAttempts();
+    private final RemoteAttempts registrations = new RemoteAttempts();
     private final Balance balance;
     private final BlockServer blockServer;
     private final Cluster cluster;
@@ -72,31 +72,31 @@ public final class DividedScan implements Scan {
             LongSupplier nanos) {
         this.own = own;
         this.registry = new WorkerRegistry(workers, nanos);
-        this.balance = new Balance(workers.size(), nanos, guests::keepOnlyIn);
-        this.blockServer = new BlockServer(store, registry, guests);
+        this.balance = new Balance(workers.size(), nanos, registrations::keepOnlyIn);
+        this.blockServer = new BlockServer(store, registry, registrations);
         for (ServiceClass service : ServiceClass.values()) {
             dispatchers.put(
                     service,
                     service == ServiceClass.HEAVY
-                            ? new BatchDispatcher(1, Duration.ZERO, BYTES_PER_SHARD, this::travel)
+                            ? new BatchDispatcher(1, Duration.ZERO, BYTES_PER_SHARD, this::runBatch)
                             : new BatchDispatcher(
-                                    MOST_CONSUMERS_IN_BATCH, FIRST_GAP, STACKED_BYTES_PER_SHARD, this::travel));
+                                    MOST_CONSUMERS_IN_BATCH, FIRST_GAP, STACKED_BYTES_PER_SHARD, this::runBatch));
         }
         this.cluster = cluster.apply(blockServer);
     }
 
     @Override
-    public CompletableFuture<PassResult> ride(Request request, Cohort cohort, ScanConsumer consumer) {
+    public CompletableFuture<PassResult> submit(Request request, Cohort cohort, ScanConsumer consumer) {
         if (!(consumer instanceof Divisible<?> divisible)) {
-            return rideInGateway(request, cohort, consumer);
+            return submitInGateway(request, cohort, consumer);
         }
         CompletableFuture<PassResult> done = new CompletableFuture<>();
         try {
             // A heavy consumer has a Spark job to itself, since it may wait for memory. So has one that may leave
             // early.
             ServiceClass service = divisible.brief() ? ServiceClass.HEAVY : ServiceClass.of(request, cohort, consumer);
-            RemoteAttempts.Guest guest = guests.admit(request.kept(), balance.cut());
-            dispatchers.get(service).add(new WaitingConsumer<>(guest, request, cohort, divisible, done));
+            RemoteAttempts.Registration registration = registrations.admit(request.kept(), balance.cut());
+            dispatchers.get(service).add(new WaitingConsumer<>(registration, request, cohort, divisible, done));
         } catch (RuntimeException e) {
             done.completeExceptionally(e);
         }
@@ -118,7 +118,7 @@ public final class DividedScan implements Scan {
     }
 
     @Override
-    public WorkerGauges workforce() {
+    public WorkerGauges workerGauges() {
         return new WorkerGauges(
                 cluster.isUp() ? registry.ready() : 0,
                 passesAtWorkers.get(),
@@ -127,25 +127,25 @@ public final class DividedScan implements Scan {
     }
 
     /** The workers stand idle from their last block to their next, so what lies between is spread over the cores. */
-    private void travel(List<WaitingConsumer<?>> batch) {
+    private void runBatch(List<WaitingConsumer<?>> batch) {
         List<Outcome.Report> reports = reportsOrNone(batch);
         IntStream.range(0, batch.size())
                 .parallel()
-                .forEach(i -> land(
+                .forEach(i -> complete(
                         batch.get(i),
                         reports.stream().map(report -> report.outcomes().get(i)).toList()));
     }
 
-    private void land(WaitingConsumer<?> waitingConsumer, List<Outcome> outcomes) {
+    private void complete(WaitingConsumer<?> waitingConsumer, List<Outcome> outcomes) {
         if (closed || waitingConsumer.request().cancelled()) {
             waitingConsumer.done().completeExceptionally(new CancellationException());
         } else if (outcomes.isEmpty() || outcomes.contains(new Outcome.Unfinished())) {
             waitingConsumer.follow(
-                    rideInGateway(waitingConsumer.request(), waitingConsumer.cohort(), waitingConsumer.consumer()));
+                    submitInGateway(waitingConsumer.request(), waitingConsumer.cohort(), waitingConsumer.consumer()));
         } else {
             passesAtWorkers.incrementAndGet();
             time(waitingConsumer, outcomes);
-            waitingConsumer.arrive(outcomes);
+            waitingConsumer.completeWith(outcomes);
         }
     }
 
@@ -155,7 +155,7 @@ public final class DividedScan implements Scan {
                 .mapToLong(outcome -> ((Outcome.Found) outcome).nanos())
                 .toArray();
         if (nanos.length == outcomes.size() && !waitingConsumer.consumer().brief()) {
-            balance.timed(waitingConsumer.guest().cut(), nanos);
+            balance.timed(waitingConsumer.registration().cut(), nanos);
         }
     }
 
@@ -172,12 +172,13 @@ public final class DividedScan implements Scan {
 
     /** One report for each shard, or none. */
     private List<Outcome.Report> reportsOn(List<WaitingConsumer<?>> batch) {
-        byte[] parcel = ObjectCodec.packTight(new PassRequest.Batch(
-                Panel.LANES, batch.parallelStream().map(WaitingConsumer::ticket).toList()));
+        byte[] payload = ObjectCodec.packTight(new PassRequest.Batch(
+                Panel.LANES,
+                batch.parallelStream().map(WaitingConsumer::passRequest).toList()));
         for (int jobs = 0; jobs < MOST_JOBS_PER_BATCH && isWanted(batch) && cluster.isUp(); jobs++) {
-            List<Cluster.Seat> seats = registry.seats();
+            List<Cluster.Location> locations = registry.locations();
             Optional<List<byte[]>> results =
-                    seats.isEmpty() ? Optional.empty() : await(cluster.run(parcel, seats), batch, seats);
+                    locations.isEmpty() ? Optional.empty() : await(cluster.run(payload, locations), batch, locations);
             if (results.isPresent()) {
                 return read(results.get());
             }
@@ -186,8 +187,8 @@ public final class DividedScan implements Scan {
     }
 
     private Optional<List<byte[]>> await(
-            CompletableFuture<List<byte[]>> job, List<WaitingConsumer<?>> batch, List<Cluster.Seat> seats) {
-        if (!CancellableWait.keep(job, () -> isWanted(batch) && cluster.isUp() && !registry.lostAny(seats))) {
+            CompletableFuture<List<byte[]>> job, List<WaitingConsumer<?>> batch, List<Cluster.Location> locations) {
+        if (!CancellableWait.keep(job, () -> isWanted(batch) && cluster.isUp() && !registry.lostAny(locations))) {
             job.cancel(false);
             return Optional.empty();
         } else if (job.isCompletedExceptionally()) {
@@ -216,9 +217,9 @@ public final class DividedScan implements Scan {
                         .anyMatch(waitingConsumer -> !waitingConsumer.request().cancelled());
     }
 
-    private CompletableFuture<PassResult> rideInGateway(Request request, Cohort cohort, ScanConsumer consumer) {
+    private CompletableFuture<PassResult> submitInGateway(Request request, Cohort cohort, ScanConsumer consumer) {
         passesInGateway.incrementAndGet();
-        return own.ride(request, cohort, consumer);
+        return own.submit(request, cohort, consumer);
     }
 
     @Override

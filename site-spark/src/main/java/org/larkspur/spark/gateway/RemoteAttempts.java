@@ -7,36 +7,37 @@ import java.util.Set;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.spark.wire.Cut;
 
-/** The attempts that have ridden at the workers: where their kept values lie, and when those can be freed. */
+/** The attempts that have had passes at the workers: where their kept values lie, and when those can be freed. */
 final class RemoteAttempts {
     /** @param steps that had ended when it was given that cut */
-    record Guest(long number, Cut cut, long steps) {}
+    record Registration(long number, Cut cut, long steps) {}
 
-    private final Map<KeptValues, Guest> guests = new IdentityHashMap<>();
+    private final Map<KeptValues, Registration> registrations = new IdentityHashMap<>();
     private long issued;
 
     /** A kept value lies in the shards that wrote it. So an attempt takes a new cut only between steps, and with none. */
-    synchronized Guest admit(KeptValues attempt, Cut latest) {
+    synchronized Registration admit(KeptValues attempt, Cut latest) {
         KeptValues.Inventory held = attempt.inventory();
-        Guest known = guests.get(attempt);
+        Registration known = registrations.get(attempt);
         if (known == null || (held.values().isEmpty() && held.steps() > known.steps())) {
-            guests.put(attempt, new Guest(known == null ? ++issued : known.number(), latest, held.steps()));
+            registrations.put(
+                    attempt, new Registration(known == null ? ++issued : known.number(), latest, held.steps()));
         }
-        return guests.get(attempt);
+        return registrations.get(attempt);
     }
 
     /** Whether every kept value lies in the shards of that cut. */
     synchronized boolean keepOnlyIn(Cut cut) {
-        return guests.entrySet().stream()
-                .allMatch(guest -> guest.getValue().cut().equals(cut)
-                        || guest.getKey().inventory().values().isEmpty());
+        return registrations.entrySet().stream()
+                .allMatch(registration -> registration.getValue().cut().equals(cut)
+                        || registration.getKey().inventory().values().isEmpty());
     }
 
-    /** A worker asks about those that it holds, so an answer cannot overtake a ticket. */
-    synchronized Set<Long> departedAmong(Set<Long> asked) {
-        guests.keySet().removeIf(KeptValues::closed);
-        Set<Long> departed = new HashSet<>(asked);
-        guests.values().forEach(guest -> departed.remove(guest.number()));
-        return departed;
+    /** A worker asks about those that it holds, so an answer cannot overtake a request. */
+    synchronized Set<Long> endedAmong(Set<Long> asked) {
+        registrations.keySet().removeIf(KeptValues::closed);
+        Set<Long> ended = new HashSet<>(asked);
+        registrations.values().forEach(registration -> ended.remove(registration.number()));
+        return ended;
     }
 }

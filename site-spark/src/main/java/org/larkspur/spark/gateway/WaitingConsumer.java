@@ -15,28 +15,28 @@ import org.larkspur.spark.wire.ObjectCodec;
 import org.larkspur.spark.wire.Outcome;
 import org.larkspur.spark.wire.PassRequest;
 
-/** A consumer that waits in the gateway while its shard consumers go round. */
+/** A consumer that waits in the gateway while its copies scan the shards. */
 record WaitingConsumer<F>(
-        RemoteAttempts.Guest guest,
+        RemoteAttempts.Registration registration,
         Request request,
         Cohort cohort,
         Divisible<F> consumer,
         CompletableFuture<PassResult> done) {
-    PassRequest ticket() {
+    PassRequest passRequest() {
         return new PassRequest(
-                guest.number(),
-                guest.cut(),
+                registration.number(),
+                registration.cut(),
                 request.attempt(),
                 request.analyst(),
                 request.snapshot().version(),
                 request.rules(),
                 request.kept().inventory(),
                 request.cancellable(),
-                ObjectCodec.pack(new PassRequest.Trip(cohort, consumer.errand())));
+                ObjectCodec.pack(new PassRequest.ConsumerSpec(cohort, consumer.shardPlan())));
     }
 
     /** Ends the pass with one outcome from each shard, none of them unfinished. The consumer is given all or none. */
-    void arrive(List<Outcome> outcomes) {
+    void completeWith(List<Outcome> outcomes) {
         try {
             done.complete(addUp(outcomes.stream().map(WaitingConsumer::found).toList()));
         } catch (RuntimeException | OutOfMemoryError e) {
@@ -66,14 +66,14 @@ record WaitingConsumer<F>(
 
     @SuppressWarnings("unchecked")
     private PassResult addUp(List<Outcome.Found> found) {
-        FilterCounts census = found.stream()
-                .map(Outcome.Found::census)
+        FilterCounts filterCounts = found.stream()
+                .map(Outcome.Found::filterCounts)
                 .reduce((sum, more) -> sum.plus(more, request.rules()))
                 .orElseThrow();
-        if (census.rows() != request.table(cohort.base()).rows()) {
+        if (filterCounts.rows() != request.table(cohort.base()).rows()) {
             throw new IllegalStateException("the shards do not add up to the table");
         }
         found.forEach(shard -> consumer.absorb((F) shard.findings()));
-        return PassResult.of(census, request.rules(), Shard.WHOLE);
+        return PassResult.of(filterCounts, request.rules(), Shard.WHOLE);
     }
 }

@@ -41,13 +41,13 @@ final class WorkerRegistry {
 
     private static final Logger LOG = LoggerFactory.getLogger(WorkerRegistry.class);
 
-    private record Heard(GatewayCall.Pulse pulse, long atNanos) {}
+    private record Heard(GatewayCall.Heartbeat heartbeat, long atNanos) {}
 
     private final List<String> names;
     private final LongSupplier nanos;
     private final Map<String, Heard> heard = new HashMap<>();
-    private final Set<String> misfits = new HashSet<>();
-    private OptionalLong musteringSinceNanos = OptionalLong.empty();
+    private final Set<String> rejected = new HashSet<>();
+    private OptionalLong barrierSinceNanos = OptionalLong.empty();
     private long scannedBytes;
     private double passes;
     private long peakBytes;
@@ -62,11 +62,11 @@ final class WorkerRegistry {
     }
 
     /** Returns the shards that the worker is to hold. */
-    synchronized List<Shard> hear(GatewayCall.Pulse pulse) {
-        String name = pulse.post().worker();
+    synchronized List<Shard> hear(GatewayCall.Heartbeat heartbeat) {
+        String name = heartbeat.incarnation().worker();
         int index = names.indexOf(name);
-        if (index < 0 || pulse.lanes() != Panel.LANES) {
-            if (misfits.add(name)) {
+        if (index < 0 || heartbeat.lanes() != Panel.LANES) {
+            if (rejected.add(name)) {
                 LOG.error(
                         "{} is not used: it is not among {}, or its vectors are narrower than this machine's",
                         name,
@@ -75,13 +75,13 @@ final class WorkerRegistry {
             return List.of();
         }
         boolean alone = answering().findAny().isEmpty();
-        Heard before = heard.put(name, new Heard(pulse, nanos.getAsLong()));
-        boolean same = before != null && before.pulse().post().equals(pulse.post());
-        count(pulse.gauges(), same ? Optional.of(before.pulse().gauges()) : Optional.empty());
+        Heard before = heard.put(name, new Heard(heartbeat, nanos.getAsLong()));
+        boolean same = before != null && before.heartbeat().incarnation().equals(heartbeat.incarnation());
+        count(heartbeat.gauges(), same ? Optional.of(before.heartbeat().gauges()) : Optional.empty());
         if (ready() == shards()) {
-            musteringSinceNanos = OptionalLong.empty();
+            barrierSinceNanos = OptionalLong.empty();
         } else if (alone && !same) {
-            musteringSinceNanos = OptionalLong.of(nanos.getAsLong());
+            barrierSinceNanos = OptionalLong.of(nanos.getAsLong());
         }
         return Stream.of(index, Math.floorMod(index - 1, shards()))
                 .distinct()
@@ -97,56 +97,56 @@ final class WorkerRegistry {
         peakBytes = Math.max(peakBytes, now.rowMemoryPeakBytes());
     }
 
-    /** One seat for each shard, or none if no worker answers or they are still gathering. */
-    synchronized List<Cluster.Seat> seats() {
-        if (isMustering()) {
+    /** One location for each shard, or none if no worker answers or they are still gathering. */
+    synchronized List<Cluster.Location> locations() {
+        if (isAtBarrier()) {
             return List.of();
         }
-        List<Cluster.Seat> seats = new ArrayList<>();
+        List<Cluster.Location> locations = new ArrayList<>();
         for (int shard = 0; shard < shards(); shard++) {
             List<WorkerIncarnation> choices = choicesFor(shard);
             if (choices.isEmpty()) {
                 return List.of();
             }
-            seats.add(new Cluster.Seat(
+            locations.add(new Cluster.Location(
                     choices.getFirst(), choices.stream().skip(1).findFirst()));
         }
-        return seats;
+        return locations;
     }
 
-    private boolean isMustering() {
-        return musteringSinceNanos.isPresent()
-                && nanos.getAsLong() - musteringSinceNanos.getAsLong() < BARRIER.toNanos();
+    private boolean isAtBarrier() {
+        return barrierSinceNanos.isPresent() && nanos.getAsLong() - barrierSinceNanos.getAsLong() < BARRIER.toNanos();
     }
 
     /** The shard's two holders come before the others, who would have to fetch it. Among either, the ready come first. */
     private List<WorkerIncarnation> choicesFor(int shard) {
-        record Choice(int steps, GatewayCall.Pulse pulse) {}
+        record Choice(int steps, GatewayCall.Heartbeat heartbeat) {}
         return IntStream.range(0, shards())
                 .boxed()
                 .flatMap(steps ->
                         answering(names.get((shard + steps) % shards()))
-                                .map(pulse -> new Choice(steps, pulse))
+                                .map(heartbeat -> new Choice(steps, heartbeat))
                                 .stream())
                 .sorted(Comparator.comparing((Choice choice) -> choice.steps() > 1)
-                        .thenComparing(choice -> !choice.pulse().ready()))
-                .map(choice -> choice.pulse().post())
+                        .thenComparing(choice -> !choice.heartbeat().ready()))
+                .map(choice -> choice.heartbeat().incarnation())
                 .toList();
     }
 
-    /** Whether a seat's worker has long been silent. One that came back as a new executor is Spark's to retry. */
-    synchronized boolean lostAny(List<Cluster.Seat> seats) {
-        return seats.stream()
-                .anyMatch(seat -> silentFor(LOST, heard.get(seat.first().worker())));
+    /** Whether a location's worker has long been silent. One that came back as a new executor is Spark's to retry. */
+    synchronized boolean lostAny(List<Cluster.Location> locations) {
+        return locations.stream()
+                .anyMatch(location -> silentFor(LOST, heard.get(location.first().worker())));
     }
 
     synchronized int ready() {
-        return (int) answering().filter(GatewayCall.Pulse::ready).count();
+        return (int) answering().filter(GatewayCall.Heartbeat::ready).count();
     }
 
     /** Each process has a budget of its own, so memory is that of the fullest. Work and speed add up. */
     synchronized ScanGauges including(ScanGauges own, int consumers) {
-        List<ScanGauges> workers = answering().map(GatewayCall.Pulse::gauges).toList();
+        List<ScanGauges> workers =
+                answering().map(GatewayCall.Heartbeat::gauges).toList();
         List<ScanGauges> scanning = workers.isEmpty() ? List.of(own) : workers;
         return new ScanGauges(
                 workers.stream().mapToLong(ScanGauges::rowMemoryBytes).reduce(own.rowMemoryBytes(), Math::max),
@@ -164,14 +164,14 @@ final class WorkerRegistry {
                 scanning.stream().mapToDouble(ScanGauges::flopsPerSecond).sum());
     }
 
-    private Stream<GatewayCall.Pulse> answering() {
+    private Stream<GatewayCall.Heartbeat> answering() {
         return names.stream().flatMap(name -> answering(name).stream());
     }
 
-    private Optional<GatewayCall.Pulse> answering(String name) {
+    private Optional<GatewayCall.Heartbeat> answering(String name) {
         return Optional.ofNullable(heard.get(name))
                 .filter(last -> !silentFor(QUIET, last))
-                .map(Heard::pulse);
+                .map(Heard::heartbeat);
     }
 
     private boolean silentFor(Duration limit, Heard last) {

@@ -11,9 +11,10 @@ public sealed interface GatewayCall {
      *
      * @param ready whether it has warmed up, and holds the blocks that it was last told to
      * @param lanes the doubles in one of its vectors
-     * @param guests the attempts for which it may hold kept values
+     * @param registrations the attempts for which it may hold kept values
      */
-    record Pulse(WorkerIncarnation post, boolean ready, int lanes, ScanGauges gauges, Set<Long> guests)
+    record Heartbeat(
+            WorkerIncarnation incarnation, boolean ready, int lanes, ScanGauges gauges, Set<Long> registrations)
             implements GatewayCall {}
 
     /** Answered with a list of {@link TableMetadata}s. */

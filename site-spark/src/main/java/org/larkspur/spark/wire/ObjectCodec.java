@@ -23,10 +23,10 @@ import org.larkspur.site.store.Table;
  */
 public final class ObjectCodec {
     private static final int FIRST_BYTES = 1 << 14;
-    private static final int IDLE_PACKERS = 16;
+    private static final int IDLE_CODECS = 16;
     private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
-    private static final Pool<Kryo> PACKERS = new Pool<>(true, false, IDLE_PACKERS) {
+    private static final Pool<Kryo> CODECS = new Pool<>(true, false, IDLE_CODECS) {
         @Override
         protected Kryo create() {
             Kryo kryo = new Kryo();
@@ -43,24 +43,24 @@ public final class ObjectCodec {
     private ObjectCodec() {}
 
     public static byte[] pack(Object value) {
-        Kryo kryo = PACKERS.obtain();
+        Kryo kryo = CODECS.obtain();
         Output bytes = new Output(FIRST_BYTES, -1);
         kryo.writeClassAndObject(bytes, value);
-        PACKERS.free(kryo);
+        CODECS.free(kryo);
         return bytes.toBytes();
     }
 
-    public static <T> T unpack(byte[] parcel, Class<T> type) {
-        return unpack(parcel, type, Map.of());
+    public static <T> T unpack(byte[] payload, Class<T> type) {
+        return unpack(payload, type, Map.of());
     }
 
     /** @param tables stand in for the sender's tables of the same names */
     @SuppressWarnings("unchecked")
-    public static <T> T unpack(byte[] parcel, Class<T> type, Map<DatasetName, Table> tables) {
-        Kryo kryo = PACKERS.obtain();
+    public static <T> T unpack(byte[] payload, Class<T> type, Map<DatasetName, Table> tables) {
+        Kryo kryo = CODECS.obtain();
         kryo.getGraphContext().put(TableByName.class, tables);
-        Object value = kryo.readClassAndObject(new Input(parcel));
-        PACKERS.free(kryo);
+        Object value = kryo.readClassAndObject(new Input(payload));
+        CODECS.free(kryo);
         return type.cast(value);
     }
 
@@ -69,8 +69,8 @@ public final class ObjectCodec {
         return new LZ4CompressorWithLength(LZ4.fastCompressor()).compress(pack(value));
     }
 
-    public static <T> T unpackTight(byte[] parcel, Class<T> type) {
-        return unpack(new LZ4DecompressorWithLength(LZ4.safeDecompressor()).decompress(parcel), type);
+    public static <T> T unpackTight(byte[] payload, Class<T> type) {
+        return unpack(new LZ4DecompressorWithLength(LZ4.safeDecompressor()).decompress(payload), type);
     }
 
     private static final class TableByName extends Serializer<Table> {

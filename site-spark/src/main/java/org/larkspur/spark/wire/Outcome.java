@@ -4,10 +4,10 @@ import java.util.List;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.filter.FilterCounts;
 
-/** How one ticket's pass ended on one shard. */
+/** How one requested pass ended on one shard. */
 public sealed interface Outcome {
     /** @param nanos how long the pass took there */
-    record Found(FilterCounts census, Object findings, long nanos) implements Outcome {}
+    record Found(FilterCounts filterCounts, Object findings, long nanos) implements Outcome {}
 
     /** The pass was too large, or recalled a value that this worker does not hold. */
     record Stopped(Verdict verdict) implements Outcome {}
@@ -15,6 +15,6 @@ public sealed interface Outcome {
     /** It was cancelled, or broke down. */
     record Unfinished() implements Outcome {}
 
-    /** One for each ticket of a batch, in order. */
+    /** One for each request of a batch, in order. */
     record Report(int shard, List<Outcome> outcomes) {}
 }

@@ -12,11 +12,11 @@ import org.larkspur.site.scan.Divisible;
 /**
  * One consumer's pass, the same for every shard.
  *
- * @param guest numbers the attempt's kept values; an attempt that is discarded and starts afresh gets a new number
- * @param trip a packed {@link Trip}, which can be unpacked only beside the version's tables
+ * @param registration numbers the attempt's kept values; an attempt that is discarded and starts afresh gets a new number
+ * @param spec a packed {@link ConsumerSpec}, which can be unpacked only beside the version's tables
  */
 public record PassRequest(
-        long guest,
+        long registration,
         Cut cut,
         AttemptId attempt,
         AnalystId analyst,
@@ -24,9 +24,9 @@ public record PassRequest(
         Rules rules,
         KeptValues.Inventory kept,
         boolean cancellable,
-        byte[] trip) {
-    public record Trip(Cohort cohort, Divisible.Errand<?> errand) {}
+        byte[] spec) {
+    public record ConsumerSpec(Cohort cohort, Divisible.ShardPlan<?> shardPlan) {}
 
-    /** The tickets of one job. */
-    public record Batch(int lanes, List<PassRequest> tickets) {}
+    /** The requests of one Spark job. */
+    public record Batch(int lanes, List<PassRequest> passRequests) {}
 }

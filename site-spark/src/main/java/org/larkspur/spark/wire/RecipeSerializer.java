@@ -14,13 +14,13 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
 /**
- * Writes an expression as a flat list of the nodes that the parcel does not hold yet, since a recipe can be too deep to
+ * Writes an expression as a flat list of the nodes that the message does not hold yet, since a recipe can be too deep to
  * recurse over. Nodes go by identity: a value and the keep around it are equal.
  */
 final class RecipeSerializer extends Serializer<RowExpr> {
     @Override
     public void write(Kryo kryo, Output out, RowExpr root) {
-        Map<RowExpr, Integer> positions = ofParcel(kryo, IdentityHashMap::new);
+        Map<RowExpr, Integer> positions = ofPayload(kryo, IdentityHashMap::new);
         List<RowExpr> fresh = RowExpr.inputsFirst(List.of(root), positions::containsKey);
         out.writeVarInt(fresh.size(), true);
         for (RowExpr node : fresh) {
@@ -34,7 +34,7 @@ final class RecipeSerializer extends Serializer<RowExpr> {
 
     @Override
     public RowExpr read(Kryo kryo, Input in, Class<? extends RowExpr> type) {
-        List<RowExpr> nodes = ofParcel(kryo, ArrayList::new);
+        List<RowExpr> nodes = ofPayload(kryo, ArrayList::new);
         for (int left = in.readVarInt(true); left > 0; left--) {
             RowOp op = (RowOp) kryo.readClassAndObject(in);
             RowExpr[] inputs = new RowExpr[in.readVarInt(true)];
@@ -45,7 +45,7 @@ final class RecipeSerializer extends Serializer<RowExpr> {
     }
 
     @SuppressWarnings("unchecked")
-    private <T> T ofParcel(Kryo kryo, Supplier<T> empty) {
+    private <T> T ofPayload(Kryo kryo, Supplier<T> empty) {
         if (!kryo.getGraphContext().containsKey(this)) {
             kryo.getGraphContext().put(this, empty.get());
         }

@@ -10,6 +10,6 @@ import org.larkspur.site.memory.Shard;
  *
  * @param shards of the current version: the reach of its own, and of the one for which it stands by
  * @param digests the tables of all the versions that jobs may still read
- * @param departed those of its guests whose attempts are over
+ * @param ended those of its registered attempts that are over
  */
-public record ShardAssignment(DataVersion current, List<Shard> shards, Set<String> digests, Set<Long> departed) {}
+public record ShardAssignment(DataVersion current, List<Shard> shards, Set<String> digests, Set<Long> ended) {}

@@ -48,18 +48,18 @@ final class BlockFile implements AutoCloseable {
     /** One fetch at a time leaves the link idle while a block is encrypted, checked and written. */
     private static final int AT_ONCE = 4;
 
-    private final TableMetadata card;
+    private final TableMetadata metadata;
     private final Path file;
     private final GatewayEndpoint gateway;
     private final boolean foundOnDisk;
     private final MemorySegment cells;
     private final Object fileKey;
     private final DirectReader disk;
-    private final BitSet stocked = new BitSet();
-    private volatile PageCachePolicy residence = PageCachePolicy.ALL;
+    private final BitSet prefetched = new BitSet();
+    private volatile PageCachePolicy cachePolicy = PageCachePolicy.ALL;
 
-    BlockFile(TableMetadata card, Path file, GatewayEndpoint gateway) throws IOException {
-        this.card = card;
+    BlockFile(TableMetadata metadata, Path file, GatewayEndpoint gateway) throws IOException {
+        this.metadata = metadata;
         this.file = file;
         this.gateway = gateway;
         this.foundOnDisk = Files.exists(file);
@@ -74,7 +74,7 @@ final class BlockFile implements AutoCloseable {
 
     /** A checked copy, in that buffer. */
     MemorySegment read(int block, BlockBuffer buffer) {
-        MemorySegment copy = residence.includes(block) ? buffer.copyOf(inPlace(block)) : disk.read(block, buffer);
+        MemorySegment copy = cachePolicy.includes(block) ? buffer.copyOf(inPlace(block)) : disk.read(block, buffer);
         if (matches(copy.asByteBuffer(), block)) {
             return copy;
         }
@@ -84,7 +84,7 @@ final class BlockFile implements AutoCloseable {
 
     /** Leaves the page cache as much of a shard as it can keep. */
     void expectPassesOf(Shard shard) {
-        residence = PageCachePolicy.of(shard.rows(rows()), rowBytes());
+        cachePolicy = PageCachePolicy.of(shard.rows(rows()), rowBytes());
     }
 
     /** False once the file has been removed, replaced or cut short. */
@@ -98,23 +98,23 @@ final class BlockFile implements AutoCloseable {
     }
 
     /** Fetches what is missing of a shard ahead of a pass, so that the scan's threads do not wait for the network. */
-    void stock(Shard shard, BooleanSupplier abandoned) throws IOException {
+    void prefetch(Shard shard, BooleanSupplier abandoned) throws IOException {
         int end = shard.endBlock(rows());
         for (int first = firstMissing(shard.firstBlock(rows()));
                 first < end && !abandoned.getAsBoolean();
                 first = firstMissing(first)) {
-            stock(first, Math.min(end, first + AT_ONCE));
+            prefetch(first, Math.min(end, first + AT_ONCE));
         }
     }
 
     private int firstMissing(int from) {
-        synchronized (stocked) {
-            return stocked.nextClearBit(from);
+        synchronized (prefetched) {
+            return prefetched.nextClearBit(from);
         }
     }
 
     /** One run at a time, so that two tasks do not both fetch it. A task whose blocks are all here does not wait for that. */
-    private synchronized void stock(int first, int end) throws IOException {
+    private synchronized void prefetch(int first, int end) throws IOException {
         List<CompletableFuture<Void>> fetches = IntStream.range(first, end)
                 .filter(block -> firstMissing(block) == block)
                 .mapToObj(block -> CompletableFuture.runAsync(
@@ -130,15 +130,15 @@ final class BlockFile implements AutoCloseable {
         } catch (CompletionException e) {
             throw new IOException("blocks of " + dataset() + " could not be fetched", e.getCause());
         }
-        synchronized (stocked) {
-            stocked.set(first, end);
+        synchronized (prefetched) {
+            prefetched.set(first, end);
         }
     }
 
     /** Returns the block's bytes, which have passed their check. */
     private byte[] fetch(int block) {
         try {
-            byte[] bytes = gateway.answer(ObjectCodec.pack(new GatewayCall.Fetch(card.digest(), block)));
+            byte[] bytes = gateway.answer(ObjectCodec.pack(new GatewayCall.Fetch(metadata.digest(), block)));
             write(block, ByteBuffer.wrap(bytes));
             return bytes;
         } catch (IOException e) {
@@ -165,7 +165,7 @@ final class BlockFile implements AutoCloseable {
     }
 
     private boolean matches(ByteBuffer bytes, int block) {
-        return Checksum.of(bytes) == card.checksums()[block];
+        return Checksum.of(bytes) == metadata.checksums()[block];
     }
 
     private MemorySegment inPlace(int block) {
@@ -178,15 +178,15 @@ final class BlockFile implements AutoCloseable {
     }
 
     private long rowBytes() {
-        return (long) card.holding().schema().size() * Double.BYTES;
+        return (long) metadata.holding().schema().size() * Double.BYTES;
     }
 
     private long rows() {
-        return card.holding().rows();
+        return metadata.holding().rows();
     }
 
     private DatasetName dataset() {
-        return card.holding().dataset();
+        return metadata.holding().dataset();
     }
 
     @Override

@@ -37,10 +37,10 @@ final class Copies implements AutoCloseable {
     }
 
     /** A version's tables, with that shard of each on the disk unless the caller gave up. */
-    List<TableCopy> stock(DataVersion version, Shard shard, BooleanSupplier abandoned) throws IOException {
+    List<TableCopy> prefetch(DataVersion version, Shard shard, BooleanSupplier abandoned) throws IOException {
         List<TableCopy> tables = tablesOf(version);
         for (TableCopy table : tables) {
-            table.file().stock(shard, abandoned);
+            table.file().prefetch(shard, abandoned);
         }
         return tables;
     }
@@ -48,7 +48,8 @@ final class Copies implements AutoCloseable {
     /** For a version that has been stocked. */
     synchronized Map<KeyDigest, Table> keyHashes(DataVersion version, Shard shard) {
         return keyHashes.getOrDefault(version, List.of()).stream()
-                .collect(Collectors.toMap(card -> card.holding().keys(), card -> new KeyHashCopy(card, this, shard)));
+                .collect(Collectors.toMap(
+                        metadata -> metadata.holding().keys(), metadata -> new KeyHashCopy(metadata, this, shard)));
     }
 
     /** A pass that still reads a deleted table keeps its mapping. */
@@ -78,12 +79,12 @@ final class Copies implements AutoCloseable {
         }
         List<TableCopy> copies = new ArrayList<>();
         List<TableMetadata> hashes = new ArrayList<>();
-        for (TableMetadata card : ObjectCodec.unpack(
+        for (TableMetadata metadata : ObjectCodec.unpack(
                 gateway.answer(ObjectCodec.pack(new GatewayCall.Describe(version))), TableMetadata[].class)) {
-            if (card.holdsKeyHashes()) {
-                hashes.add(card);
+            if (metadata.holdsKeyHashes()) {
+                hashes.add(metadata);
             } else {
-                copies.add(new TableCopy(card, fileFor(card)));
+                copies.add(new TableCopy(metadata, fileFor(metadata)));
             }
         }
         keyHashes.put(version, hashes);
@@ -95,15 +96,15 @@ final class Copies implements AutoCloseable {
         return files.containsValue(table.file()) && table.file().isOnDisk();
     }
 
-    synchronized BlockFile fileFor(TableMetadata card) throws IOException {
-        BlockFile known = files.get(card.digest());
+    synchronized BlockFile fileFor(TableMetadata metadata) throws IOException {
+        BlockFile known = files.get(metadata.digest());
         if (known != null && known.isOnDisk()) {
             return known;
         } else if (known != null) {
-            files.remove(card.digest()).close();
+            files.remove(metadata.digest()).close();
         }
-        files.put(card.digest(), new BlockFile(card, folder.resolve(card.digest() + SUFFIX), gateway));
-        return files.get(card.digest());
+        files.put(metadata.digest(), new BlockFile(metadata, folder.resolve(metadata.digest() + SUFFIX), gateway));
+        return files.get(metadata.digest());
     }
 
     @Override

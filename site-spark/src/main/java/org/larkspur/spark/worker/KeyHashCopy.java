@@ -11,22 +11,22 @@ import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.TableMetadata;
 
 /** A shard's key hashes, which the worker fetches only when some job first asks for a random fold. */
-record KeyHashCopy(TableMetadata card, Copies copies, Shard shard) implements Table {
+record KeyHashCopy(TableMetadata metadata, Copies copies, Shard shard) implements Table {
     @Override
     public Holding holding() {
-        return card.holding();
+        return metadata.holding();
     }
 
     @Override
     public ColumnStatistics statistics(int column) {
-        return card.statistics().get(column);
+        return metadata.statistics().get(column);
     }
 
     @Override
     public MemorySegment read(int index, BlockBuffer buffer) {
         try {
-            BlockFile file = copies.fileFor(card);
-            file.stock(shard, () -> false);
+            BlockFile file = copies.fileFor(metadata);
+            file.prefetch(shard, () -> false);
             return file.read(index, buffer);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -33,37 +33,42 @@ final class ShardConsumer {
     private final CompletableFuture<Divisible<?>> consumer = new CompletableFuture<>();
 
     ShardConsumer(
-            PassRequest ticket, Shard shard, List<TableCopy> tables, Map<KeyDigest, Table> keyHashes, KeptValues kept) {
+            PassRequest passRequest,
+            Shard shard,
+            List<TableCopy> tables,
+            Map<KeyDigest, Table> keyHashes,
+            KeptValues kept) {
         Snapshot snapshot = new Snapshot(
-                ticket.version(),
+                passRequest.version(),
                 tables.stream()
                         .collect(Collectors.toMap(table -> table.holding().dataset(), table -> table)),
                 keyHashes);
-        kept.follow(ticket.kept());
+        kept.follow(passRequest.kept());
         request = new Request(
-                ticket.attempt(),
-                ticket.analyst(),
+                passRequest.attempt(),
+                passRequest.analyst(),
                 snapshot,
-                ticket.rules(),
+                passRequest.rules(),
                 kept,
                 kept.newDrafts(),
-                ticket.cancellable(),
+                passRequest.cancellable(),
                 shard);
-        PassRequest.Trip trip = ObjectCodec.unpack(ticket.trip(), PassRequest.Trip.class, snapshot.tables());
-        cohort = trip.cohort();
+        PassRequest.ConsumerSpec spec =
+                ObjectCodec.unpack(passRequest.spec(), PassRequest.ConsumerSpec.class, snapshot.tables());
+        cohort = spec.cohort();
         try {
-            consumer.complete(trip.errand().consumer(request));
+            consumer.complete(spec.shardPlan().consumer(request));
         } catch (RuntimeException e) {
             consumer.completeExceptionally(e);
         }
     }
 
     /** Fails only if a block could not be had. */
-    CompletableFuture<Outcome> ride(Scan scan) {
+    CompletableFuture<Outcome> submit(Scan scan) {
         long start = System.nanoTime();
-        return consumer.thenCompose(made -> scan.ride(request, cohort, made).<Outcome>thenApply(pass -> {
+        return consumer.thenCompose(made -> scan.submit(request, cohort, made).<Outcome>thenApply(pass -> {
                     request.drafts().handOver(!made.satisfied());
-                    return new Outcome.Found(pass.census(), made.findings(), System.nanoTime() - start);
+                    return new Outcome.Found(pass.filterCounts(), made.findings(), System.nanoTime() - start);
                 }))
                 .exceptionally(this::outcomeOf);
     }
@@ -80,7 +85,7 @@ final class ShardConsumer {
             Object reason = cause instanceof Declined declined
                     ? declined.verdict()
                     : cause.getClass().getName();
-            LOG.warn("A rider of {} failed on {}: {}", request.attempt(), request.shard(), reason);
+            LOG.warn("A consumer of {} failed on {}: {}", request.attempt(), request.shard(), reason);
         }
         if (cause instanceof UncheckedIOException unreadable) {
             throw unreadable;

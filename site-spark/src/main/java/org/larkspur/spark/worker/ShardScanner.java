@@ -36,30 +36,31 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes the passes of whatever shards it is given. All tasks put their consumers on the one shared scan, so a batch that comes
- * late boards the circle that is already turning. It judges nothing: sums and evidence go back as they are.
+ * late joins the pass that is under way. It judges nothing: sums and evidence go back as they are.
  */
 public final class ShardScanner implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardScanner.class);
-    private static final Duration PULSE = Duration.ofMillis(250);
+    private static final Duration HEARTBEAT = Duration.ofMillis(250);
 
-    private final WorkerIncarnation post;
+    private final WorkerIncarnation incarnation;
     private final GatewayEndpoint gateway;
     private final Path spill;
     private final RowMemory memory;
     private final SharedScan scan;
     private final Copies copies;
-    private final Map<Long, KeptValues> guests = new ConcurrentHashMap<>();
-    private volatile Optional<ShardAssignment> orders = Optional.empty();
-    private volatile boolean stocked;
+    private final Map<Long, KeptValues> registrations = new ConcurrentHashMap<>();
+    private volatile Optional<ShardAssignment> assignment = Optional.empty();
+    private volatile boolean prefetched;
     private volatile boolean warming;
     private volatile boolean closed;
 
-    private interface Chore {
+    private interface Task {
         void run() throws IOException;
     }
 
-    public ShardScanner(WorkerIncarnation post, Path stateDir, int threads, long memoryBytes, GatewayEndpoint gateway) {
-        this.post = post;
+    public ShardScanner(
+            WorkerIncarnation incarnation, Path stateDir, int threads, long memoryBytes, GatewayEndpoint gateway) {
+        this.incarnation = incarnation;
         this.gateway = gateway;
         this.spill = stateDir.resolve("spill");
         this.memory = new RowMemory(memoryBytes, RowMemory.spillFor(memoryBytes), spill);
@@ -68,7 +69,7 @@ public final class ShardScanner implements AutoCloseable {
     }
 
     public String name() {
-        return post.worker();
+        return incarnation.worker();
     }
 
     /**
@@ -88,24 +89,31 @@ public final class ShardScanner implements AutoCloseable {
         });
     }
 
-    /** Calls {@link #pulse} and {@link #restock} from now on, on two threads: a restock may take hours. */
-    public void keepInTouch() {
-        FatalErrors.essential("pulse").start(() -> repeat(this::pulse));
-        FatalErrors.essential("restock").start(() -> repeat(this::restock));
+    /** Calls {@link #heartbeat} and {@link #refill} from now on, on two threads: a restock may take hours. */
+    public void startHeartbeats() {
+        FatalErrors.essential("pulse").start(() -> repeat(this::heartbeat));
+        FatalErrors.essential("restock").start(() -> repeat(this::refill));
     }
 
     /** Tells the gateway how things stand, and frees the values of attempts that are over. */
-    public void pulse() throws IOException {
-        GatewayCall call = new GatewayCall.Pulse(
-                post, stocked && !warming, Panel.LANES, scan.gauges(memory), Set.copyOf(guests.keySet()));
+    public void heartbeat() throws IOException {
+        GatewayCall call = new GatewayCall.Heartbeat(
+                incarnation,
+                prefetched && !warming,
+                Panel.LANES,
+                scan.gauges(memory),
+                Set.copyOf(registrations.keySet()));
         ShardAssignment latest = ObjectCodec.unpack(gateway.answer(ObjectCodec.pack(call)), ShardAssignment.class);
-        latest.departed().stream().map(guests::remove).filter(Objects::nonNull).forEach(KeptValues::close);
-        orders = Optional.of(latest);
+        latest.ended().stream()
+                .map(registrations::remove)
+                .filter(Objects::nonNull)
+                .forEach(KeptValues::close);
+        assignment = Optional.of(latest);
     }
 
     /** Brings the disk in line with the last orders. */
-    public void restock() throws IOException {
-        Optional<ShardAssignment> latest = orders;
+    public void refill() throws IOException {
+        Optional<ShardAssignment> latest = assignment;
         if (latest.isEmpty()) {
             return;
         }
@@ -113,64 +121,66 @@ public final class ShardScanner implements AutoCloseable {
             Files.createDirectories(spill);
             copies.keepOnly(latest.get().digests());
             for (Shard shard : latest.get().shards()) {
-                copies.stock(latest.get().current(), shard, () -> closed);
+                copies.prefetch(latest.get().current(), shard, () -> closed);
             }
-            stocked = true;
+            prefetched = true;
         } catch (IOException e) {
-            stocked = false;
+            prefetched = false;
             throw e;
         }
     }
 
     /**
-     * Takes a packed batch round one shard, and returns the packed report.
+     * Scans one shard for a packed batch, and returns the packed report.
      *
      * @param abandoned whether the report is no longer wanted
      * @throws IOException if this worker cannot do it, but another might
      */
-    public byte[] scan(int shard, byte[] parcel, BooleanSupplier abandoned) throws IOException {
-        PassRequest.Batch batch = ObjectCodec.unpackTight(parcel, PassRequest.Batch.class);
+    public byte[] scan(int shard, byte[] payload, BooleanSupplier abandoned) throws IOException {
+        PassRequest.Batch batch = ObjectCodec.unpackTight(payload, PassRequest.Batch.class);
         if (batch.lanes() != Panel.LANES) {
             throw new IOException("this worker's vectors are narrower than the gateway's");
         }
-        CompletableFuture<List<Outcome>> passes = ride(batch, shard, stockFor(batch, shard, abandoned), abandoned);
+        CompletableFuture<List<Outcome>> passes = submit(batch, shard, prefetchFor(batch, shard, abandoned), abandoned);
         warming = false;
         return reportOn(shard, passes);
     }
 
-    private Map<DataVersion, List<TableCopy>> stockFor(PassRequest.Batch batch, int index, BooleanSupplier abandoned)
+    private Map<DataVersion, List<TableCopy>> prefetchFor(PassRequest.Batch batch, int index, BooleanSupplier abandoned)
             throws IOException {
         record Need(DataVersion version, Shard shard) {}
-        List<Need> needs = batch.tickets().stream()
-                .map(ticket -> new Need(ticket.version(), ticket.cut().shard(index)))
+        List<Need> needs = batch.passRequests().stream()
+                .map(passRequest ->
+                        new Need(passRequest.version(), passRequest.cut().shard(index)))
                 .distinct()
                 .toList();
         Map<DataVersion, List<TableCopy>> tables = new HashMap<>();
         for (Need need : needs) {
-            List<TableCopy> stock = copies.stock(need.version(), need.shard(), abandoned);
-            stock.forEach(table -> table.file().expectPassesOf(need.shard()));
-            tables.put(need.version(), stock);
+            List<TableCopy> prefetch = copies.prefetch(need.version(), need.shard(), abandoned);
+            prefetch.forEach(table -> table.file().expectPassesOf(need.shard()));
+            tables.put(need.version(), prefetch);
         }
         return tables;
     }
 
     /** Returns once the passes are over, well or badly. */
-    private CompletableFuture<List<Outcome>> ride(
+    private CompletableFuture<List<Outcome>> submit(
             PassRequest.Batch batch, int shard, Map<DataVersion, List<TableCopy>> tables, BooleanSupplier abandoned) {
-        List<ShardConsumer> shardConsumers = batch.tickets().parallelStream()
-                .map(ticket -> new ShardConsumer(
-                        ticket,
-                        ticket.cut().shard(shard),
-                        tables.get(ticket.version()),
-                        copies.keyHashes(ticket.version(), ticket.cut().shard(shard)),
-                        guests.computeIfAbsent(ticket.guest(), _ -> new KeptValues(memory))))
+        List<ShardConsumer> shardConsumers = batch.passRequests().parallelStream()
+                .map(passRequest -> new ShardConsumer(
+                        passRequest,
+                        passRequest.cut().shard(shard),
+                        tables.get(passRequest.version()),
+                        copies.keyHashes(
+                                passRequest.version(), passRequest.cut().shard(shard)),
+                        registrations.computeIfAbsent(passRequest.registration(), _ -> new KeptValues(memory))))
                 .toList();
         if (abandoned.getAsBoolean()) {
             shardConsumers.forEach(ShardConsumer::abandon);
         }
-        // All are made before any boards, so that they go round together.
+        // All are made before any is submitted, so that they share one pass.
         List<CompletableFuture<Outcome>> passes = shardConsumers.stream()
-                .map(shardConsumer -> shardConsumer.ride(scan))
+                .map(shardConsumer -> shardConsumer.submit(scan))
                 .toList();
         CompletableFuture<Void> all = CompletableFuture.allOf(passes.toArray(CompletableFuture[]::new));
         if (!CancellableWait.keep(all, () -> !abandoned.getAsBoolean())) {
@@ -188,11 +198,11 @@ public final class ShardScanner implements AutoCloseable {
     }
 
     /** A failure is logged when it begins, and not four times a second. */
-    private void repeat(Chore chore) {
+    private void repeat(Task task) {
         boolean failing = false;
         while (!closed) {
             try {
-                chore.run();
+                task.run();
                 failing = false;
             } catch (IOException | RuntimeException | OutOfMemoryError e) {
                 if (!failing) {
@@ -203,7 +213,7 @@ public final class ShardScanner implements AutoCloseable {
                 }
                 failing = true;
             }
-            LockSupport.parkNanos(PULSE.toNanos());
+            LockSupport.parkNanos(HEARTBEAT.toNanos());
         }
     }
 
@@ -212,6 +222,6 @@ public final class ShardScanner implements AutoCloseable {
         closed = true;
         scan.close();
         copies.close();
-        guests.values().forEach(KeptValues::close);
+        registrations.values().forEach(KeptValues::close);
     }
 }

@@ -8,16 +8,16 @@ import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.TableMetadata;
 
 /** A worker's blocks under a dataset's name. Two datasets with the same content share the file. */
-record TableCopy(TableMetadata card, BlockFile file) implements Table {
+record TableCopy(TableMetadata metadata, BlockFile file) implements Table {
 
     @Override
     public Holding holding() {
-        return card.holding();
+        return metadata.holding();
     }
 
     @Override
     public ColumnStatistics statistics(int column) {
-        return card.statistics().get(column);
+        return metadata.statistics().get(column);
     }
 
     @Override

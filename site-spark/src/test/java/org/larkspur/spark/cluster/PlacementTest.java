@@ -15,7 +15,7 @@ import org.apache.spark.scheduler.TaskLocation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.site.WorkersConfig;
-import org.larkspur.spark.gateway.Cluster.Seat;
+import org.larkspur.spark.gateway.Cluster.Location;
 import org.larkspur.spark.wire.WorkerIncarnation;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -24,8 +24,8 @@ class PlacementTest {
     private static final List<WorkerIncarnation> RING = IntStream.range(0, 8)
             .mapToObj(i -> new WorkerIncarnation("worker-" + i, String.valueOf(10 + i), "host-" + i))
             .toList();
-    private static final List<Seat> SEATS = IntStream.range(0, RING.size())
-            .mapToObj(i -> new Seat(RING.get(i), Optional.of(RING.get((i + 1) % RING.size()))))
+    private static final List<Location> SEATS = IntStream.range(0, RING.size())
+            .mapToObj(i -> new Location(RING.get(i), Optional.of(RING.get((i + 1) % RING.size()))))
             .toList();
 
     @Test
@@ -62,7 +62,7 @@ class PlacementTest {
     private static List<WorkerIncarnation> takers(int shard, int attempt) {
         ShardTask task = new ShardTask(SEATS);
         return RING.stream()
-                .filter(post -> task.mayRun(post.worker(), shard, attempt))
+                .filter(incarnation -> task.mayRun(incarnation.worker(), shard, attempt))
                 .toList();
     }
 }

@@ -19,27 +19,27 @@ class BalanceTest {
     void unevenMachinesEndTheirPassesTogether() {
         double[] speeds = {1, 1.3, 0.8, 1, 0.7, 1.2, 1.1, 0.9};
         assertThat(longestPass(speeds)).isGreaterThan(1.4);
-        ride(speeds);
+        submit(speeds);
         assertThat(longestPass(speeds)).isLessThan(1.08);
     }
 
     @Test
     void aWorkerThatStandsInForItsNeighbourIsRelievedByTheOthers() {
         double[] speeds = {1, 1, 1, 0.5, 0.5, 1, 1, 1};
-        ride(speeds);
+        submit(speeds);
         assertThat(longestPass(speeds)).isLessThan(1.4);
     }
 
     @Test
     void aSmallGainIsNotWorthANewCut() {
-        ride(new double[] {1, 1.02, 0.98, 1, 1, 0.99, 1.01, 1});
+        submit(new double[] {1, 1.02, 0.98, 1, 1, 0.99, 1.01, 1});
         assertThat(balance.cut()).isEqualTo(Cut.even(8));
     }
 
     @Test
     void noThirdCutIsMadeWhileValuesLieInTheFirst() {
         alone = false;
-        ride(new double[] {1, 2, 1, 1, 1, 1, 1, 1});
+        submit(new double[] {1, 2, 1, 1, 1, 1, 1, 1});
         assertThat(balance.cut()).isEqualTo(Cut.even(8));
     }
 
@@ -63,7 +63,7 @@ class BalanceTest {
         }
     }
 
-    private void ride(double[] speeds) {
+    private void submit(double[] speeds) {
         for (int pass = 0; pass < 20; pass++) {
             now += Balance.WATCH.toNanos();
             balance.timed(

@@ -33,7 +33,7 @@ class BlockFileTest {
     private BlockFile file;
 
     @BeforeEach
-    void stock(@TempDir Path folder) throws IOException {
+    void prefetch(@TempDir Path folder) throws IOException {
         new Random(1).nextBytes(cells);
         CRC32C crc = new CRC32C();
         crc.update(cells);
@@ -44,7 +44,7 @@ class BlockFileTest {
                 new TableMetadata("loans", false, holding, List.of(), new int[] {(int) crc.getValue()}),
                 path,
                 _ -> cells);
-        file.stock(Shard.WHOLE, () -> false);
+        file.prefetch(Shard.WHOLE, () -> false);
     }
 
     @AfterEach

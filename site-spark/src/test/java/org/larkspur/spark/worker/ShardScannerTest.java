@@ -14,13 +14,13 @@ class ShardScannerTest {
     @Test
     void thePulseGoesOnAfterTheHeapWasFull(@TempDir Path state) throws InterruptedException {
         CountDownLatch pulses = new CountDownLatch(2);
-        GatewayEndpoint desk = _ -> {
+        GatewayEndpoint endpoint = _ -> {
             pulses.countDown();
             throw new OutOfMemoryError("for a moment");
         };
-        try (ShardScanner station =
-                new ShardScanner(new WorkerIncarnation("worker-1", "1", "host"), state, 1, 1 << 20, desk)) {
-            station.keepInTouch();
+        try (ShardScanner scanner =
+                new ShardScanner(new WorkerIncarnation("worker-1", "1", "host"), state, 1, 1 << 20, endpoint)) {
+            scanner.startHeartbeats();
             assertThat(pulses.await(20, TimeUnit.SECONDS)).isTrue();
         }
     }

@@ -156,8 +156,8 @@ public final class Evaluator implements AutoCloseable {
         return scan.cursor(request, base, roots, firstRow, rows);
     }
 
-    public WorkerGauges workforce() {
-        return passes.workforce();
+    public WorkerGauges workerGauges() {
+        return passes.workerGauges();
     }
 
     /** Also for what the gateway and masked products hold. */

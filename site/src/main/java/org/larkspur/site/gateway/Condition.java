@@ -37,7 +37,7 @@ final class Condition {
         return evaluator.gauges();
     }
 
-    /** An unfit site falls silent. Its jobs then wait, as in any outage, and fail by name if it is not mended. */
+    /** An unfit site falls silent. Its jobs then wait, as in any outage, and fail by name if it is not repaired. */
     boolean mayServe() {
         return !rolledBack && store.intact();
     }

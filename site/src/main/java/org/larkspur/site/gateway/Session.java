@@ -186,14 +186,14 @@ final class Session {
         }
 
         @Override
-        public void stirred() {
+        public void bytesArrived() {
             heardAt = clock.nanos();
             patience = SILENCE;
         }
 
         @Override
         public void received(ByteString message) {
-            stirred();
+            bytesArrived();
             if (lane == Lane.MAIN && !outbox.isClosed()) {
                 handle(Messages.parse(Wire.ToSite.getDefaultInstance(), message));
             }

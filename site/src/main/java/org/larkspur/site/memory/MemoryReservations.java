@@ -13,7 +13,7 @@ import org.larkspur.algebra.id.AttemptId;
  * Lets only so many attempts keep values as there is room for, in the order in which they asked. Were all let in, each
  * would lose pages to the others and replay its recipe in every step. Times are passed in, in nanoseconds.
  *
- * <p>A job holds its reservations at some sites while it waits at others, so two jobs may wait for each other. And those aboard
+ * <p>A job holds its reservations at some sites while it waits at others, so two jobs may wait for each other. And those that hold one
  * may run for days. So when nobody has been let in for a while, the first in line is, room or not: that can only cost
  * replays.
  */
@@ -24,7 +24,7 @@ final class MemoryReservations {
     private static final double SHARE_PROMISED = 0.75;
 
     private final LongSupplier room;
-    private final Map<AttemptId, Long> aboard = new HashMap<>();
+    private final Map<AttemptId, Long> holders = new HashMap<>();
     private final SequencedMap<AttemptId, Long> waiting = new LinkedHashMap<>();
     private long promised;
     private long lineMovedAt;
@@ -40,22 +40,22 @@ final class MemoryReservations {
      * @param underWay the attempt has kept values before, and so has its reservations at the other sites
      */
     synchronized boolean tryTake(AttemptId attempt, long bytes, boolean underWay, long now) {
-        if (!aboard.containsKey(attempt)) {
+        if (!holders.containsKey(attempt)) {
             if (!underWay && !isDue(attempt, bytes, now)) {
                 return false;
             }
             waiting.remove(attempt);
             lineMovedAt = now;
         }
-        long before = aboard.getOrDefault(attempt, 0L);
-        aboard.put(attempt, Math.max(before, bytes));
+        long before = holders.getOrDefault(attempt, 0L);
+        holders.put(attempt, Math.max(before, bytes));
         promised += Math.max(0, bytes - before);
         return true;
     }
 
     synchronized void leave(AttemptId attempt) {
         waiting.remove(attempt);
-        promised -= Objects.requireNonNullElse(aboard.remove(attempt), 0L);
+        promised -= Objects.requireNonNullElse(holders.remove(attempt), 0L);
     }
 
     private boolean isDue(AttemptId attempt, long bytes, long now) {
@@ -64,7 +64,7 @@ final class MemoryReservations {
         }
         waiting.put(attempt, bytes);
         if (waiting.firstEntry().getKey().equals(attempt)
-                && (aboard.isEmpty() || now - lineMovedAt >= PATIENCE.toNanos())) {
+                && (holders.isEmpty() || now - lineMovedAt >= PATIENCE.toNanos())) {
             return true;
         }
         long ahead = waiting.entrySet().stream()

@@ -5,8 +5,8 @@ import java.util.stream.Stream;
 /**
  * All of a site's heap that grows with the work in hand. What grows with the rows is {@link RowMemory}'s.
  *
- * <p>A step may wait for a build, and a build for a ride, each while it holds memory. So builds and rides have floors
- * that fit the largest of their kind: one of each can always go ahead, and nothing waits in a circle. The rest is common.
+ * <p>A step may wait for a build, and a build for a pass, each while it holds memory. So builds and passes have floors
+ * that fit the largest of their kind: one of each can always go ahead, and there is no deadlock. The rest is common.
  * Work that can wait leaves some of that to work that would otherwise be turned away.
  */
 public final class WorkMemory {
@@ -52,7 +52,7 @@ public final class WorkMemory {
 
     // The caches, which make room or go without.
     public final Quota tables = new Quota(0, 128 * MIB, common, 32 * MIB);
-    public final Quota witnesses = new Quota(0, 16 * MIB, common, 32 * MIB);
+    public final Quota auditSamples = new Quota(0, 16 * MIB, common, 32 * MIB);
     public final Quota lastVerdicts = new Quota(LAST_VERDICTS_FLOOR, 16 * MIB, common, 32 * MIB);
 
     public long used() {
@@ -65,7 +65,7 @@ public final class WorkMemory {
                         builds,
                         maskedProducts,
                         tables,
-                        witnesses,
+                        auditSamples,
                         lastVerdicts)
                 .mapToLong(Quota::used)
                 .sum();

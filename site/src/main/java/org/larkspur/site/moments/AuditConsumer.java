@@ -7,9 +7,9 @@ import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Tile;
 
-/** The pass that shows the gate a table's rows again. It gets off as soon as the gate has no doubts left. */
+/** The pass that shows the gate a table's rows again. It leaves the scan as soon as the gate has no doubts left. */
 final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
-    private record Auditing(Fragment.Moments moments, MomentSums sums) implements Errand<MomentAudit.Progress> {
+    private record Auditing(Fragment.Moments moments, MomentSums sums) implements ShardPlan<MomentAudit.Progress> {
         @Override
         public AuditConsumer consumer(Request request) {
             return new AuditConsumer(
@@ -25,7 +25,7 @@ final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
     }
 
     @Override
-    public Errand<MomentAudit.Progress> errand() {
+    public ShardPlan<MomentAudit.Progress> shardPlan() {
         return new Auditing(rows.moments(), audit.sums());
     }
 

@@ -24,7 +24,7 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
 
     private record Ranking(List<Candidate> candidates, double cutOff) {}
 
-    private record Choosing(Fragment.Moments moments, MomentSide side) implements Errand<Found> {
+    private record Choosing(Fragment.Moments moments, MomentSide side) implements ShardPlan<Found> {
         @Override
         public AuditSampler consumer(Request request) {
             return new AuditSampler(new MomentRows(request, moments), side);
@@ -78,7 +78,7 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
     }
 
     @Override
-    public Errand<Found> errand() {
+    public ShardPlan<Found> shardPlan() {
         return new Choosing(rows.moments(), side);
     }
 
@@ -114,7 +114,7 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
     }
 
     /** The outcome, once the pass is over. */
-    AuditSample witnesses() {
+    AuditSample auditSample() {
         Map<Long, Double> chosen = new LinkedHashMap<>();
         outliers.ranked().forEach(outlier -> chosen.put(outlier.row(), outlier.weight()));
         int outlierCount = chosen.size();

@@ -19,7 +19,7 @@ import org.larkspur.site.store.Table;
 
 /**
  * Answers a {@link Fragment.KeptGramProduct} from the whole table of the dataset that its sides are views of, and has
- * the gate judge it by its real terms on the witnesses.
+ * the gate judge it by its real terms on the table's {@link AuditSample}.
  *
  * <p>The value equals that of a pass up to rounding if the views are faithful, the table is in the safe range, and the
  * product is finite and does not cancel. Otherwise the site makes the pass.
@@ -32,15 +32,15 @@ final class KeptProduct {
     private record Probe(int col, double shift) {}
 
     private final KeptTable.Whole whole;
-    private final AuditSample witnesses;
+    private final AuditSample auditSample;
     private final Table rows;
     private final ColumnView left;
     private final int[] leftCols;
     private final Probe[] probes;
 
-    KeptProduct(KeptTable.Whole whole, AuditSample witnesses, Table rows, ColumnView left) {
+    KeptProduct(KeptTable.Whole whole, AuditSample auditSample, Table rows, ColumnView left) {
         this.whole = whole;
-        this.witnesses = witnesses;
+        this.auditSample = auditSample;
         this.rows = rows;
         this.left = left;
         int ones = whole.side().ones();
@@ -97,18 +97,18 @@ final class KeptProduct {
         double[] factors = new double[Panel.ROWS];
         double[] row = new double[rows.cols() + 1];
         row[rows.cols()] = 1;
-        int count = witnesses.rows().length;
+        int count = auditSample.rows().length;
         for (int w = 0; w < count; w++) {
-            read(witnesses.rows()[w], row);
+            read(auditSample.rows()[w], row);
             for (int p = 0; p < probes.length; p++) {
                 cells[p] = row[probes[p].col()];
             }
-            factors[panel.rows()] = witnesses.weights()[w] * form.valueOn(row);
+            factors[panel.rows()] = auditSample.weights()[w] * form.valueOn(row);
             panel.add(cells, shifts, 1);
             if (panel.isFull() || w == count - 1) {
                 audit.add(panel, factors);
                 panel.clear();
-                if (w + 1 >= witnesses.outliers() && audit.settle()) {
+                if (w + 1 >= auditSample.outliers() && audit.settle()) {
                     break;
                 }
             }
@@ -119,10 +119,10 @@ final class KeptProduct {
     /** Two rows' weighted values of the form are bounded by the radius, and also by the sum of all their squares. */
     private double[] unseenTwoLargest(ProductCoefficients form) {
         WeightProfile weights = whole.weights();
-        double byRadius = 2 * weights.peak() * form.reach(witnesses);
+        double byRadius = 2 * weights.peak() * form.reach(auditSample);
         double twoValues =
                 weights.oneSigned() ? Math.min(byRadius, Math.sqrt(2 * weights.peak() * form.energy())) : byRadius;
-        boolean allSeen = witnesses.outliers() == whole.side().rows();
+        boolean allSeen = auditSample.outliers() == whole.side().rows();
         return Arrays.stream(probes)
                 .mapToDouble(probe -> allSeen ? 0 : twoValues * reach(probe))
                 .toArray();
@@ -135,8 +135,8 @@ final class KeptProduct {
                 ? byRange
                 : Math.min(
                         byRange,
-                        Math.abs(witnesses.centre()[col] - probe.shift())
-                                + witnesses.radius() * witnesses.unit()[col]);
+                        Math.abs(auditSample.centre()[col] - probe.shift())
+                                + auditSample.radius() * auditSample.unit()[col]);
     }
 
     private void read(long position, double[] into) {

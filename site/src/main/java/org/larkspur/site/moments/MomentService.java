@@ -47,14 +47,14 @@ public final class MomentService {
     private final PlainAggregates plain;
     private final BuildQueue queue;
     private final SharedBuilds<Key, KeptTable> tables;
-    private final SharedBuilds<Key, AuditSample> witnesses;
+    private final SharedBuilds<Key, AuditSample> auditSamples;
 
     public MomentService(Scan scan, PlainAggregates plain, WorkMemory memory) {
         this.scan = scan;
         this.plain = plain;
         this.queue = new BuildQueue(memory.builds);
         this.tables = new SharedBuilds<>(memory.tables, KeptTable::bytes);
-        this.witnesses = new SharedBuilds<>(memory.witnesses, AuditSample::bytes);
+        this.auditSamples = new SharedBuilds<>(memory.auditSamples, AuditSample::bytes);
     }
 
     /** The future stays open for as long as a build reads the request's snapshot, even if the attempt is discarded. */
@@ -105,7 +105,7 @@ public final class MomentService {
         return table(request, moments)
                 .whole()
                 .filter(KeptTable.Whole::inRange)
-                .map(whole -> new KeptProduct(whole, witnesses(request, moments, whole), rows, left.get()))
+                .map(whole -> new KeptProduct(whole, auditSample(request, moments, whole), rows, left.get()))
                 .flatMap(kept -> kept.times(right.get(), product.factor(), request.rules()));
     }
 
@@ -135,13 +135,13 @@ public final class MomentService {
         });
     }
 
-    private AuditSample witnesses(Request request, Fragment.Moments moments, KeptTable.Whole whole) {
+    private AuditSample auditSample(Request request, Fragment.Moments moments, KeptTable.Whole whole) {
         Key key = keyOf(request, moments);
-        return witnesses.get(key, request::cancelled, _ -> {
+        return auditSamples.get(key, request::cancelled, _ -> {
             Request consumer = consumerOf(request, key);
             AuditSampler pass = new AuditSampler(new MomentRows(consumer, moments), whole.side());
-            scan.ride(consumer, moments.cohort(), pass).join();
-            return pass.witnesses();
+            scan.submit(consumer, moments.cohort(), pass).join();
+            return pass.auditSample();
         });
     }
 

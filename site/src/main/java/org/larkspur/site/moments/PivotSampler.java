@@ -8,7 +8,7 @@ import org.larkspur.site.scan.Request;
 final class PivotSampler extends MomentConsumer<Optional<TableConsumer.Origin>> {
     private volatile Optional<TableConsumer.Origin> origin = Optional.empty();
 
-    private record Scouting(Fragment.Moments moments) implements Errand<Optional<TableConsumer.Origin>> {
+    private record Sampling(Fragment.Moments moments) implements ShardPlan<Optional<TableConsumer.Origin>> {
         @Override
         public PivotSampler consumer(Request request) {
             return new PivotSampler(request, moments);
@@ -42,8 +42,8 @@ final class PivotSampler extends MomentConsumer<Optional<TableConsumer.Origin>> 
     }
 
     @Override
-    public Errand<Optional<TableConsumer.Origin>> errand() {
-        return new Scouting(rows.moments());
+    public ShardPlan<Optional<TableConsumer.Origin>> shardPlan() {
+        return new Sampling(rows.moments());
     }
 
     /** Empty if no row has a weight. */

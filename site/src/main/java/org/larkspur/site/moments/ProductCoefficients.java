@@ -91,16 +91,16 @@ final class ProductCoefficients {
     }
 
     /** An upper bound on the form's magnitude in any row but the outliers, by the Cauchy-Schwarz inequality. */
-    double reach(AuditSample witnesses) {
+    double reach(AuditSample auditSample) {
         double atCentre = coefficients[ones()];
         double squares = 0;
         for (int k = 0; k < used.length - 1; k++) {
             int col = used[k];
-            double perUnit = coefficients[col] * witnesses.unit()[col];
-            atCentre += coefficients[col] * (witnesses.centre()[col] - pivots[col]);
+            double perUnit = coefficients[col] * auditSample.unit()[col];
+            atCentre += coefficients[col] * (auditSample.centre()[col] - pivots[col]);
             squares += perUnit * perUnit;
         }
-        return Math.abs(atCentre) + witnesses.radius() * Math.sqrt(squares);
+        return Math.abs(atCentre) + auditSample.radius() * Math.sqrt(squares);
     }
 
     /** The form's value on a row that ends in a one. What may be mere rounding counts as zero: it hides nobody. */

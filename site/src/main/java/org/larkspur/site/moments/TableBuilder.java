@@ -13,7 +13,7 @@ import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanConsumer;
 
-/** Takes one table of moments through its passes and the gate. It blocks while it rides. */
+/** Takes one table of moments through its passes and the gate. It blocks during each pass. */
 record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
     /** One more pass puts a pivot within 1e-8 of the last one's distance from the mean, so two are plenty. */
     private static final int MOST_REPEATS = 2;
@@ -29,8 +29,8 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
     /** @param unshifted see {@link MomentGate#release} */
     KeptTable build(Optional<MomentTable> unshifted) {
         MomentRows rows = new MomentRows(request, moments);
-        TableConsumer first = new TableConsumer(rows, scan.divides() ? scout() : Optional.empty());
-        Optional<Refusal> refusal = ride(first).refusal().or(rows::refusal);
+        TableConsumer first = new TableConsumer(rows, scan.divides() ? samplePivots() : Optional.empty());
+        Optional<Refusal> refusal = submit(first).refusal().or(rows::refusal);
         if (refusal.isPresent()) {
             return KeptTable.refused(refusal.get());
         }
@@ -41,17 +41,17 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
         MomentTable table = Pivots.refit(sums);
         MomentAudit audit = new MomentAudit(request.rules(), sums, table);
         if (!audit.settled()) {
-            ride(new AuditConsumer(new MomentRows(request, moments), audit));
+            submit(new AuditConsumer(new MomentRows(request, moments), audit));
         }
         Cleared release = MomentGate.release(audit, unshifted);
         return new KeptTable(
                 release, Optional.of(new KeptTable.Whole(table, sums.left(), sums.weights(), audit.faultyColumns())));
     }
 
-    private Optional<TableConsumer.Origin> scout() {
-        PivotSampler scout = new PivotSampler(request, moments);
-        ride(scout);
-        return scout.findings();
+    private Optional<TableConsumer.Origin> samplePivots() {
+        PivotSampler sampler = new PivotSampler(request, moments);
+        submit(sampler);
+        return sampler.findings();
     }
 
     private static boolean misplaced(MomentSums sums) {
@@ -61,11 +61,11 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
     private MomentSums sumAgain(MomentSums sums) {
         var origin = new TableConsumer.Origin(Pivots.fitted(sums.left()), Pivots.fitted(sums.right()));
         TableConsumer consumer = new TableConsumer(new MomentRows(request, moments), Optional.of(origin));
-        ride(consumer);
+        submit(consumer);
         return consumer.sums();
     }
 
-    private PassResult ride(ScanConsumer consumer) {
-        return scan.ride(request, moments.cohort(), consumer).join();
+    private PassResult submit(ScanConsumer consumer) {
+        return scan.submit(request, moments.cohort(), consumer).join();
     }
 }

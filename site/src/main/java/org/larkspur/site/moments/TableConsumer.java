@@ -29,7 +29,7 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
 
     record Found(GramSum sum, ColumnProfile left, ColumnProfile right, WeightProfile weights, FilterTallies filters) {}
 
-    private record Summing(Fragment.Moments moments, Origin origin) implements Errand<Found> {
+    private record Summing(Fragment.Moments moments, Origin origin) implements ShardPlan<Found> {
         @Override
         public TableConsumer consumer(Request request) {
             return new TableConsumer(new MomentRows(request, moments), Optional.of(origin));
@@ -74,9 +74,9 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
         return new SummingLane();
     }
 
-    /** An {@link PivotSampler} has gone ahead. If it found no origin, no row has a weight. */
+    /** A {@link PivotSampler} has run before. If it found no origin, no row has a weight. */
     @Override
-    public Errand<Found> errand() {
+    public ShardPlan<Found> shardPlan() {
         return new Summing(rows.moments(), Objects.requireNonNullElseGet(origin, this::zeroOrigin));
     }
 

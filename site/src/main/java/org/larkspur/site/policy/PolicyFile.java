@@ -49,7 +49,7 @@ public final class PolicyFile {
                 LOG.info("The policy has changed");
             } catch (IOException e) {
                 last = new Reading(edition, last.policy().closed(), Approvals.NOTHING);
-                LOG.error("Admitting nobody until {} is mended: {}", file, e.getMessage());
+                LOG.error("Admitting nobody until {} is corrected: {}", file, e.getMessage());
             }
         }
         return last.policy();

@@ -35,7 +35,7 @@ final class CircularScan {
      *
      * @param slowdown how many times as long as its work the block should take
      */
-    record Turn(CircularScan circle, int block, List<ScanTask.Slot> slots, double slowdown) {}
+    record Turn(CircularScan circularScan, int block, List<ScanTask.Slot> slots, double slowdown) {}
 
     /** @param served the time that it is taken to have had already */
     CircularScan(Name name, int threads, long served, long now) {

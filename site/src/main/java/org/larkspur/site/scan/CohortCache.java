@@ -19,7 +19,7 @@ final class CohortCache {
 
     private record Key(CohortName cohort, Rules rules) {}
 
-    /** Stays in the cache for as long as a ride uses it. */
+    /** Stays in the cache for as long as a pass uses it. */
     static final class Entry {
         private final Key key;
         private final long[] bits;

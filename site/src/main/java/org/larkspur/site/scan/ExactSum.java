@@ -20,16 +20,16 @@ final class ExactSum implements Summation {
     private final Rules rules;
     private final Operand wide;
     private final Operand narrow;
-    private final Placement placement;
+    private final CellLayout layout;
     private final int[] cells;
     private Evidence total;
 
     /** @param cells each the wide column times the narrow side's width, plus the narrow column; ascending */
-    ExactSum(Rules rules, Operand wide, Operand narrow, Placement placement, int[] cells) {
+    ExactSum(Rules rules, Operand wide, Operand narrow, CellLayout layout, int[] cells) {
         this.rules = rules;
         this.wide = wide;
         this.narrow = narrow;
-        this.placement = placement;
+        this.layout = layout;
         this.cells = cells;
     }
 
@@ -56,7 +56,7 @@ final class ExactSum implements Summation {
 
     /** A plain sum's terms are its operand. */
     private boolean judgesColumns() {
-        return placement.released() && !plain();
+        return layout.released() && !plain();
     }
 
     private boolean plain() {
@@ -106,8 +106,8 @@ final class ExactSum implements Summation {
             gate.operand(column);
         }
         for (int i = 0; i < cells.length; i++) {
-            if (placement.released()) {
-                gate.sum(placement.cell(cells[i] / narrow.cols(), cells[i] % narrow.cols()), evidence.ofCells[i]);
+            if (layout.released()) {
+                gate.sum(layout.cell(cells[i] / narrow.cols(), cells[i] % narrow.cols()), evidence.ofCells[i]);
             } else {
                 gate.implied(evidence.ofCells[i]);
             }

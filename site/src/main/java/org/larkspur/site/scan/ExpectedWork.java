@@ -15,10 +15,10 @@ final class ExpectedWork {
 
     private final Map<KeptValues, LastPass> away = new IdentityHashMap<>();
 
-    private record LastPass(CircularScan.Name circle, long flopsPerRow, long ended) {}
+    private record LastPass(CircularScan.Name circularScan, long flopsPerRow, long ended) {}
 
-    void leave(KeptValues attempt, CircularScan.Name circle, long flopsPerRow, long now) {
-        away.put(attempt, new LastPass(circle, flopsPerRow, now));
+    void leave(KeptValues attempt, CircularScan.Name circularScan, long flopsPerRow, long now) {
+        away.put(attempt, new LastPass(circularScan, flopsPerRow, now));
     }
 
     void arrive(KeptValues attempt) {
@@ -26,11 +26,11 @@ final class ExpectedWork {
     }
 
     /** Of all the attempts that are expected back in one circular scan. */
-    long flopsPerRow(CircularScan.Name circle, long now) {
+    long flopsPerRow(CircularScan.Name circularScan, long now) {
         away.entrySet().removeIf(entry -> entry.getKey().closed() || now - entry.getValue().ended >= BACK_WITHIN);
         long flops = 0;
         for (LastPass pass : away.values()) {
-            flops += pass.circle.equals(circle) ? pass.flopsPerRow : 0;
+            flops += pass.circularScan.equals(circularScan) ? pass.flopsPerRow : 0;
         }
         return flops;
     }

@@ -19,7 +19,7 @@ final class FusedConsumer implements Divisible<FusedConsumer.Found> {
 
     record Found(List<Summation.Findings> sums, FilterTallies filters) {}
 
-    private record Plan(Cohort cohort, List<Summation> sums, List<RowExpr> operands) implements Errand<Found> {
+    private record Plan(Cohort cohort, List<Summation> sums, List<RowExpr> operands) implements ShardPlan<Found> {
         @Override
         public FusedConsumer consumer(Request request) {
             return new FusedConsumer(request, cohort, sums, operands);
@@ -66,10 +66,10 @@ final class FusedConsumer implements Divisible<FusedConsumer.Found> {
         Arrays.setAll(lanes, i -> sums.get(i).newLane(frame));
         return new Lane() {
             @Override
-            public void join(TileSchedule routine) {
-                frame.join(routine);
+            public void join(TileSchedule schedule) {
+                frame.join(schedule);
                 for (Lane lane : lanes) {
-                    lane.join(routine);
+                    lane.join(schedule);
                 }
             }
 
@@ -84,7 +84,7 @@ final class FusedConsumer implements Divisible<FusedConsumer.Found> {
     }
 
     @Override
-    public Errand<Found> errand() {
+    public ShardPlan<Found> shardPlan() {
         return plan;
     }
 

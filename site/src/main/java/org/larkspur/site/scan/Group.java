@@ -22,13 +22,13 @@ final class Group {
 
     Group(List<ScanTask.Slot> slots, Tile tile, Map<PanelSource, TableStacks> stacks) {
         this.tile = tile;
-        TileSchedule routine = new TileSchedule(tile, stacks);
+        TileSchedule schedule = new TileSchedule(tile, stacks);
         List<ScanTask> ownerOfStep = new ArrayList<>();
         for (ScanTask.Slot slot : slots) {
-            slot.lane().join(routine);
-            ownerOfStep.addAll(Collections.nCopies(routine.steps().size() - ownerOfStep.size(), slot.task()));
+            slot.lane().join(schedule);
+            ownerOfStep.addAll(Collections.nCopies(schedule.steps().size() - ownerOfStep.size(), slot.task()));
         }
-        steps = routine.steps().toArray(Step[]::new);
+        steps = schedule.steps().toArray(Step[]::new);
         owners = ownerOfStep.toArray(ScanTask[]::new);
         surveying = slots.stream().filter(slot -> slot.surveyor() != null).toList();
         known = slots.stream()

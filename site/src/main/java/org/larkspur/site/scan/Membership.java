@@ -8,7 +8,7 @@ import org.larkspur.gate.filter.FilterCounts;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.site.memory.CohortName;
 
-/** How one ride knows its cohort's rows: they are all the rows, or are in the cache, or are surveyed on the way. */
+/** How one pass knows its cohort's rows: they are all the rows, or are in the cache, or are surveyed on the way. */
 final class Membership {
     private final CohortCache cache;
     private final Optional<CohortCache.Entry> entry;

@@ -11,13 +11,14 @@ import org.larkspur.site.memory.Shard;
  *
  * @param refusal what rule 5 says of the cohort's filters
  */
-public record PassResult(FilterCounts census, Optional<Refusal> refusal) {
+public record PassResult(FilterCounts filterCounts, Optional<Refusal> refusal) {
     /** The rules are for a site's total, so they say nothing of one shard among several. */
-    public static PassResult of(FilterCounts census, Rules rules, Shard counted) {
-        return new PassResult(census, counted.equals(Shard.WHOLE) ? census.refusal(rules) : Optional.empty());
+    public static PassResult of(FilterCounts filterCounts, Rules rules, Shard counted) {
+        return new PassResult(
+                filterCounts, counted.equals(Shard.WHOLE) ? filterCounts.refusal(rules) : Optional.empty());
     }
 
     public long rows() {
-        return census.members();
+        return filterCounts.members();
     }
 }

@@ -48,14 +48,14 @@ public final class PlainAggregates {
         Map<RowExpr, ColumnView> views = ViewFinder.among(RowExpr.inputsFirst(operands));
         SummationPlanner planner = new SummationPlanner(request, request.nameOf(cohort), statistics, views);
         List<List<Summation>> plans = fragments.stream().map(planner::plan).toList();
-        FusedConsumer party = new FusedConsumer(
+        FusedConsumer consumer = new FusedConsumer(
                 request, cohort, plans.stream().flatMap(List::stream).toList(), operands);
-        return scan.ride(request, cohort, party).thenApply(pass -> {
+        return scan.submit(request, cohort, consumer).thenApply(pass -> {
             List<Pending> pending = new ArrayList<>();
             for (int i = 0; i < fragments.size(); i++) {
                 Fragment fragment = fragments.get(i);
                 Optional<Refusal> filters =
-                        pass.refusal().or(() -> party.program().refusal(fragment.operands()));
+                        pass.refusal().or(() -> consumer.program().refusal(fragment.operands()));
                 ReleaseGate gate =
                         new ReleaseGate(request.rules(), fragment.resultRows(), fragment.resultCols(), filters);
                 pending.add(new Pending(gate, present(plans.get(i), gate)));
@@ -84,7 +84,7 @@ public final class PlainAggregates {
             return CompletableFuture.completedFuture(
                     pending.stream().map(one -> one.gate().verdict()).toList());
         }
-        return scan.ride(request, cohort, new FusedConsumer(request, cohort, sums, List.of()))
+        return scan.submit(request, cohort, new FusedConsumer(request, cohort, sums, List.of()))
                 .thenCompose(_ -> {
                     now.forEach(one -> present(one.doubts(), one.gate()));
                     return furtherPasses(request, cohort, later);

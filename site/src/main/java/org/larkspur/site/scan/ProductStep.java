@@ -64,15 +64,15 @@ final class ProductStep implements Step {
     }
 
     @Override
-    public void join(TileSchedule routine) {
+    public void join(TileSchedule schedule) {
         if (!(source instanceof Stacked(FoldedView view, FoldedProduct[] _))) {
-            routine.add(this);
+            schedule.add(this);
             return;
         }
         for (int col = 0; col < columns.length; col++) {
-            routine.multiply(view, factor.weights[col], columns[col]);
+            schedule.multiply(view, factor.weights[col], columns[col]);
         }
-        routine.add(this::finish);
+        schedule.add(this::finish);
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.view.ColumnStatistics;
-import org.larkspur.gate.view.Datasets;
+import org.larkspur.gate.view.DatasetStatistics;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.Shard;
@@ -31,7 +31,7 @@ public record Request(
         KeptValues.Drafts drafts,
         boolean cancellable,
         Shard shard)
-        implements Datasets {
+        implements DatasetStatistics {
     /** For all the site's rows. */
     public Request(
             AttemptId attempt,

@@ -103,9 +103,9 @@ public final class RowProgram {
         }
 
         /** Has the frame run on every tile, with its products stacked with other consumers'. */
-        void join(TileSchedule routine) {
+        void join(TileSchedule schedule) {
             for (Step step : steps) {
-                step.join(routine);
+                step.join(schedule);
             }
         }
 

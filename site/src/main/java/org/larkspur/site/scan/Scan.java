@@ -10,7 +10,7 @@ public interface Scan extends AutoCloseable {
      * Shows the consumer every row of the cohort once, unless the cohort is already known to be empty or unlawful. The
      * future is completed when no thread reads for the consumer any more; {@link Declined#verdictOf} reads its failures.
      */
-    CompletableFuture<PassResult> ride(Request request, Cohort cohort, ScanConsumer consumer);
+    CompletableFuture<PassResult> submit(Request request, Cohort cohort, ScanConsumer consumer);
 
     /** Whether a consumer may be divided among processes, whose lanes then cannot agree on anything during a pass. */
     default boolean divides() {
@@ -22,11 +22,11 @@ public interface Scan extends AutoCloseable {
         return own;
     }
 
-    default WorkerGauges workforce() {
+    default WorkerGauges workerGauges() {
         return WorkerGauges.NONE;
     }
 
-    /** Cancels every ride, and returns once no thread reads a table. */
+    /** Cancels every pass, and returns once no thread reads a table. */
     @Override
     void close();
 }

@@ -63,7 +63,7 @@ final class ScanAdmission {
     }
 
     private Queue queueOf(ScanTask task) {
-        return task.circle.service() != ServiceClass.HEAVY && task.bytes() <= WorkMemory.LARGEST_LIGHT_CONSUMER
+        return task.circularScan.service() != ServiceClass.HEAVY && task.bytes() <= WorkMemory.LARGEST_LIGHT_CONSUMER
                 ? light
                 : heavy;
     }

@@ -4,7 +4,7 @@ import java.util.Optional;
 
 /** Something that looks once at every row of a cohort, on several threads and in no particular order. */
 public interface ScanConsumer {
-    /** The arithmetic for each of the cohort's rows, by which cheap consumers board first. */
+    /** The arithmetic for each of the cohort's rows, by which cheap consumers are admitted first. */
     long flopsPerRow();
 
     /** Whether that is exactly what it does, and not only a bound. Only then does it show how fast the site multiplies. */
@@ -30,8 +30,8 @@ public interface ScanConsumer {
 
     /** One thread's share of a pass. */
     interface Lane {
-        /** States what is to be done on each tile. It is asked again whenever the company on its thread changes. */
-        void join(TileSchedule routine);
+        /** States what is to be done on each tile. It is asked again whenever the set of consumers on its thread changes. */
+        void join(TileSchedule schedule);
 
         /** The pass is over. Lanes finish one after another, so they may merge without a lock. */
         default void finish() {}
@@ -43,8 +43,8 @@ public interface ScanConsumer {
         void visit(Tile tile);
 
         @Override
-        default void join(TileSchedule routine) {
-            routine.add(this::visit);
+        default void join(TileSchedule schedule) {
+            schedule.add(this::visit);
         }
     }
 }

@@ -4,7 +4,7 @@ import org.larkspur.site.store.Table;
 
 /** What the scan has read, and how fast one thread has lately been. */
 final class ScanMeter {
-    /** Lighter work waits for memory and not for the multiplier, and would make the next X'X look twice as dear. */
+    /** Lighter work waits for memory and not for the multiplier, and would make the next X'X look twice as costly. */
     private static final long FLOPS_OF_A_DENSE_BLOCK = (1L << 13) * Table.BLOCK_ROWS;
 
     private final Rate copying = new Rate(8e9, 64e6);

@@ -21,9 +21,9 @@ final class ScanStatistics {
             .<Side, SideEvidence>weigher((side, _) -> side.cols())
             .executor(Runnable::run)
             .build();
-    private final Cache<Habit, BitSet> watched = Caffeine.newBuilder()
+    private final Cache<RepeatedProduct, BitSet> watched = Caffeine.newBuilder()
             .maximumWeight(MOST_WATCHED_WORDS)
-            .<Habit, BitSet>weigher((_, cells) -> cells.size() / Long.SIZE + ENTRY_WORDS)
+            .<RepeatedProduct, BitSet>weigher((_, cells) -> cells.size() / Long.SIZE + ENTRY_WORDS)
             .executor(Runnable::run)
             .build();
 
@@ -31,7 +31,7 @@ final class ScanStatistics {
     record Side(CohortName cohort, Lineage columns, int cols, Rules rules) {}
 
     /** The products of one shape that an attempt asks for, iteration after iteration. */
-    record Habit(AttemptId attempt, CohortName cohort, int wideCols, int narrowCols, boolean released) {}
+    record RepeatedProduct(AttemptId attempt, CohortName cohort, int wideCols, int narrowCols, boolean released) {}
 
     Optional<SideEvidence> evidence(Side side) {
         return Optional.ofNullable(sides.getIfPresent(side));
@@ -43,16 +43,16 @@ final class ScanStatistics {
     }
 
     /** The cells that were hard to certify last time. Counting them exactly from the start saves a second pass. */
-    BitSet watched(Habit habit) {
-        BitSet cells = watched.getIfPresent(habit);
+    BitSet watched(RepeatedProduct product) {
+        BitSet cells = watched.getIfPresent(product);
         return cells == null ? new BitSet(0) : cells;
     }
 
-    void watch(Habit habit, BitSet cells) {
+    void watch(RepeatedProduct product, BitSet cells) {
         if (cells.isEmpty()) {
-            watched.invalidate(habit);
+            watched.invalidate(product);
         } else {
-            watched.put(habit, cells);
+            watched.put(product, cells);
         }
     }
 }

@@ -10,7 +10,7 @@ import org.larkspur.site.memory.CohortName;
 final class ScanTask {
     final Request request;
     final CohortName cohort;
-    final CircularScan.Name circle;
+    final CircularScan.Name circularScan;
     final Membership membership;
     final long flopsPerRow;
     final boolean countsFlopsExactly;
@@ -75,7 +75,7 @@ final class ScanTask {
         countsFlopsExactly = consumer.countsFlopsExactly();
         derivedTable = consumer.derivedTable();
         this.readFlops = readFlops;
-        circle = new CircularScan.Name(
+        circularScan = new CircularScan.Name(
                 cohort.unfiltered(),
                 ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()));
         bytesPerLane =

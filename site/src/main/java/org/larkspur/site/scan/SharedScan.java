@@ -28,7 +28,7 @@ public final class SharedScan implements Scan {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
     private final ScanAdmission admission;
-    private final Map<CircularScan.Name, CircularScan> circles = new LinkedHashMap<>();
+    private final Map<CircularScan.Name, CircularScan> circularScans = new LinkedHashMap<>();
     private final Deque<ScanTask> ended = new ArrayDeque<>();
     private final ExpectedWork expected = new ExpectedWork();
     private final ScanMeter meter = new ScanMeter();
@@ -50,7 +50,7 @@ public final class SharedScan implements Scan {
     }
 
     @Override
-    public CompletableFuture<PassResult> ride(Request request, Cohort cohort, ScanConsumer consumer) {
+    public CompletableFuture<PassResult> submit(Request request, Cohort cohort, ScanConsumer consumer) {
         Membership membership = null;
         try {
             CohortName name = request.nameOf(cohort);
@@ -147,11 +147,11 @@ public final class SharedScan implements Scan {
                 long now = System.nanoTime();
                 long pause = Long.MAX_VALUE;
                 CircularScan next = null;
-                for (CircularScan circle : circles.values()) {
-                    if (circle.pauseLeft(thread, now) > 0) {
-                        pause = Math.min(pause, circle.pauseLeft(thread, now));
-                    } else if (circle.hasFreeSlots() && (next == null || circle.served() < next.served())) {
-                        next = circle;
+                for (CircularScan circularScan : circularScans.values()) {
+                    if (circularScan.pauseLeft(thread, now) > 0) {
+                        pause = Math.min(pause, circularScan.pauseLeft(thread, now));
+                    } else if (circularScan.hasFreeSlots() && (next == null || circularScan.served() < next.served())) {
+                        next = circularScan;
                     }
                 }
                 if (next != null) {
@@ -181,24 +181,24 @@ public final class SharedScan implements Scan {
     }
 
     private void join(ScanTask task) {
-        CircularScan circle = circles.get(task.circle);
-        if (circle == null) {
-            circle = new CircularScan(task.circle, threads.size(), virtualTime, System.nanoTime());
-            circles.put(circle.name(), circle);
+        CircularScan circularScan = circularScans.get(task.circularScan);
+        if (circularScan == null) {
+            circularScan = new CircularScan(task.circularScan, threads.size(), virtualTime, System.nanoTime());
+            circularScans.put(circularScan.name(), circularScan);
         }
-        circle.add(task);
+        circularScan.add(task);
     }
 
-    private Turn nextTurn(CircularScan circle, int thread, long now) {
+    private Turn nextTurn(CircularScan circularScan, int thread, long now) {
         if (closed) {
-            circle.cancel();
+            circularScan.cancel();
         }
-        virtualTime = circle.catchUp(virtualTime);
-        Turn turn = circle.nextTurn(thread, expected.flopsPerRow(circle.name(), now));
-        if (circle.isEmpty()) {
-            circles.remove(circle.name());
+        virtualTime = circularScan.catchUp(virtualTime);
+        Turn turn = circularScan.nextTurn(thread, expected.flopsPerRow(circularScan.name(), now));
+        if (circularScan.isEmpty()) {
+            circularScans.remove(circularScan.name());
         }
-        if (!circles.isEmpty()) {
+        if (!circularScans.isEmpty()) {
             changed.signal();
         }
         return turn;
@@ -210,12 +210,12 @@ public final class SharedScan implements Scan {
         long now = System.nanoTime();
         lock.lock();
         try {
-            turn.circle().charge(turn, thread, now - start, now);
+            turn.circularScan().charge(turn, thread, now - start, now);
             for (ScanTask.Slot slot : turn.slots()) {
                 ScanTask task = slot.task();
                 if (task.release(slot)) {
                     admission.leave(task);
-                    expected.leave(task.request.kept(), task.circle, task.flopsPerRow, now);
+                    expected.leave(task.request.kept(), task.circularScan, task.flopsPerRow, now);
                     ended.add(task);
                     changed.signal();
                 }

@@ -38,8 +38,8 @@ final class StackedSum implements Summation {
     private final transient ScanStatistics statistics;
     private final WideSide wide;
     private final Operand narrow;
-    private final Placement placement;
-    private final ScanStatistics.Habit habit;
+    private final CellLayout layout;
+    private final ScanStatistics.RepeatedProduct product;
     private final transient BitSet watched;
     private final SideSurvey survey;
     private final boolean gathersSide;
@@ -56,14 +56,15 @@ final class StackedSum implements Summation {
             WideSide wide,
             SideSurvey survey,
             Operand narrow,
-            Placement placement) {
+            CellLayout layout) {
         this.rules = request.rules();
         this.statistics = statistics;
         this.wide = wide;
         this.narrow = narrow;
-        this.placement = placement;
-        habit = new ScanStatistics.Habit(request.attempt(), cohort, wideCols(), narrow.cols(), placement.released());
-        watched = statistics.watched(habit);
+        this.layout = layout;
+        product = new ScanStatistics.RepeatedProduct(
+                request.attempt(), cohort, wideCols(), narrow.cols(), layout.released());
+        watched = statistics.watched(product);
         this.survey = survey;
         gathersSide = survey.claim();
         expectedRows = survey.knownRows().orElse(cohort.rows() / SMALL_COHORT);
@@ -81,7 +82,7 @@ final class StackedSum implements Summation {
         List<Summation> sums = new ArrayList<>();
         for (int from = 0; from < all.length; from += MOST_EXACT_AT_ONCE) {
             int[] some = Arrays.copyOfRange(all, from, Math.min(all.length, from + MOST_EXACT_AT_ONCE));
-            sums.addAll(wide.exactly(rules, narrow, placement, some));
+            sums.addAll(wide.exactly(rules, narrow, layout, some));
         }
         return sums;
     }
@@ -162,13 +163,13 @@ final class StackedSum implements Summation {
                 doubtful.set(cell, !watched.get(cell) && !proved(gate, certificate, column, k));
             }
         }
-        statistics.watch(habit, hard.cardinality() <= MOST_EXACT_AT_ONCE ? hard : new BitSet());
+        statistics.watch(product, hard.cardinality() <= MOST_EXACT_AT_ONCE ? hard : new BitSet());
         return exactly(doubtful);
     }
 
     private boolean proved(ReleaseGate gate, Certificate certificate, int column, int k) {
-        return placement.released()
-                ? gate.sum(placement.cell(column, k), certificate, column)
+        return layout.released()
+                ? gate.sum(layout.cell(column, k), certificate, column)
                 : gate.implied(certificate, column);
     }
 
@@ -202,34 +203,34 @@ final class StackedSum implements Summation {
         }
 
         @Override
-        public void join(TileSchedule routine) {
+        public void join(TileSchedule schedule) {
             if (!inPlace) {
-                routine.add(tile -> turn(narrowValues.apply(tile), tile.count()));
+                schedule.add(tile -> turn(narrowValues.apply(tile), tile.count()));
             }
             switch (wide) {
-                case WideSide.Folded(FoldedView view) -> joinStack(routine, view);
-                case WideSide.Copied _ -> routine.add(this::sumAlone);
+                case WideSide.Folded(FoldedView view) -> joinStack(schedule, view);
+                case WideSide.Copied _ -> schedule.add(this::sumAlone);
             }
         }
 
-        private void joinStack(TileSchedule routine, FoldedView view) {
+        private void joinStack(TileSchedule schedule, FoldedView view) {
             PanelSource source = view.source();
             if (seen != null) {
                 // The side's evidence will serve other jobs, so it is of all the source's columns.
-                routine.add(tile ->
+                schedule.add(tile ->
                         seen.add(tile.panel(source), tile.panelRows().list(), tile.count(), tile.ranges(source)));
             }
             for (int k = 0; k < shares.length; k++) {
                 StackedEvidence total = totals[k];
                 StackedEvidence.Share share = shares[k];
                 double[] own = weights[k];
-                routine.add(tile -> {
+                schedule.add(tile -> {
                     if (share.seeksPairs()) {
                         total.pair(tile.panel(view), tile.panelRows(), own);
                     }
                     share.expect(own, tile.count());
                 });
-                routine.accumulate(view, own, batches[k]);
+                schedule.accumulate(view, own, batches[k]);
             }
         }
 

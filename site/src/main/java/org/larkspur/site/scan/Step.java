@@ -5,8 +5,8 @@ interface Step {
     void run(Tile tile);
 
     /** Has the step run on every tile, sharing with other consumers what it can. */
-    default void join(TileSchedule routine) {
-        routine.add(this);
+    default void join(TileSchedule schedule) {
+        schedule.add(this);
     }
 
     /** The pass is over. Lanes finish one after another. */

@@ -53,54 +53,54 @@ final class SummationPlanner {
                 || right.equals(RowExpr.ONE);
         RowExpr wideExpr = leftIsWide ? left : right;
         RowExpr narrowExpr = leftIsWide ? right : left;
-        Function<int[], Placement> placing =
-                at -> leftIsWide ? new Placement(at, right.cols(), 1, true) : new Placement(at, 1, right.cols(), true);
+        Function<int[], CellLayout> layoutOf = at ->
+                leftIsWide ? new CellLayout(at, right.cols(), 1, true) : new CellLayout(at, 1, right.cols(), true);
         Operand narrow = Operand.of(narrowExpr, views.get(narrowExpr), request);
         Split split = splitter.split(wideExpr);
         List<Summation> sums = new ArrayList<>();
         for (Split.Folded part : split.folded()) {
             withRawNarrow(
                     narrow,
-                    placing.apply(part.at()),
-                    (side, placement) -> sums.addAll(stacked(new WideSide.Folded(part.view()), side, placement)));
+                    layoutOf.apply(part.at()),
+                    (side, layout) -> sums.addAll(stacked(new WideSide.Folded(part.view()), side, layout)));
         }
         for (Split.Piece piece : split.rest()) {
             withRaw(
                     piece.operand(),
-                    placing.apply(piece.at()),
-                    (wide, outer) -> withRawNarrow(
-                            narrow, outer, (side, placement) -> sums.addAll(unfolded(wide, side, placement))));
+                    layoutOf.apply(piece.at()),
+                    (wide, outer) ->
+                            withRawNarrow(narrow, outer, (side, layout) -> sums.addAll(unfolded(wide, side, layout))));
         }
         return sums;
     }
 
-    private void withRawNarrow(Operand narrow, Placement placement, BiConsumer<Operand, Placement> action) {
+    private void withRawNarrow(Operand narrow, CellLayout layout, BiConsumer<Operand, CellLayout> action) {
         if (narrow instanceof Operand.Gathered(Table _, ColumnView view) && Exemptions.isSignedLabel(view, request)) {
-            action.accept(narrow, placement);
+            action.accept(narrow, layout);
         } else {
-            withRaw(narrow, placement, action);
+            withRaw(narrow, layout, action);
         }
     }
 
-    private static void withRaw(Operand operand, Placement placement, BiConsumer<Operand, Placement> action) {
-        action.accept(operand, placement);
-        operand.raw().ifPresent(raw -> action.accept(raw, placement.implied()));
+    private static void withRaw(Operand operand, CellLayout layout, BiConsumer<Operand, CellLayout> action) {
+        action.accept(operand, layout);
+        operand.raw().ifPresent(raw -> action.accept(raw, layout.implied()));
     }
 
-    private List<Summation> unfolded(Operand wide, Operand narrow, Placement placement) {
+    private List<Summation> unfolded(Operand wide, Operand narrow, CellLayout layout) {
         int cells = wide.cols() * narrow.cols();
         return cells <= MOST_EXACT_CELLS
-                ? List.of(new ExactSum(request.rules(), wide, narrow, placement, Splitter.range(0, cells)))
-                : stacked(new WideSide.Copied(wide), narrow, placement);
+                ? List.of(new ExactSum(request.rules(), wide, narrow, layout, Splitter.range(0, cells)))
+                : stacked(new WideSide.Copied(wide), narrow, layout);
     }
 
-    private List<Summation> stacked(WideSide wide, Operand narrow, Placement placement) {
+    private List<Summation> stacked(WideSide wide, Operand narrow, CellLayout layout) {
         SideSurvey survey = wide instanceof WideSide.Folded(FoldedView view)
                 ? surveys.computeIfAbsent(
                         view.source(),
                         source -> new SideSurvey(request.rules(), source.cols(), statistics, nameOf(source)))
                 : new SideSurvey(request.rules(), wide.panelCols(), statistics, Optional.empty());
-        return new StackedSum(request, cohort, statistics, wide, survey, narrow, placement).withWatch();
+        return new StackedSum(request, cohort, statistics, wide, survey, narrow, layout).withWatch();
     }
 
     private Optional<ScanStatistics.Side> nameOf(PanelSource source) {

@@ -16,7 +16,7 @@ sealed interface WideSide {
     List<RowExpr> roots();
 
     /** The summations that count some cells exactly, each the wide column times the narrow width plus the narrow one. */
-    List<Summation> exactly(Rules rules, Operand narrow, Placement placement, int[] cells);
+    List<Summation> exactly(Rules rules, Operand narrow, CellLayout layout, int[] cells);
 
     record Folded(FoldedView view) implements WideSide {
         @Override
@@ -36,7 +36,7 @@ sealed interface WideSide {
 
         /** Only the doubtful columns are gathered. A certificate covers the unshifted cells too, so these must. */
         @Override
-        public List<Summation> exactly(Rules rules, Operand narrow, Placement placement, int[] cells) {
+        public List<Summation> exactly(Rules rules, Operand narrow, CellLayout layout, int[] cells) {
             int width = narrow.cols();
             int[] chosen =
                     Arrays.stream(cells).map(cell -> cell / width).distinct().toArray();
@@ -44,7 +44,7 @@ sealed interface WideSide {
                     .map(cell -> Arrays.binarySearch(chosen, cell / width) * width + cell % width)
                     .toArray();
             Operand wide = view.asWritten().select(chosen);
-            Placement place = placement.select(chosen);
+            CellLayout place = layout.select(chosen);
             List<Summation> sums = new ArrayList<>(List.of(new ExactSum(rules, wide, narrow, place, among)));
             wide.raw().ifPresent(raw -> sums.add(new ExactSum(rules, raw, narrow, place.implied(), among)));
             return sums;
@@ -67,8 +67,8 @@ sealed interface WideSide {
         }
 
         @Override
-        public List<Summation> exactly(Rules rules, Operand narrow, Placement placement, int[] cells) {
-            return List.of(new ExactSum(rules, operand, narrow, placement, cells));
+        public List<Summation> exactly(Rules rules, Operand narrow, CellLayout layout, int[] cells) {
+            return List.of(new ExactSum(rules, operand, narrow, layout, cells));
         }
     }
 }

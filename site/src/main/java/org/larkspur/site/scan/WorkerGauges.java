@@ -4,7 +4,7 @@ package org.larkspur.site.scan;
  * The state of a site's workers, for its metrics.
  *
  * @param ready those that answer, and hold their blocks
- * @param passesInGateway the consumers that the gateway had to take round itself
+ * @param passesInGateway the consumers that the gateway had to scan for by itself
  * @param fetchedBytes of blocks, from the gateway
  */
 public record WorkerGauges(int ready, long passesAtWorkers, long passesInGateway, long fetchedBytes) {

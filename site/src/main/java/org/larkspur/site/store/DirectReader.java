@@ -26,7 +26,7 @@ public final class DirectReader implements AutoCloseable {
 
     static final int AHEAD = 8;
 
-    /** Enough for two circles. */
+    /** Enough for two circular scans. */
     private static final int MOST_READ_AHEAD = 2 * AHEAD;
 
     private static final Executor READERS = Executors.newCachedThreadPool(
@@ -67,7 +67,7 @@ public final class DirectReader implements AutoCloseable {
         return early;
     }
 
-    /** The oldest reading is likely for a circle that has ended. */
+    /** The oldest reading is likely for a circular scan that has ended. */
     private boolean makeRoom() {
         if (readings.size() == MOST_READ_AHEAD
                 && readings.firstEntry().getValue().whole().isDone()) {

@@ -4,7 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /**
- * Which of a table's blocks are left to the page cache. A cache that is smaller than a circle evicts each block before
+ * Which of a table's blocks are left to the page cache. A cache that is smaller than the scanned rows evicts each block before
  * the scan returns to it, so it is given only as many as it can keep ({@code journal/0168}).
  *
  * @param blocks the first so many of every {@link #PERIOD}
@@ -26,16 +26,16 @@ public record PageCachePolicy(int blocks) {
 
     private static final long CACHE_BYTES = cacheBytes();
 
-    /** On this machine, for a circle over so many rows. */
+    /** On this machine, for a circular scan over so many rows. */
     public static PageCachePolicy of(long rows, long rowBytes) {
         return of(rows, rowBytes, CACHE_BYTES);
     }
 
     static PageCachePolicy of(long rows, long rowBytes, long cacheBytes) {
-        long circleBytes = rows * rowBytes;
-        return circleBytes <= cacheBytes || rowBytes < LEAST_DIRECT_ROW_BYTES
+        long scannedBytes = rows * rowBytes;
+        return scannedBytes <= cacheBytes || rowBytes < LEAST_DIRECT_ROW_BYTES
                 ? ALL
-                : new PageCachePolicy((int) (PERIOD * SHARE_OF_CACHE * cacheBytes / circleBytes));
+                : new PageCachePolicy((int) (PERIOD * SHARE_OF_CACHE * cacheBytes / scannedBytes));
     }
 
     public boolean includes(int block) {

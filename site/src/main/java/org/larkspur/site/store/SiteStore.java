@@ -28,9 +28,9 @@ public final class SiteStore implements AutoCloseable {
 
     private final StoreSettings settings;
 
-    private final TableDirectory shelf;
+    private final TableDirectory directory;
     private final VersionArchive archive;
-    private final TableImporter intake;
+    private final TableImporter importer;
     private final Versions versions = new Versions();
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -41,17 +41,17 @@ public final class SiteStore implements AutoCloseable {
     private boolean closed;
 
     private interface Delivery {
-        List<Part> to(TableImporter intake) throws IOException;
+        List<Part> to(TableImporter importer) throws IOException;
     }
 
     /** Comes back with what was last published, whatever the state disk holds. The first time, publishes the folder. */
     public static SiteStore open(StoreSettings settings, Path firstVersion) throws IOException {
-        return open(settings, intake -> intake.inPlace(firstVersion));
+        return open(settings, importer -> importer.inPlace(firstVersion));
     }
 
     /** The same, for rows that come from a program. They cannot be rebuilt if the state disk is lost. */
     public static SiteStore open(StoreSettings settings, Map<DatasetName, RowSource> firstVersion) throws IOException {
-        return open(settings, intake -> intake.fromMemory(firstVersion));
+        return open(settings, importer -> importer.fromMemory(firstVersion));
     }
 
     private static SiteStore open(StoreSettings settings, Delivery firstVersion) throws IOException {
@@ -73,9 +73,9 @@ public final class SiteStore implements AutoCloseable {
     private SiteStore(StoreSettings settings) throws IOException {
         this.settings = settings;
 
-        this.shelf = new TableDirectory(settings.folder(), settings.keyDigestSecret());
+        this.directory = new TableDirectory(settings.folder(), settings.keyDigestSecret());
         this.archive = new VersionArchive(settings.archiveFolder());
-        this.intake = new TableImporter(shelf, archive, settings.keyDigestSecret());
+        this.importer = new TableImporter(directory, archive, settings.keyDigestSecret());
     }
 
     /** For what it announces. To read its blocks, pin it. */
@@ -119,11 +119,11 @@ public final class SiteStore implements AutoCloseable {
 
     /** Publishes all of a folder's datasets or none. Datasets that it lacks carry over. Running jobs notice nothing. */
     public DataVersion publish(Path folder) throws IOException {
-        return publish(intake -> intake.retaining(folder));
+        return publish(importer -> importer.retaining(folder));
     }
 
     public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
-        return publish(intake -> intake.fromMemory(datasets));
+        return publish(importer -> importer.fromMemory(datasets));
     }
 
     /**
@@ -131,7 +131,7 @@ public final class SiteStore implements AutoCloseable {
      * rebuilds the table. Cheap enough to ask before every release.
      */
     public boolean intact() {
-        return !shelf.hasCorruptBlock() && shelf.untouched();
+        return !directory.hasCorruptBlock() && directory.untouched();
     }
 
     /** Deletes the versions that nothing pins, and checks the next few bytes of the rest. Waits for no publisher. */
@@ -143,8 +143,8 @@ public final class SiteStore implements AutoCloseable {
             if (!closed && intact()) {
                 untidy |= versions.retireUnpinned();
                 tidy();
-                shelf.unmapDropped();
-                shelf.scrub(scrubBytes);
+                directory.unmapDropped();
+                directory.scrub(scrubBytes);
             }
         } finally {
             disks.unlock();
@@ -158,7 +158,7 @@ public final class SiteStore implements AutoCloseable {
         disks.lock();
         try {
             closed = true;
-            shelf.close();
+            directory.close();
         } finally {
             disks.unlock();
         }
@@ -174,7 +174,7 @@ public final class SiteStore implements AutoCloseable {
             Map<DatasetName, Part> parts = new HashMap<>();
             Optional<Publication> last = served.stream().reduce((older, newer) -> newer);
             last.ifPresent(publication -> publication.parts().forEach(part -> parts.put(part.dataset(), part)));
-            delivery.to(intake).forEach(part -> parts.put(part.dataset(), part));
+            delivery.to(importer).forEach(part -> parts.put(part.dataset(), part));
             Publication next = Publication.of(parts.values(), settings.siteSecret());
             if (last.isPresent()) {
                 requireNoFewChanges(last.get(), next);
@@ -197,7 +197,7 @@ public final class SiteStore implements AutoCloseable {
             clearIfDamaged(part);
         }
         Publication last = recorded.getLast();
-        Publication rebuilt = Publication.of(intake.restored(last), settings.siteSecret());
+        Publication rebuilt = Publication.of(importer.restored(last), settings.siteSecret());
         if (!rebuilt.version().equals(last.version())) {
             LOG.warn("Version {} cannot be rebuilt, since its source files have changed", last.version());
             requireNoFewChanges(last, rebuilt);
@@ -210,7 +210,7 @@ public final class SiteStore implements AutoCloseable {
 
     /** The disk may have no room for a table beside its damaged self. One that cannot be rebuilt is left alone. */
     private void clearIfDamaged(Part part) throws IOException {
-        Optional<Path> damaged = shelf.damaged(part.table());
+        Optional<Path> damaged = directory.damaged(part.table());
         if (damaged.isPresent()) {
             LOG.warn("{} is damaged, and will be rebuilt", damaged.get());
             if (Files.isRegularFile(archive.locate(part.source()))) {
@@ -221,7 +221,7 @@ public final class SiteStore implements AutoCloseable {
 
     private void recoverOld(Publication old) {
         try {
-            if (Publication.of(intake.restored(old), settings.siteSecret()).equals(old)) {
+            if (Publication.of(importer.restored(old), settings.siteSecret()).equals(old)) {
                 versions.makeCurrent(old, snapshotOf(old), settings.grace());
             } else {
                 LOG.warn("Version {} is gone: its source files have changed", old.version());
@@ -232,7 +232,7 @@ public final class SiteStore implements AutoCloseable {
     }
 
     private void requireNoFewChanges(Publication last, Publication next) throws IOException {
-        new VersionRule(archive, shelf, settings.threshold().getAsInt()).check(last, next);
+        new VersionRule(archive, directory, settings.threshold().getAsInt()).check(last, next);
     }
 
     private void commit(Publication next, Duration grace) throws IOException {
@@ -254,12 +254,12 @@ public final class SiteStore implements AutoCloseable {
         Map<KeyDigest, Table> keyHashes = new HashMap<>();
         Map<DatasetName, Table> tables = new HashMap<>();
         for (Part part : publication.parts()) {
-            TableFile file = shelf.find(part.table()).orElseThrow();
+            TableFile file = directory.find(part.table()).orElseThrow();
             tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file));
             if (!file.footer().keys().equals(KeyDigest.AMBIGUOUS)) {
                 keyHashes.put(
                         file.footer().keys(),
-                        new MappedTable(settings.site(), KeyHashes.NAME, intake.keyHashesOf(file)));
+                        new MappedTable(settings.site(), KeyHashes.NAME, importer.keyHashesOf(file)));
             }
         }
         return new Snapshot(publication.version(), tables, keyHashes);
@@ -275,9 +275,10 @@ public final class SiteStore implements AutoCloseable {
             List<Part> parts =
                     served.stream().flatMap(version -> version.parts().stream()).toList();
             Set<TableId> wanted = parts.stream().map(Part::table).collect(Collectors.toCollection(HashSet::new));
-            parts.forEach(part -> shelf.find(part.table())
+            parts.forEach(part -> directory
+                    .find(part.table())
                     .ifPresent(file -> wanted.add(KeyHashes.idFor(file.footer().keys()))));
-            shelf.keepOnly(wanted);
+            directory.keepOnly(wanted);
             if (!archive.publications().equals(served)) {
                 archive.record(served);
             }

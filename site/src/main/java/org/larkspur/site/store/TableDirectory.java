@@ -52,7 +52,7 @@ final class TableDirectory implements AutoCloseable {
     }
 
     /** Syncing is not needed for safety. It is done so that the writing does not hold up the boundary log's syncs later. */
-    void shelve(Draft draft, TableId id) throws IOException {
+    void install(Draft draft, TableId id) throws IOException {
         if (!mapped.containsKey(id)) {
             Files.createDirectories(tables);
             Durable.move(draft.table(), pathOf(id));
@@ -98,7 +98,7 @@ final class TableDirectory implements AutoCloseable {
         return true;
     }
 
-    /** Each table gets a share of the budget by its size, so that all take as long to go round. */
+    /** Each table gets a share of the budget by its size, so that all take as long to be checked. */
     void scrub(long budget) {
         double total = mapped.values().stream().mapToLong(TableFile::size).sum();
         mapped.values().forEach(file -> file.scrub((long) Math.ceil(budget * (file.size() / total))));

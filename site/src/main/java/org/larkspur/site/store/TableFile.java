@@ -24,7 +24,7 @@ final class TableFile implements AutoCloseable {
     private final Arena arena;
     private final MemorySegment bytes;
     private final Footer footer;
-    private final PageCachePolicy residence;
+    private final PageCachePolicy cachePolicy;
     private final DirectReader disk;
     private int nextToScrub;
     private volatile boolean corrupt;
@@ -35,7 +35,7 @@ final class TableFile implements AutoCloseable {
         this.arena = arena;
         this.bytes = bytes;
         this.footer = footer;
-        this.residence = PageCachePolicy.of(footer.rows(), footer.rowBytes());
+        this.cachePolicy = PageCachePolicy.of(footer.rows(), footer.rowBytes());
         this.disk = new DirectReader(path, bytes.asSlice(0, footer.rows() * footer.rowBytes()), footer.rowBytes());
     }
 
@@ -71,7 +71,7 @@ final class TableFile implements AutoCloseable {
      * @throws UncheckedIOException if the block is corrupt. The site then sends nothing more until it is rebuilt.
      */
     MemorySegment read(int index, BlockBuffer buffer) {
-        MemorySegment copy = residence.includes(index) ? buffer.copyOf(cells(index)) : disk.read(index, buffer);
+        MemorySegment copy = cachePolicy.includes(index) ? buffer.copyOf(cells(index)) : disk.read(index, buffer);
         if (!check(copy, index)) {
             throw new UncheckedIOException(new IOException("block " + index + " of " + path + " is corrupt"));
         }
@@ -117,7 +117,7 @@ final class TableFile implements AutoCloseable {
         return edition.equals(Edition.of(path));
     }
 
-    /** Checks about that many bytes of blocks, going on from the last call, in a circle. */
+    /** Checks about that many bytes of blocks, going on from the last call, and starting again at the end. */
     void scrub(long budget) {
         int[] checksums = footer.checksums();
         for (long checked = 0, blocks = 0; checked < budget && blocks < checksums.length; blocks++) {

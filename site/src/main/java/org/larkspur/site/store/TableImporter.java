@@ -16,16 +16,16 @@ import org.larkspur.site.source.SchemaFile;
 import org.larkspur.site.source.SourceFiles;
 import org.larkspur.site.store.Publication.Part;
 
-/** Turns sources into tables on the shelf. No job can see one until a publication names it. */
+/** Turns sources into tables in the {@link TableDirectory}. No job can see one until a publication names it. */
 final class TableImporter {
-    private final TableDirectory shelf;
+    private final TableDirectory directory;
     private final VersionArchive archive;
     private final Secret keySecret;
 
     private record Origin(DatasetName dataset, String source, Path shownAs) {}
 
-    TableImporter(TableDirectory shelf, VersionArchive archive, Secret keySecret) {
-        this.shelf = shelf;
+    TableImporter(TableDirectory directory, VersionArchive archive, Secret keySecret) {
+        this.directory = directory;
         this.archive = archive;
         this.keySecret = keySecret;
     }
@@ -60,7 +60,7 @@ final class TableImporter {
         for (Map.Entry<DatasetName, RowSource> dataset : datasets.entrySet()) {
             Draft draft = draftOf(dataset.getKey());
             try {
-                parts.add(shelve(
+                parts.add(install(
                         draft,
                         new Part(dataset.getKey(), TableWriter.write(dataset.getValue(), draft, keySecret), "")));
                 if (hasDuplicateKey(parts.getLast())) {
@@ -78,7 +78,7 @@ final class TableImporter {
         List<Part> parts = new ArrayList<>();
         List<Origin> missing = new ArrayList<>();
         for (Part part : publication.parts()) {
-            if (shelf.find(part.table()).isPresent() && Files.exists(archive.fingerprints(part.table()))) {
+            if (directory.find(part.table()).isPresent() && Files.exists(archive.fingerprints(part.table()))) {
                 parts.add(part);
             } else if (part.source().isEmpty()) {
                 throw new ImportException("it is lost, and has no file to be rebuilt from").in(part.dataset());
@@ -106,8 +106,12 @@ final class TableImporter {
             return SchemaFile.NONE;
         }
         SchemaFile schema = SchemaFile.read(archive.schema(served.get().source()), SchemaFile.NONE);
-        List<String> names =
-                shelf.find(served.get().table()).orElseThrow().footer().schema().names();
+        List<String> names = directory
+                .find(served.get().table())
+                .orElseThrow()
+                .footer()
+                .schema()
+                .names();
         return schema.columns().isEmpty() ? SchemaFile.keepingOrder(names) : schema;
     }
 
@@ -120,23 +124,24 @@ final class TableImporter {
                     origin.shownAs(),
                     draftOf(origin.dataset())));
         }
-        List<TableId> tables = tasks.isEmpty() ? List.of() : ImportProcess.run(tasks, shelf.draftFolder(), keySecret);
+        List<TableId> tables =
+                tasks.isEmpty() ? List.of() : ImportProcess.run(tasks, directory.draftFolder(), keySecret);
         List<Part> parts = new ArrayList<>();
         for (int i = 0; i < tables.size(); i++) {
             Origin origin = origins.get(i);
-            parts.add(shelve(tasks.get(i).draft(), new Part(origin.dataset(), tables.get(i), origin.source())));
+            parts.add(install(tasks.get(i).draft(), new Part(origin.dataset(), tables.get(i), origin.source())));
         }
         return parts;
     }
 
-    private Part shelve(Draft draft, Part part) throws IOException {
+    private Part install(Draft draft, Part part) throws IOException {
         Durable.copy(draft.fingerprints(), archive.fingerprints(part.table()));
-        shelf.shelve(draft, part.table());
+        directory.install(draft, part.table());
         return part;
     }
 
     private boolean hasDuplicateKey(Part part) {
-        return shelf.find(part.table()).orElseThrow().footer().keys().equals(KeyDigest.AMBIGUOUS);
+        return directory.find(part.table()).orElseThrow().footer().keys().equals(KeyDigest.AMBIGUOUS);
     }
 
     private static ImportException duplicateKey() {
@@ -145,21 +150,21 @@ final class TableImporter {
     }
 
     private Draft draftOf(DatasetName dataset) throws IOException {
-        return new Draft(shelf.draftFolder().resolve(dataset.name()));
+        return new Draft(directory.draftFolder().resolve(dataset.name()));
     }
 
     /** Made from the archive's list of the table's keys, unless the state disk has it. That list is checked by its digest. */
     TableFile keyHashesOf(TableFile table) throws IOException {
         TableId id = KeyHashes.idFor(table.footer().keys());
-        if (shelf.find(id).isEmpty()) {
+        if (directory.find(id).isEmpty()) {
             Draft draft = draftOf(KeyHashes.NAME);
             Path keys = archive.fingerprints(table.footer().id());
             if (!TableWriter.write(new KeyHashes(keys, keySecret), draft, keySecret)
                     .equals(id)) {
                 throw new IOException(keys + " is damaged: delete it, and the table will be imported again");
             }
-            shelf.shelve(draft, id);
+            directory.install(draft, id);
         }
-        return shelf.find(id).orElseThrow();
+        return directory.find(id).orElseThrow();
     }
 }

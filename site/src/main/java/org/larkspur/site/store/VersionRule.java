@@ -18,12 +18,12 @@ import org.larkspur.site.source.ImportException;
  */
 final class VersionRule {
     private final VersionArchive archive;
-    private final TableDirectory shelf;
+    private final TableDirectory directory;
     private final int threshold;
 
-    VersionRule(VersionArchive archive, TableDirectory shelf, int threshold) {
+    VersionRule(VersionArchive archive, TableDirectory directory, int threshold) {
         this.archive = archive;
-        this.shelf = shelf;
+        this.directory = directory;
         this.threshold = threshold;
     }
 
@@ -37,7 +37,7 @@ final class VersionRule {
             if (!served.equals(Optional.of(after)) && !after.equals(before.table())) {
                 try {
                     boolean keyed = !Double.isNaN(
-                            shelf.find(after).orElseThrow().footer().meanKey());
+                            directory.find(after).orElseThrow().footer().meanKey());
                     compare(archive.fingerprints(before.table()), archive.fingerprints(after), keyed, "");
                     compareCommonColumns(before.table(), after, keyed);
                 } catch (FewChanges few) {
@@ -59,8 +59,8 @@ final class VersionRule {
 
     /** This needs the earlier table's cells, so it reaches back only as far as those are kept. */
     private void compareCommonColumns(TableId before, TableId after, boolean keyed) throws IOException, FewChanges {
-        Optional<TableFile> old = shelf.find(before);
-        TableFile fresh = shelf.find(after).orElseThrow();
+        Optional<TableFile> old = directory.find(before);
+        TableFile fresh = directory.find(after).orElseThrow();
         if (old.isPresent()
                 && !old.get().footer().schema().equals(fresh.footer().schema())) {
             List<Column> common = new ArrayList<>(fresh.footer().schema().columns());
@@ -73,7 +73,7 @@ final class VersionRule {
 
     /** The file goes with the other drafts, once the publication is over. */
     private Path narrowed(TableFile table, List<Column> columns) throws IOException {
-        Path file = Files.createTempFile(shelf.draftFolder(), "common", ".rows");
+        Path file = Files.createTempFile(directory.draftFolder(), "common", ".rows");
         Fingerprints.writeFor(
                 table, columns, archive.fingerprints(table.footer().id()), file);
         return file;

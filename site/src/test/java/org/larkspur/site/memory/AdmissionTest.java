@@ -40,7 +40,7 @@ class AdmissionTest {
 
     @Test
     void memoryThatConsumersFreeIsPutAsideBeforeTheNextConsumerTakesIt() {
-        List.of(memory.tables, memory.witnesses, memory.lastVerdicts).forEach(cache -> cache.tryTake(cache.limit()));
+        List.of(memory.tables, memory.auditSamples, memory.lastVerdicts).forEach(cache -> cache.tryTake(cache.limit()));
         while (memory.heavyConsumers.tryTake(MIB)) {}
         assertThat(enters("large", LARGEST)).isFalse();
 

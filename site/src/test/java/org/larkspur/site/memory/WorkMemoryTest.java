@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class WorkMemoryTest {
     private final WorkMemory memory = new WorkMemory();
-    private final List<Quota> caches = List.of(memory.tables, memory.witnesses, memory.lastVerdicts);
+    private final List<Quota> caches = List.of(memory.tables, memory.auditSamples, memory.lastVerdicts);
     private final List<Quota> all = Stream.concat(
                     caches.stream(),
                     Stream.of(

@@ -110,19 +110,19 @@ class SharedScanTest {
                 ATTEMPT, new AnalystId(analyst), snapshot, new Rules(THRESHOLD), kept, kept.newDrafts(), true);
     }
 
-    private CompletableFuture<PassResult> ride(ScanConsumer consumer) {
-        return scan.ride(request("anyone"), EVERYONE, consumer);
+    private CompletableFuture<PassResult> submit(ScanConsumer consumer) {
+        return scan.submit(request("anyone"), EVERYONE, consumer);
     }
 
     @Test
     void aShortJobEndsLongBeforeTheCostlyPassThatItMeets() {
         Brake costly = new Brake();
         costly.flops = 1000;
-        CompletableFuture<PassResult> slow = ride(costly);
+        CompletableFuture<PassResult> slow = submit(costly);
         costly.reached.join();
         Counter cheap = new Counter();
         CompletableFuture<Integer> costlyRowsMeanwhile =
-                ride(cheap).thenApply(_ -> IntStream.of(costly.counts()).sum());
+                submit(cheap).thenApply(_ -> IntStream.of(costly.counts()).sum());
         // The block at which the costly pass stands counts against its share.
         CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> costly.released.complete(null));
 
@@ -136,9 +136,9 @@ class SharedScanTest {
     void aConsumerBoardsMidwayAndSeesEachRowOnce() {
         Brake first = new Brake();
         Counter second = new Counter();
-        CompletableFuture<PassResult> earlier = ride(first);
+        CompletableFuture<PassResult> earlier = submit(first);
         first.reached.join();
-        CompletableFuture<PassResult> pass = ride(second);
+        CompletableFuture<PassResult> pass = submit(second);
         first.released.complete(null);
 
         assertThat(pass.join()).isEqualTo(earlier.join());
@@ -193,12 +193,12 @@ class SharedScanTest {
                 @Override
                 void before(Tile tile) {
                     if (tile.block() == meeting && !latePass.isDone()) {
-                        latePass.complete(ride(late));
+                        latePass.complete(submit(late));
                     }
                 }
             };
 
-            assertThat(ride(early).join()).isEqualTo(latePass.join().join());
+            assertThat(submit(early).join()).isEqualTo(latePass.join().join());
             assertThat(early.counts()).containsOnly(1);
             assertThat(late.counts()).containsOnly(1);
         }
@@ -213,9 +213,9 @@ class SharedScanTest {
                 throw Declined.because(Refusal.MALFORMED);
             }
         };
-        CompletableFuture<PassResult> pass = ride(honest);
+        CompletableFuture<PassResult> pass = submit(honest);
         honest.reached.join();
-        CompletableFuture<PassResult> failed = ride(faulty);
+        CompletableFuture<PassResult> failed = submit(faulty);
         honest.released.complete(null);
 
         assertThatThrownBy(failed::join).hasCauseInstanceOf(Declined.class);
@@ -240,15 +240,15 @@ class SharedScanTest {
             }
         };
 
-        assertThatThrownBy(() -> ride(faulty).get(20, TimeUnit.SECONDS)).hasCauseInstanceOf(InternalError.class);
-        assertThat(ride(new Counter()).join().rows()).isEqualTo(ROWS);
+        assertThatThrownBy(() -> submit(faulty).get(20, TimeUnit.SECONDS)).hasCauseInstanceOf(InternalError.class);
+        assertThat(submit(new Counter()).join().rows()).isEqualTo(ROWS);
     }
 
     @Test
     void aCancelledRideEndsOnlyOnceItsBlockIsLetGo() {
         Brake consumer = new Brake();
         Request request = request("anyone");
-        CompletableFuture<PassResult> pass = scan.ride(request, EVERYONE, consumer);
+        CompletableFuture<PassResult> pass = scan.submit(request, EVERYONE, consumer);
         consumer.reached.join();
         request.kept().close();
 
@@ -267,23 +267,23 @@ class SharedScanTest {
                 return lanes.get() > 0;
             }
         };
-        scan.ride(request("anyone"), cohort, hasty).join();
+        scan.submit(request("anyone"), cohort, hasty).join();
 
         assertThat(Arrays.stream(hasty.counts()).sum()).isLessThan(Table.BLOCK_ROWS);
-        assertThat(scan.ride(request("anyone"), cohort, new Counter()).join().rows())
+        assertThat(scan.submit(request("anyone"), cohort, new Counter()).join().rows())
                 .isEqualTo(ROWS - 100);
     }
 
     @Test
     void neitherALightConsumerNorAnotherAnalystWaitsBehindAGreedyOne() {
         Brake brake = new Brake();
-        List<CompletableFuture<?>> rides = new ArrayList<>(List.of(ride(brake)));
+        List<CompletableFuture<?>> rides = new ArrayList<>(List.of(submit(brake)));
         brake.reached.join();
         List<String> finished = Collections.synchronizedList(new ArrayList<>());
         for (String analyst : List.of("greedy", "greedy", "greedy", "greedy", "greedy", "greedy", "modest", "light")) {
             Counter consumer = new Counter();
             consumer.flops = analyst.equals("light") ? 1600 : HALF_THE_HEAVY_ALLOWANCE;
-            rides.add(scan.ride(request(analyst), EVERYONE, consumer).thenRun(() -> finished.add(analyst)));
+            rides.add(scan.submit(request(analyst), EVERYONE, consumer).thenRun(() -> finished.add(analyst)));
         }
         brake.released.complete(null);
         rides.forEach(CompletableFuture::join);
@@ -300,11 +300,11 @@ class SharedScanTest {
         Counter oversized = new Counter();
         oversized.bytes = 1L << 30;
 
-        ride(bulky).join();
+        submit(bulky).join();
 
         assertThat(bulky.counts()).containsOnly(1);
         assertThat(bulky.lanes.get()).isLessThanOrEqualTo(2);
-        assertThat(ride(oversized)
+        assertThat(submit(oversized)
                         .handle((_, failure) -> Declined.verdictOf(failure))
                         .join()
                         .answer())

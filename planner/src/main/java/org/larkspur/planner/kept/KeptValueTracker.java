@@ -25,7 +25,7 @@ import org.larkspur.planner.rewrite.RowMemo;
  * LiveValue}. All of an attempt's runs share the sites' memory, so they share this too. The sites may lose any value, and
  * are then sent the recipes {@link #again}.
  */
-public final class KeptValues {
+public final class KeptValueTracker {
     private static final int WIDEST = 16;
     private static final int LONGEST_RECIPE = 32;
     private static final int SIGHTINGS_WORTH_KEEPING = 3;
@@ -142,9 +142,9 @@ public final class KeptValues {
     /**
      * A node as it is sent.
      *
-     * @param dear up to two of the products and recalled values beneath it
+     * @param costly up to two of the products and recalled values beneath it
      */
-    private record Sent(RowExpr expr, Set<Lineage> dear, int depth, boolean recurring) {
+    private record Sent(RowExpr expr, Set<Lineage> costly, int depth, boolean recurring) {
         static Sent stored(RowExpr expr) {
             return new Sent(expr, Set.of(expr.lineage()), 0, false);
         }
@@ -204,23 +204,23 @@ public final class KeptValues {
 
         private Sent send(RowExpr node) {
             List<RowExpr> inputs = new ArrayList<>();
-            Set<Lineage> dear = Set.of();
+            Set<Lineage> costly = Set.of();
             int depth = 0;
             boolean recurring = false;
             if (node.op().unperturbed() instanceof RowOp.Product) {
-                dear = Set.of(node.lineage());
+                costly = Set.of(node.lineage());
                 recurring = sightings.merge(node.lineage(), 1, Integer::sum) >= SIGHTINGS_WORTH_KEEPING;
             }
             for (RowExpr input : node.inputs()) {
                 Sent below = sent.get(input);
                 inputs.add(below.expr);
-                dear = upToTwo(dear, below.dear);
+                costly = upToTwo(costly, below.costly);
                 depth = Math.max(depth, below.depth + 1);
                 recurring |= below.recurring;
             }
-            Sent plain = new Sent(node.with(inputs), dear, depth, recurring);
+            Sent plain = new Sent(node.with(inputs), costly, depth, recurring);
             if (node.cols() > WIDEST
-                    || (dear.isEmpty() && depth < LONGEST_RECIPE)
+                    || (costly.isEmpty() && depth < LONGEST_RECIPE)
                     || !named().containsKey(node)
                     || !worthKeeping(plain, named.get(node).policy())) {
                 return plain;
@@ -232,7 +232,7 @@ public final class KeptValues {
 
         private static boolean worthKeeping(Sent value, MaterializationPolicy policy) {
             return switch (policy) {
-                case FUSE, KEEP -> value.dear.size() > 1 || value.recurring || value.depth >= LONGEST_RECIPE;
+                case FUSE, KEEP -> value.costly.size() > 1 || value.recurring || value.depth >= LONGEST_RECIPE;
                 case RECOMPUTE -> false;
                 case KEEP_ALL -> true;
             };

@@ -8,17 +8,17 @@ import java.util.Arrays;
  * @param wideAt the place along the aggregate's wide side of each of the summation's wide columns
  * @param released false for the sums of unshifted columns, which the gate judges although they do not leave
  */
-record Placement(int[] wideAt, int wideStep, int narrowStep, boolean released) {
+record CellLayout(int[] wideAt, int wideStep, int narrowStep, boolean released) {
     int cell(int wide, int narrow) {
         return wideAt[wide] * wideStep + narrow * narrowStep;
     }
 
-    Placement implied() {
-        return new Placement(wideAt, wideStep, narrowStep, false);
+    CellLayout implied() {
+        return new CellLayout(wideAt, wideStep, narrowStep, false);
     }
 
-    Placement select(int[] wide) {
-        return new Placement(
+    CellLayout select(int[] wide) {
+        return new CellLayout(
                 Arrays.stream(wide).map(column -> wideAt[column]).toArray(), wideStep, narrowStep, released);
     }
 }

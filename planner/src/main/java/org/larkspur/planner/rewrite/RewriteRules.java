@@ -11,11 +11,11 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 
 /** The rewrites of one run, in the order in which they apply. */
-public final class Rules {
+public final class RewriteRules {
     private final SiteGroups groups;
     private final Map<Stage, List<Rule>> rules = new EnumMap<>(Stage.class);
 
-    public Rules(RowMemo<RowTraits> traits, SiteGroups groups) {
+    public RewriteRules(RowMemo<RowTraits> traits, SiteGroups groups) {
         this.groups = groups;
         rules.put(Stage.LOGICAL, List.of(new PushFilter(traits, groups)));
         rules.put(Stage.SCAN, List.of(new MoveWeights(), new ScaleEachPart()));
