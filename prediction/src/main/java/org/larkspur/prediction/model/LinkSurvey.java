@@ -34,7 +34,7 @@ public final class LinkSurvey {
 
     private static final double NEGLIGIBLE_SLOPE = 1e-9;
 
-    private final Link link;
+    private final LinkFunction link;
     private final List<double[]> rows;
     private final double centre;
     private final double stretch;
@@ -43,7 +43,7 @@ public final class LinkSurvey {
     private double leastSlope;
     private double greatestSlope;
 
-    private LinkSurvey(Link link, List<double[]> rows, double centre) {
+    private LinkSurvey(LinkFunction link, List<double[]> rows, double centre) {
         this.link = link;
         this.rows = rows;
         this.centre = centre;
@@ -62,7 +62,7 @@ public final class LinkSurvey {
      * @param rows the covariates' values to try
      * @param listed for each covariate, whether those are all the values that it takes
      */
-    public static Optional<LinkSurvey> of(Link link, List<double[]> rows, boolean[] listed, double centre) {
+    public static Optional<LinkSurvey> of(LinkFunction link, List<double[]> rows, boolean[] listed, double centre) {
         return hasKnownShape(link, listed)
                 ? Optional.of(new LinkSurvey(link, rows, centre)).filter(survey -> survey.stretch >= NARROWEST_STRETCH)
                 : Optional.empty();
@@ -187,7 +187,7 @@ public final class LinkSurvey {
      * Whether a few values of the covariates show the link's shape for all of them. A covariate that takes other values
      * too may be added to a function of the score, or multiply it. It may not be inside the function.
      */
-    private static boolean hasKnownShape(Link link, boolean[] listed) {
+    private static boolean hasKnownShape(LinkFunction link, boolean[] listed) {
         int[] degree = new int[link.steps().size()];
         boolean[] unlisted = new boolean[degree.length];
         degree[0] = 1;

@@ -25,7 +25,7 @@ import org.larkspur.planner.Question;
 public final class ScoreAggregate {
     private final Question template;
     private final Score score;
-    private final Link link;
+    private final LinkFunction link;
     private final RowExpr term;
     private final Score.Scaled side;
 
@@ -37,7 +37,7 @@ public final class ScoreAggregate {
      */
     public record Instance(Question question, double[] coefficients, boolean isOwn) {}
 
-    private ScoreAggregate(Question template, Score score, Link link, RowExpr term, Score.Scaled side) {
+    private ScoreAggregate(Question template, Score score, LinkFunction link, RowExpr term, Score.Scaled side) {
         this.template = template;
         this.score = score;
         this.link = link;
@@ -71,7 +71,7 @@ public final class ScoreAggregate {
             boolean isFactor = fixed.cols() == 1 && !score.design().contains(side.columns());
             RowExpr term = isFactor ? narrow.zip(BinaryOp.MULTIPLY, fixed) : narrow;
             Collections.addAll(changing, narrow, term);
-            return Link.of(term, score.node(), changing)
+            return LinkFunction.of(term, score.node(), changing)
                     .filter(_ -> isFactor || score.design().contains(side.columns()))
                     .map(link -> new ScoreAggregate(
                             later, score, link, term, isFactor ? new Score.Scaled(RowExpr.ONE, 1) : side));
@@ -119,7 +119,7 @@ public final class ScoreAggregate {
         return score.design();
     }
 
-    public Link link() {
+    public LinkFunction link() {
         return link;
     }
 

@@ -54,7 +54,7 @@ record Curvature(Design design, Matrix matrix, Map<Model, Double> slopes) {
      * It costs a table of moments. The sites confirm that the slopes all have one sign.
      */
     static Optional<Curvature> measured(
-            Design design, List<Model.Point> path, DesignSurvey survey, Premises premises, Trips trips)
+            Design design, List<Model.Point> path, DesignSurvey survey, RowConditions premises, Trips trips)
             throws InterruptedException {
         Curvature expected = expected(design, path);
         List<RowExpr> powers = new ArrayList<>();

@@ -8,7 +8,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.prediction.model.Link;
+import org.larkspur.prediction.model.LinkFunction;
 import org.larkspur.prediction.surrogate.CohortGram;
 import org.larkspur.prediction.surrogate.Covariate;
 import org.larkspur.prediction.surrogate.RowDistribution;
@@ -29,7 +29,7 @@ record Design(
                 ? Optional.of(Covariate.constant(row.get(0, 0), width()))
                 : Optional.ofNullable(covariates.get(value))
                         .or(() -> Optional.of(new Covariate(0, 1, 1, new double[width()]))
-                                .filter(_ -> Link.jumps(value)));
+                                .filter(_ -> LinkFunction.jumps(value)));
     }
 
     int width() {

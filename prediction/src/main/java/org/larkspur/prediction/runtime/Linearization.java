@@ -85,7 +85,7 @@ final class Linearization {
             double[] own = anchors.get(models.get(name)).reply().total().sum().values();
             measured.put(
                     name,
-                    Exchange.totalOf(replies.next())
+                    AnsweredQuestion.totalOf(replies.next())
                             .map(total -> Vectors.plus(total.sum().values(), -1, own))
                             .orElse(null));
         }

@@ -47,7 +47,7 @@ final class LoopShortcuts implements ReplySource {
     /** What a loop needs of the job. The past is the own run's rounds so far. */
     record Context(
             Supplier<PlannedRun> start,
-            List<List<Exchange>> past,
+            List<List<AnsweredQuestion>> past,
             DesignSurvey survey,
             double tolerance,
             SplittableRandom random,
@@ -120,7 +120,7 @@ final class LoopShortcuts implements ReplySource {
 
         Map<Round.Request, Combined> replies = new IdentityHashMap<>();
         List<Model.Point> points = new ArrayList<>();
-        Premises premises = new Premises();
+        RowConditions premises = new RowConditions();
         for (Round.Request request : own) {
             Prediction.Predicted known = cleared.get(nameOf(request));
             if (known != null) {
@@ -143,13 +143,13 @@ final class LoopShortcuts implements ReplySource {
 
         List<ScoreAggregate> found = isNew ? untried(questions) : List.of();
         List<Question> confirmations = premises.questions();
-        boolean confirmed = confirmations.isEmpty() || Premises.hold(trips.ask(confirmations));
+        boolean confirmed = confirmations.isEmpty() || RowConditions.hold(trips.ask(confirmations));
         Optional<Loop> loop = found.isEmpty() ? Optional.empty() : Loop.of(found, context.survey(), trips);
         replies.putAll(trips.replies());
         if (isNew) {
             remember(
                     own.stream()
-                            .map(request -> new Exchange(request.question(), replies.get(request)))
+                            .map(request -> new AnsweredQuestion(request.question(), replies.get(request)))
                             .toList(),
                     confirmed);
         }
@@ -212,21 +212,23 @@ final class LoopShortcuts implements ReplySource {
     }
 
     /** @param confirmed whether the rows meet the premises of the round's stepped points */
-    private void remember(List<Exchange> round, boolean confirmed) throws InterruptedException {
+    private void remember(List<AnsweredQuestion> round, boolean confirmed) throws InterruptedException {
         context.past().add(round);
-        cells += 2 * round.stream().mapToLong(Exchange::cells).sum();
+        cells += 2 * round.stream().mapToLong(AnsweredQuestion::cells).sum();
         Space.current().hold(this, cells);
         if (stepped.isPresent() && confirmed && stepped.get().test.follow(round)) {
-            for (Exchange exchange : round) {
+            for (AnsweredQuestion answered : round) {
                 stepped.get()
                         .loop
-                        .ownPoint(exchange.question())
+                        .ownPoint(answered.question())
                         .filter(point -> point.model().isGradient())
-                        .ifPresent(point -> Exchange.totalOf(exchange.reply()).ifPresent(total -> {
-                            Prediction.Predicted truth = new Prediction.Predicted(point, new Combined.Summed(total));
-                            cleared.put(exchange.question().fragment().lineage(), truth);
-                            linearization.offer(truth);
-                        }));
+                        .ifPresent(point -> AnsweredQuestion.totalOf(answered.reply())
+                                .ifPresent(total -> {
+                                    Prediction.Predicted truth =
+                                            new Prediction.Predicted(point, new Combined.Summed(total));
+                                    cleared.put(answered.question().fragment().lineage(), truth);
+                                    linearization.offer(truth);
+                                }));
             }
         } else {
             stopStepping();
@@ -278,7 +280,7 @@ final class LoopShortcuts implements ReplySource {
         if (bounds.size() == loop.designs().size()) {
             StabilityTest test = new StabilityTest(loop, bounds, 0, context.start(), context.random());
             stepped = Optional.of(new Stepped(loop, test));
-            for (List<Exchange> round : context.past()) {
+            for (List<AnsweredQuestion> round : context.past()) {
                 test.follow(round);
             }
         }

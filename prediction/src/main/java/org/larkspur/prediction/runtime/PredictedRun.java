@@ -27,7 +27,10 @@ import org.larkspur.prediction.surrogate.Features;
  * @param placeholders how many questions inside the loop got one
  */
 record PredictedRun(
-        List<List<Exchange>> rounds, List<Iterate> iterates, int placeholders, Optional<Progress.Finished> result) {
+        List<List<AnsweredQuestion>> rounds,
+        List<Iterate> iterates,
+        int placeholders,
+        Optional<Progress.Finished> result) {
     /** The loop is taken to be over after so many rounds without a gradient. */
     private static final int MOST_IDLE_ROUNDS = 64;
 
@@ -48,18 +51,18 @@ record PredictedRun(
         Optional<Iterate> predict(int round, Question question);
     }
 
-    static PredictedRun of(Supplier<PlannedRun> start, List<List<Exchange>> past, Answers answers)
+    static PredictedRun of(Supplier<PlannedRun> start, List<List<AnsweredQuestion>> past, Answers answers)
             throws InterruptedException {
         Replay run = new Replay(start);
         Map<CallSite, Combined> latest = new HashMap<>();
-        for (List<Exchange> round : past) {
-            round.forEach(exchange -> latest.put(exchange.question().origin(), exchange.reply()));
+        for (List<AnsweredQuestion> round : past) {
+            round.forEach(answered -> latest.put(answered.question().origin(), answered.reply()));
             if (run.questions().size() != round.size()) {
                 run.close();
             }
-            run.answer(round.stream().map(exchange -> exchange.reply().reply()).toList());
+            run.answer(round.stream().map(answered -> answered.reply().reply()).toList());
         }
-        List<List<Exchange>> rounds = new ArrayList<>(past);
+        List<List<AnsweredQuestion>> rounds = new ArrayList<>(past);
         List<Iterate> iterates = new ArrayList<>();
         long cells = 0;
         int placeholders = 0;
@@ -71,7 +74,7 @@ record PredictedRun(
                 break;
             }
             answers.expect(rounds.size() - past.size(), questions);
-            List<Exchange> round = new ArrayList<>();
+            List<AnsweredQuestion> round = new ArrayList<>();
             for (Question question : questions) {
                 Optional<Combined> known = answers.known(question);
                 Optional<Iterate> iterate =
@@ -83,13 +86,13 @@ record PredictedRun(
                     idle = 0;
                 }
                 sinceGradient += known.isEmpty() && iterate.isEmpty() ? 1 : 0;
-                round.add(new Exchange(
+                round.add(new AnsweredQuestion(
                         question,
                         known.or(() -> iterate.map(Iterate::reply)).orElseGet(() -> placeholder(question, latest))));
                 cells += round.getLast().cells() + Features.COUNT;
             }
             rounds.add(round);
-            run.answer(round.stream().map(exchange -> exchange.reply().reply()).toList());
+            run.answer(round.stream().map(answered -> answered.reply().reply()).toList());
         }
         Optional<Progress.Finished> result = run.result();
         run.close();
@@ -121,7 +124,7 @@ record PredictedRun(
 
     boolean isFinite() {
         return iterates.stream()
-                .allMatch(iterate -> Exchange.totalOf(iterate.reply).isPresent());
+                .allMatch(iterate -> AnsweredQuestion.totalOf(iterate.reply).isPresent());
     }
 
     private static Combined placeholder(Question question, Map<CallSite, Combined> latest) {

@@ -76,8 +76,8 @@ final class Prediction implements PredictedRun.Answers {
         this.prices = prices;
         this.trips = trips;
         context.past().forEach(round -> {
-            repeats.in(round.stream().map(Exchange::question).toList(), _ -> false);
-            round.forEach(exchange -> known.put(exchange.question().fragment().lineage(), exchange.reply()));
+            repeats.in(round.stream().map(AnsweredQuestion::question).toList(), _ -> false);
+            round.forEach(answered -> known.put(answered.question().fragment().lineage(), answered.reply()));
         });
     }
 
@@ -153,10 +153,10 @@ final class Prediction implements PredictedRun.Answers {
         return context.past().reversed().stream()
                 .limit(OPENING_ROUNDS)
                 .flatMap(List::stream)
-                .flatMap(exchange -> loop
-                        .ownPoint(exchange.question())
+                .flatMap(answered -> loop
+                        .ownPoint(answered.question())
                         .filter(point -> point.model() == model)
-                        .flatMap(point -> Exchange.totalOf(exchange.reply())
+                        .flatMap(point -> AnsweredQuestion.totalOf(answered.reply())
                                 .map(total -> new Predicted(point, new Combined.Summed(total))))
                         .stream());
     }
@@ -208,7 +208,7 @@ final class Prediction implements PredictedRun.Answers {
     /** Has the sites evaluate the pass. The path is accepted if that was a check and it held; if not, the surrogates learn. */
     private Optional<Accepted> evaluate(PredictedRun run, Pass pass) throws InterruptedException, GiveUp {
         List<PredictedRun.Iterate> iterates = pass.iterates();
-        Premises premises = new Premises();
+        RowConditions premises = new RowConditions();
         if (excesses.isEmpty() || pass.isCheck()) {
             iterates.forEach(iterate -> premises.add(iterate.point()));
         }
@@ -222,14 +222,14 @@ final class Prediction implements PredictedRun.Answers {
         List<Combined> replies = trips.ask(questions);
         context.progress().evaluated(iterates.size());
         require(
-                Premises.hold(replies.subList(iterates.size(), replies.size())),
+                RowConditions.hold(replies.subList(iterates.size(), replies.size())),
                 "some rows are outside the link's smooth range");
 
         Map<Model, List<double[]>> misses = new LinkedHashMap<>();
         List<Predicted> truths = new ArrayList<>();
         for (int i = 0; i < iterates.size(); i++) {
             // The script might never reach a point that is refused. Stepping leaves that for the gate to say.
-            Total truth = Exchange.totalOf(replies.get(i))
+            Total truth = AnsweredQuestion.totalOf(replies.get(i))
                     .orElseThrow(() -> new GiveUp("an iterate was refused, or is not finite"));
             PredictedRun.Iterate iterate = iterates.get(i);
             truths.add(new Predicted(iterate.point(), new Combined.Summed(truth)));
@@ -249,7 +249,7 @@ final class Prediction implements PredictedRun.Answers {
         return Optional.empty();
     }
 
-    private void measureCurvatures(PredictedRun run, Premises premises) throws InterruptedException, GiveUp {
+    private void measureCurvatures(PredictedRun run, RowConditions premises) throws InterruptedException, GiveUp {
         for (Design design : loop.designs()) {
             require(!run.gradientsOf(design).isEmpty(), "it has ended");
             curvatures.put(

@@ -80,9 +80,9 @@ final class StabilityTest {
     }
 
     /** Takes the own run's next round. Returns whether the loop is stable up to its questions; once not, never again. */
-    boolean follow(List<Exchange> round) throws InterruptedException {
+    boolean follow(List<AnsweredQuestion> round) throws InterruptedException {
         List<Optional<Model.Point>> points =
-                round.stream().map(exchange -> gradientAt(exchange.question())).toList();
+                round.stream().map(answered -> gradientAt(answered.question())).toList();
         Map<Kind, List<Question>> asked = new EnumMap<>(Kind.class);
         runs.forEach((kind, run) -> asked.put(kind, run.questions()));
         boolean inStep =
@@ -167,7 +167,7 @@ final class StabilityTest {
         return deviations;
     }
 
-    private static boolean isLike(List<Exchange> round, List<Question> questions) {
+    private static boolean isLike(List<AnsweredQuestion> round, List<Question> questions) {
         return questions.size() == round.size()
                 && IntStream.range(0, round.size()).allMatch(i -> {
                     Question own = round.get(i).question();
@@ -180,7 +180,7 @@ final class StabilityTest {
         return one.fragment().lineage().equals(other.fragment().lineage());
     }
 
-    private Reply gradientWith(Exchange own, Model model, double[] error) {
+    private Reply gradientWith(AnsweredQuestion own, Model model, double[] error) {
         if (!(own.reply().reply() instanceof Reply.Value(Matrix cells))) {
             return own.reply().reply();
         }
@@ -190,7 +190,7 @@ final class StabilityTest {
     }
 
     /** The error is mostly a common factor, so that a test of the difference between two losses goes as it did. */
-    private Reply other(Exchange own, Question asked, Kind kind) {
+    private Reply other(AnsweredQuestion own, Question asked, Kind kind) {
         if (kind != Kind.ALTERNATING
                 || isSame(own.question(), asked)
                 || !(own.reply().reply() instanceof Reply.Value(Matrix cells))) {

@@ -89,10 +89,10 @@ public final class ShardScanner implements AutoCloseable {
         });
     }
 
-    /** Calls {@link #heartbeat} and {@link #refill} from now on, on two threads: a restock may take hours. */
+    /** Calls {@link #heartbeat} and {@link #refill} from now on, on two threads: a refill may take hours. */
     public void startHeartbeats() {
-        FatalErrors.essential("pulse").start(() -> repeat(this::heartbeat));
-        FatalErrors.essential("restock").start(() -> repeat(this::refill));
+        FatalErrors.essential("heartbeat").start(() -> repeat(this::heartbeat));
+        FatalErrors.essential("refill").start(() -> repeat(this::refill));
     }
 
     /** Tells the gateway how things stand, and frees the values of attempts that are over. */

@@ -20,7 +20,7 @@ import org.larkspur.planner.Reply;
 import org.larkspur.prediction.model.ScoreAggregate;
 
 /** Conditions that every row must meet. The sites count the rows that break one, and only a count of none will do. */
-final class Premises {
+final class RowConditions {
     /** Keeps the recipe of one count short. */
     private static final int MOST_IN_ONE_COUNT = 48;
 

@@ -16,7 +16,7 @@ import org.larkspur.algebra.rows.RowOp;
  * What a row contributes to an aggregate, as a function of its score and of a few fixed values of its own, such as a
  * label or a weight. Those are the <em>covariates</em>. It can be evaluated at the centre, on made-up rows.
  */
-public final class Link {
+public final class LinkFunction {
     private static final int MOST_STEPS = 100;
     private static final int MOST_COVARIATES = 5;
 
@@ -26,7 +26,7 @@ public final class Link {
     private final List<RowExpr> covariates = new ArrayList<>();
     private final int[][] inputs;
 
-    private Link(RowExpr term, RowExpr score, Set<RowExpr> changing) {
+    private LinkFunction(RowExpr term, RowExpr score, Set<RowExpr> changing) {
         // A comparison of fixed values, such as status == 2, is a label in its own right.
         Predicate<RowExpr> isLeaf =
                 node -> node.equals(score) || (!changing.contains(node) && (!isCellwise(node) || jumps(node)));
@@ -51,10 +51,10 @@ public final class Link {
     }
 
     /** Empty unless the term is a short chain of functions of single cells. */
-    static Optional<Link> of(RowExpr term, RowExpr score, Set<RowExpr> changing) {
-        return Optional.of(new Link(term, score, changing))
+    static Optional<LinkFunction> of(RowExpr term, RowExpr score, Set<RowExpr> changing) {
+        return Optional.of(new LinkFunction(term, score, changing))
                 .filter(link -> link.steps.size() <= MOST_STEPS && link.covariates.size() <= MOST_COVARIATES)
-                .filter(link -> link.steps.stream().skip(link.firstComputed()).allMatch(Link::isCellwise));
+                .filter(link -> link.steps.stream().skip(link.firstComputed()).allMatch(LinkFunction::isCellwise));
     }
 
     public List<RowExpr> covariates() {

@@ -7,7 +7,7 @@ import org.larkspur.accuracy.Total;
 import org.larkspur.planner.Question;
 
 /** A question of the script's own run, and the reply that it got, whether from the sites or from a surrogate. */
-record Exchange(Question question, Combined reply) {
+record AnsweredQuestion(Question question, Combined reply) {
     /** The sum, unless the reply is a refusal or a table, or is not finite. */
     static Optional<Total> totalOf(Combined reply) {
         return reply instanceof Combined.Summed(Total total)
