@@ -2,7 +2,7 @@
 
 tuning  the pairs of script and setting that the prices were corrected on
 unseen  pairs that were written afterwards
-mixed   scripts that carry three values, each best treated in its own way. The choice must beat every uniform plan
+mixed   a script that carries three vectors, each best treated in its own way. The choice must beat every uniform plan
 """
 
 import sys

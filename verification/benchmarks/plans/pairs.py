@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 # `middle` gives every run nine tenths of the rows, but other ones at each site. A site neither builds nor sends a table twice.
-_READ = """
+AT_THE_LENDERS = """
 loans = read("loans"); inside = abs(loans[, 361] - $middle) < 0.45
 X = removeEmpty(target = loans[, $first:$last], margin = "rows", select = inside)
 y = removeEmpty(target = read($Y), margin = "rows", select = inside)
@@ -30,7 +30,7 @@ for (i in 1:$iterations) { w = w - $step * t(X) %*% (memory - y) / n; memory = a
 _TWICE_CARRIED = """w = matrix(sin(seq(1, 16 * ncol(X))) / 99, rows = ncol(X), cols = 16); high = abs(X %*% w); low = -high
 for (i in 1:$iterations) { w = w - $step * t(X) %*% (high + low - y) / n; score = X %*% w; high = max(high, score); low = min(low, score) }"""
 # A partner holds every row, so next to nothing of what it keeps fits in its memory.
-_AT_A_PARTNER = """
+AT_A_PARTNER = """
 bureau = read("bureau"); inside = bureau[, 40] - $middle < 0.45
 X = removeEmpty(target = bureau[, $first:$last], margin = "rows", select = inside)
 y = removeEmpty(target = bureau[, 39] > 0, margin = "rows", select = inside); n = nrow(X)
@@ -61,7 +61,7 @@ class Pair:
     alternatives: list[dict]
 
 
-def _pair(title, loop, columns, iterations, alternatives, target="margins", read=_READ) -> Pair:
+def _pair(title, loop, columns, iterations, alternatives, target="margins", read=AT_THE_LENDERS) -> Pair:
     args = {"first": columns[0], "last": columns[1], "iterations": iterations, "step": 1e-4 if columns == RARE else 0.01, "Y": target}
     return Pair(f"{title}, {iterations} iterations", f'{read}{loop}\nwrite(w, "w")\n', args, alternatives)
 
@@ -83,7 +83,7 @@ PAIRS = {
         _pair("16 updated scores, narrow", _MANY_SCORED, NARROW, 30, ROWS, "defaults"),
         _pair("blend, wide", _BLENDED, WIDE, 60, ROWS, "defaults"),
         _pair("blend, thin", _BLENDED, THIN, 100, ROWS, "defaults"),
-        _pair("blend at a partner", _BLENDED, NARROW, 40, ROWS, read=_AT_A_PARTNER),
+        _pair("blend at a partner", _BLENDED, NARROW, 40, ROWS, read=AT_A_PARTNER),
         # Around the point at which X'X begins to pay.
         _pair("linear, wide", _LINEAR, WIDE, 6, GRAM),
         _pair("linear, wide", _LINEAR, WIDE, 10, GRAM),
@@ -106,9 +106,9 @@ PAIRS = {
         _pair("updated score, narrow", _SCORED, NARROW, 100, ROWS, "defaults"),
         _pair("blend, thin", _BLENDED, THIN, 100, ROWS, "defaults"),
         _pair("16 carried, narrow", _MANY_CARRIED, NARROW, 6, ROWS),
-        _pair("16 carried at a partner", _MANY_CARRIED, NARROW, 6, ROWS, read=_AT_A_PARTNER),
+        _pair("16 carried at a partner", _MANY_CARRIED, NARROW, 6, ROWS, read=AT_A_PARTNER),
         _pair("16 carried, narrow", _MANY_CARRIED, NARROW, 30, ROWS),
-        _pair("32 carried at a partner", _TWICE_CARRIED, NARROW, 6, ROWS, read=_AT_A_PARTNER),
+        _pair("32 carried at a partner", _TWICE_CARRIED, NARROW, 6, ROWS, read=AT_A_PARTNER),
     ],
     # This loop is no descent, so its twins go to every site under any plan.
     Setting(5, 10): [_pair("power iteration, wide", _POWER, WIDE, 20, GRAM)],

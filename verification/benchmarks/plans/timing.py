@@ -56,7 +56,7 @@ class Timing:
         rivals = {name: runs for name, runs in self.forced.items() if name != NAIVE}
         name = min(rivals, key=lambda name: rivals[name].median)
         slowest = max(rivals.pop(name).seconds)
-        return name, min(min(runs.seconds) for runs in rivals.values()) / slowest
+        return name, min((min(runs.seconds) for runs in rivals.values()), default=slowest) / slowest
 
 
 def time_plans(api: Api, pair: Pair, repeats: int) -> Timing:
