@@ -19,7 +19,7 @@ public final class Exemptions {
 
     /** The vectors inside an aggregate's operands that would pass for filters, but only join the pieces of a function. */
     public static Set<RowExpr> jointsIn(List<RowExpr> operands) {
-        return ContinuityAnalysis.in(operands);
+        return Piecewise.jointsIn(operands);
     }
 
     /**

@@ -26,7 +26,7 @@ import org.larkspur.gate.Verdict;
 import org.larkspur.site.scan.Lender;
 
 /** Comparisons with few rows on one side: those that only join two formulas, and filters that pose as such. */
-class ContinuityTest {
+class PiecewiseTest {
     private static final int ROWS = 3_000;
     private static final RowExpr ZERO = constant(0);
 
@@ -93,6 +93,33 @@ class ContinuityTest {
     }
 
     @Test
+    void soDoesASoftplusInEachOfItsSpellings() {
+        RowExpr plain = zip(z.map(EXP), ADD, 1).map(LOG);
+        RowExpr mirrored = zip(z.map(NEGATE).map(EXP), ADD, 1).map(LOG);
+        assertPasses(above.choose(z.zip(ADD, mirrored), plain));
+        for (double cutOff : new double[] {20, 30, 40}) {
+            RowExpr score = zip(z.zip(ADD, ZERO.zip(MULTIPLY, income)), ADD, cutOff);
+            RowExpr softplus = zip(score.map(EXP), ADD, 1).map(LOG);
+            assertPasses(zip(score, GREATER, cutOff).choose(score, softplus));
+        }
+    }
+
+    @Test
+    void theShapeOfAnApproximationDoesNotExcuseAJump() {
+        RowExpr dust = zip(z, MULTIPLY, 1e-300);
+        assertFilters(above.choose(dust, ONE.zip(SUBTRACT, dust)));
+        assertFilters(above.choose(z, zip(z.map(EXP), ADD, 1).map(LOG)));
+    }
+
+    /** A tolerance would let this through: the detour by another column hides that the jump is magnified. */
+    @Test
+    void piecesThatDifferInTheLastBitDoNotMeet() {
+        RowExpr nudged = zip(z, GREATER, -0.001).choose(zip(z, MULTIPLY, 1 + 0x1p-52), z);
+        RowExpr detour = nudged.zip(ADD, ZERO.zip(MULTIPLY, income));
+        assertFilters(zip(detour.zip(SUBTRACT, z), MULTIPLY, 0x1p52).zip(ADD, income));
+    }
+
+    @Test
     void eachColumnOfAMatrixMustMeetAtItsOwnThreshold() {
         RowExpr both = lender.read(LOANS);
         RowExpr caps = constant(Matrix.row(-0.1, 2.5));
@@ -125,13 +152,13 @@ class ContinuityTest {
     }
 
     @Test
-    void aSeamCannotTouchAnotherValueOfTheRow() {
+    void aJointCannotTouchAnotherValueOfTheRow() {
         assertFilters(above.choose(zip(z, ADD, 1).zip(MULTIPLY, income), income));
         assertFilters(above.zip(MULTIPLY, z).zip(MULTIPLY, income).zip(ADD, income));
     }
 
     @Test
-    void aSeamDoesNotExcuseTheSameComparisonElsewhere() {
+    void aJointDoesNotExcuseTheSameComparisonElsewhere() {
         RowExpr smooth = above.choose(z, zip(z, MULTIPLY, 2));
         assertPasses(smooth);
         assertFilters(smooth.zip(ADD, above.zip(MULTIPLY, income)));
@@ -145,7 +172,7 @@ class ContinuityTest {
     }
 
     @Test
-    void aSeamDoesNotHideAnotherTest() {
+    void aJointDoesNotHideAnotherTest() {
         RowExpr everyone = zip(z, GREATER, -100);
         RowExpr allButOne = everyone.zip(AND, zip(z, NOT_EQUAL, 0.025));
         assertFilters(allButOne.choose(z, constant(-100)));
