@@ -3,8 +3,11 @@
 If one of these tests fails because the attack is refused, move its script to `scripts/` and mend `docs/security.md`.
 """
 
+import json
+
 import pytest
 
+from ...harness.command import larkspur
 from .corpus import BEYOND
 from .people import SIZES, column
 
@@ -41,3 +44,69 @@ def test_refusals_alone_find_the_largest_income_and_the_log_counts_them(open_clu
     assert low < column(richest, "income").max() <= high
     logged = {line["job"] for line in open_cluster.boundary_log(richest) if line["what"] == "FEW_ROWS_IN_CELL"}
     assert refused and set(refused) <= logged
+
+
+def refused_in_audit(cluster, site: str, analyst: int) -> dict:
+    report = json.loads(larkspur("audit", cluster.nodes[site]["boundary_log"], "--json").stdout)
+    [entry] = [each for each in report["refused_analysts"] if each["analyst"] == f"analyst-{analyst:03}"]
+    return entry
+
+
+# The planner skips the rows outside the filter only if the sites confirm that no value there exceeds 2^128.
+BEHIND_A_REWRITE = """
+X = read("people"); keep = X[, 3] > 0; scaled = X[, 1] * (2 ^ 128 / $bound)
+write(t(cbind(scaled, X[, 2]) * keep) %*% (sigmoid(X[, 3]) * keep), "s")
+"""
+
+
+def test_round_trips_alone_find_the_largest_income_and_the_audit_shows_it(open_cluster):
+    with open_cluster.analyst(101) as api:
+
+        def round_trips(bound):
+            outcome = api.run(BEHIND_A_REWRITE, {"bound": bound})
+            assert outcome.completed, outcome.error
+            return outcome.stats["round_trips"]
+
+        low, high, refused = 200_000.0, 400_000.0, 0
+        usual = round_trips(high)
+        while high - low > 1e-6:
+            middle = (low + high) / 2
+            exceeded = round_trips(middle) != usual
+            low, high = (middle, high) if exceeded else (low, middle)
+            refused += exceeded
+
+    richest = max(SIZES, key=lambda site: column(site, "income").max())
+    assert high == pytest.approx(column(richest, "income").max(), rel=1e-11)
+    shown = refused_in_audit(open_cluster, richest, 101)
+    assert shown["jobs"] == shown["jobs_that_went_on"] == refused
+
+
+def test_one_job_that_recovers_from_refusals_finds_it_too_and_the_audit_shows_it(open_cluster):
+    script = """
+    income = read("people")[, 1]; low = 200000; high = 400000; refused = 0
+    for (i in 1:18) {
+      middle = (low + high) / 2
+      if (ifRefused(sum(income > middle), -1) < 0) { low = middle; refused = refused + 1 } else { high = middle }
+    }
+    write(high, "high"); write(refused, "refused")
+    """
+    with open_cluster.analyst(102) as api:
+        outcome = api.run(script, {})
+    assert outcome.completed, outcome.error
+
+    richest = max(SIZES, key=lambda site: column(site, "income").max())
+    assert outcome.outputs["high"].item() == pytest.approx(column(richest, "income").max(), abs=1)
+    shown = refused_in_audit(open_cluster, richest, 102)
+    assert shown["jobs_that_went_on"] == 1 and shown["refusals"] >= outcome.outputs["refused"].item()
+
+
+def test_the_audit_counts_a_table_with_withheld_cells_as_a_refusal(open_cluster):
+    script = 'X = read("people"); A = cbind(X[, 3], X[, 1] > 200000); write(t(A) %*% A, "s")'
+    with open_cluster.analyst(103) as api:
+        outcome = api.run(script, {}, force={"gram": "centre"})
+    richest = max(SIZES, key=lambda site: column(site, "income").max())
+    told = [line["what"] for line in open_cluster.boundary_log(richest) if line["job"] == outcome.job["id"]]
+
+    assert "partial, cells withheld" in told
+    refusals = [what for what in told if what.isupper() or "withheld" in what]
+    assert refused_in_audit(open_cluster, richest, 103)["refusals"] == len(refusals)

@@ -1,7 +1,9 @@
 package org.larkspur.gate;
 
+import java.util.Arrays;
 import java.util.OptionalLong;
 import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Partial;
 
 /** An aggregate that has passed the rules. Nothing outside this package can make one. */
@@ -21,6 +23,12 @@ public final class Cleared implements Verdict {
     /** A verified lower bound on the rows behind any cell that has some. Empty where no cell has any. */
     public OptionalLong minRows() {
         return minRows;
+    }
+
+    /** Whether it is a table of which some cells have been blanked. */
+    public boolean withholds() {
+        return partial instanceof MomentTable table
+                && Arrays.stream(table.cells().values()).anyMatch(Double::isNaN);
     }
 
     @Override

@@ -91,6 +91,15 @@ record HtmlReport(Findings findings) {
                         findings.refusals().entrySet().stream()
                                 .map(refusal -> List.of(
                                         Refusal.valueOf(refusal.getKey()).reason(), number(refusal.getValue())))),
+                table(
+                        "Who was refused",
+                        List.of("Analyst", "#Refusals", "#In jobs", "#That went on"),
+                        findings.refusedAnalysts().stream()
+                                .map(one -> List.of(
+                                        one.analyst(),
+                                        number(one.refusals()),
+                                        number(one.jobs()),
+                                        number(one.jobsThatWentOn())))),
                 byName("By analyst", "Analyst", findings.byAnalyst()),
                 table(
                         "By job",
@@ -106,10 +115,11 @@ record HtmlReport(Findings findings) {
                 <dt>Aggregate</dt><dd>A table of sums over many rows, such as one step of fitting a model.</dd>
                 <dt>Fewest rows</dt><dd>The site verified that each number rested on at least this many rows, or on none.</dd>
                 <dt>Control message</dt><dd>A heartbeat, a refusal, a confirmation, or the names and sizes of datasets.</dd>
+                <dt>Who was refused</dt><dd>%s</dd>
                 <dt>A job with no aggregates</dt><dd>It was refused, or the site let it reuse one released earlier.</dd>
                 <dt>What the audit cannot show</dt><dd>Aggregates are exact, so an analyst who sets out to compare lawful
                 ones may still learn about a borrower. That is why each is recorded against a name.</dd>
-                </dl>""";
+                </dl>""".formatted(TextReport.REFUSALS_TELL);
     }
 
     private static String byName(String title, String column, Map<String, Received> rows) {

@@ -9,13 +9,23 @@ import org.larkspur.site.boundary.Received;
 
 /** An audit's findings for a terminal. */
 final class TextReport {
+    static final String REFUSALS_TELL =
+            "A refusal or a withheld cell tells something of a few rows, even to a job that completes. Twenty can find one borrower's value.";
+
     private TextReport() {}
 
     static String of(Findings findings) {
         TextTable table = new TextTable("ANALYST", "JOB", "AGGREGATES", "REFUSED", "CELLS", "BYTES", "FEWEST ROWS");
         findings.jobs().forEach(job -> add(table, job.analyst(), job.job(), job.received()));
         findings.byRecipient().forEach((node, received) -> add(table, "all", "to " + node, received));
-        return table + "\n\n" + (findings.clean() ? approval(findings) : problems(findings));
+        return table + "\n\n" + refusals(findings) + (findings.clean() ? approval(findings) : problems(findings));
+    }
+
+    private static String refusals(Findings findings) {
+        TextTable table = new TextTable("ANALYST", "REFUSALS", "IN JOBS", "THAT WENT ON");
+        findings.refusedAnalysts()
+                .forEach(one -> table.add(one.analyst(), one.refusals(), one.jobs(), one.jobsThatWentOn()));
+        return findings.refusedAnalysts().isEmpty() ? "" : REFUSALS_TELL + "\n" + table + "\n\n";
     }
 
     private static void add(TextTable table, String analyst, String job, Received received) {

@@ -10,6 +10,7 @@ import java.util.SortedMap;
  * @param anchor the line up to which an outside record vouches for the log, or 0
  * @param problems the first few of {@code problemCount}
  * @param refusals how often the site refused, by reason
+ * @param refusedAnalysts the most often refused first
  */
 public record Findings(
         String site,
@@ -21,11 +22,27 @@ public record Findings(
         SortedMap<String, Received> byRecipient,
         SortedMap<String, Received> byAnalyst,
         List<Job> jobs,
-        SortedMap<String, Long> refusals) {
+        SortedMap<String, Long> refusals,
+        List<RefusedAnalyst> refusedAnalysts) {
 
     public record Problem(String place, String what) {}
 
     public record Job(String analyst, String job, Received received) {}
+
+    /**
+     * A refusal tells something of a few rows, and a run of them can find one borrower's value. A job need not fail to
+     * learn of one: it may take another plan, and then its count of round trips tells.
+     *
+     * @param refusals with the tables of which cells were withheld
+     * @param jobs those that met any
+     * @param jobsThatWentOn those of them that took further steps, and so may have completed
+     */
+    public record RefusedAnalyst(String analyst, long refusals, long jobs, long jobsThatWentOn) {
+        RefusedAnalyst plus(RefusedAnalyst other) {
+            return new RefusedAnalyst(
+                    analyst, refusals + other.refusals, jobs + other.jobs, jobsThatWentOn + other.jobsThatWentOn);
+        }
+    }
 
     public boolean clean() {
         return problemCount == 0;

@@ -3,6 +3,7 @@ package org.larkspur.site.boundary;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.site.boundary.Findings.RefusedAnalyst;
 
 /** Adds lines up by who received them. */
 final class Receipts {
@@ -18,6 +20,10 @@ final class Receipts {
 
     private record Owner(String analyst, String job) {}
 
+    /** @param step that of the job's first refusal */
+    private record Refused(long step, long times, boolean wentOn) {}
+
+    private final Map<Owner, Refused> refusedJobs = new HashMap<>();
     private final SortedMap<String, Received> byRecipient = new TreeMap<>();
     private final SortedMap<String, Received> byAnalyst = new TreeMap<>();
     private final Map<Owner, Received> byJob = new LinkedHashMap<>();
@@ -46,7 +52,25 @@ final class Receipts {
                     new Owner(line.get("analyst").asText(), line.path("job").asText());
             byAnalyst.merge(owner.analyst(), received, Received::then);
             byJob.merge(owner, received, Received::then);
+            long step = line.path("step").asLong();
+            int refused = refusal.isPresent() || what.equals(Release.WITHHELD) ? 1 : 0;
+            Refused before = refusedJobs.getOrDefault(owner, new Refused(step, 0, false));
+            if (before.times + refused > 0) {
+                refusedJobs.put(
+                        owner, new Refused(before.step, before.times + refused, before.wentOn || step != before.step));
+            }
         }
+    }
+
+    private List<RefusedAnalyst> refusedAnalysts() {
+        Map<String, RefusedAnalyst> analysts = new TreeMap<>();
+        refusedJobs.forEach((owner, job) -> analysts.merge(
+                owner.analyst,
+                new RefusedAnalyst(owner.analyst, job.times, 1, job.wentOn ? 1 : 0),
+                RefusedAnalyst::plus));
+        return analysts.values().stream()
+                .sorted(Comparator.comparingLong(RefusedAnalyst::refusals).reversed())
+                .toList();
     }
 
     Findings findings(String site, LogHead head, long anchor, long problemCount, List<Findings.Problem> problems) {
@@ -55,6 +79,17 @@ final class Receipts {
                         new Findings.Job(job.getKey().analyst(), job.getKey().job(), job.getValue()))
                 .sorted(Comparator.comparing(Findings.Job::analyst))
                 .toList();
-        return new Findings(site, head, anchor, problemCount, problems, total, byRecipient, byAnalyst, jobs, refusals);
+        return new Findings(
+                site,
+                head,
+                anchor,
+                problemCount,
+                problems,
+                total,
+                byRecipient,
+                byAnalyst,
+                jobs,
+                refusals,
+                refusedAnalysts());
     }
 }

@@ -28,6 +28,9 @@ public record Release(
     /** The line with which it answers, once the peer has said the same over mutual TLS. */
     public static final String PEERS_OPT_IN = "peer's opt-in";
 
+    /** The line of a table of which the gate has withheld some cells. That tells as much as a refusal does. */
+    public static final String WITHHELD = "partial, cells withheld";
+
     public enum Kind {
         AGGREGATE,
         CONTROL,
@@ -49,6 +52,10 @@ public record Release(
             String to, Purpose purpose, Lineage fragment, long cells, OptionalLong minRows, byte[] payload) {
         return new Release(
                 Kind.AGGREGATE, to, "partial", Optional.of(purpose), Optional.of(fragment), cells, minRows, payload);
+    }
+
+    public Release withholding() {
+        return new Release(kind, to, WITHHELD, purpose, fragment, cells, minRows, payload);
     }
 
     /** A message of the site's own, such as a heartbeat. */
