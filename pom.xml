@@ -19,6 +19,7 @@
     <module>protocol</module>
     <module>gate</module>
     <module>site</module>
+    <module>site-masked</module>
     <module>site-spark</module>
     <module>coordinator</module>
     <module>cli</module>
@@ -75,6 +76,11 @@
       <dependency>
         <groupId>org.larkspur</groupId>
         <artifactId>larkspur-site</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.larkspur</groupId>
+        <artifactId>larkspur-site-masked</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

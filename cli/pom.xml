@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-site-masked</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
       <artifactId>larkspur-coordinator</artifactId>
     </dependency>
     <dependency>

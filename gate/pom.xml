@@ -21,6 +21,10 @@
       <artifactId>larkspur-kernels</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-protocol</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

@@ -30,6 +30,11 @@
       <artifactId>larkspur-site</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-site-masked</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-core_2.13</artifactId>
       <version>4.3.0</version>

@@ -68,6 +68,7 @@ def joined_cluster(folder: Path, **options):
     write_csv(data / "north" / "doubled.csv", keys[:2000], DENSE[:2000])
     write_csv(data / "south" / "doubled.csv", keys[1999:-1], DENSE[2000:])
     write_split(data, "lopsided", DENSE, {"north": 2600, "south": 2380, "west": 20})
+    write_split(data, "resplit", DENSE, {"north": 2610, "south": 1490, "west": 900})
     # The same keys in all, but dealt out in turns, so that no lender's rows are one range of a partner's.
     for turn, lender in enumerate(LENDERS):
         write_csv(data / lender / "shuffled.csv", keys[turn::3], DENSE[turn::3])

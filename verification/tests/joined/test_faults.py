@@ -1,6 +1,7 @@
 """Masked products while nodes fail. The links are slow, so that a build is under way for some seconds."""
 
 import json
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -96,6 +97,18 @@ def test_products_outlive_the_coordinator(joined):
 
     expect.matches(joined.run(script, {}), s=DENSE.T @ Z)
     assert len(masked_lines(joined)) == sent
+
+
+def test_a_partner_that_has_lost_its_disk_still_knows_the_ranges_that_it_served(joined):
+    """The second product would give away the partner's sums over the ten rows between two ends."""
+    expect.completes(joined.run(READ + 'write(t(X[, 1:6]) %*% Z, "s")', {}))
+    joined.kill("credit")
+    shutil.rmtree(joined.nodes["credit"]["dir"])
+    eventually(lambda: joined.command("start", "credit", check=False).returncode == 0, 60, "credit to start")
+
+    outcome = joined.run(READ + 'write(t(read("resplit")) %*% Z, "s")', {})
+    expect.fails(outcome, "TOO_FEW_ROWS")
+    assert outcome.error["message"].startswith("credit refused")
 
 
 def test_a_build_goes_on_when_the_analyst_who_began_it_is_shut_out(joined):

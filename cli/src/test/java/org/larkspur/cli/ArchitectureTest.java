@@ -34,8 +34,9 @@ class ArchitectureTest {
         "accuracy, algebra|kernels|language|planner",
         "prediction, algebra|kernels|language|planner|accuracy",
         "protocol, algebra|kernels",
-        "gate, algebra|kernels",
+        "gate, algebra|kernels|protocol",
         "site, algebra|kernels|protocol|gate",
+        "masked, algebra|kernels|protocol|gate|site",
         "coordinator, algebra|kernels|language|planner|accuracy|prediction|protocol"
     })
     void aModuleSeesOnlyTheModulesThatItMay(String module, String visible) {

@@ -4,7 +4,7 @@ import java.util.Optional;
 import org.larkspur.algebra.fragment.Refusal;
 
 /**
- * The disclosure rules, numbered as in {@code journal/0004}. A cell of an aggregate is a sum with one term for each row
+ * The disclosure rules, numbered as in {@code docs/security.md}. A cell of an aggregate is a sum with one term for each row
  * of the cohort.
  *
  * @param threshold the fewest rows that may be told apart from the rest
@@ -53,5 +53,10 @@ public record Rules(int threshold) {
     /** Rule 6: a minimum or maximum leaves only if enough rows share it. */
     public Optional<Refusal> judgeExtreme(long sharing) {
         return few(sharing) ? Optional.of(Refusal.RARE_EXTREME) : Optional.empty();
+    }
+
+    /** Rule 7: a new version of a dataset differs from an earlier one in no rows or enough. */
+    public boolean allowsChange(long differingRows) {
+        return !few(differingRows);
     }
 }

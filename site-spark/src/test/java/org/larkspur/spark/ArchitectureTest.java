@@ -20,7 +20,10 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(
-                        "org.larkspur.protocol..", "org.larkspur.site.[gateway|boundary|masked]..", "java.net..")
+                        "org.larkspur.protocol..",
+                        "org.larkspur.site.[gateway|boundary]..",
+                        "org.larkspur.masked..",
+                        "java.net..")
                 .check(MODULE);
     }
 

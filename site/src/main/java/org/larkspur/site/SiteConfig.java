@@ -15,10 +15,12 @@ import org.larkspur.site.disk.JsonFile;
  * @param sourceDir the first version's {@code <dataset>.parquet} or {@code .csv} files, which must stay there
  * @param boundaryLogCopy the boundary log's second copy, outside {@code stateDir}
  * @param boundaryLogArchives folders that each receive the log's old segments, compressed; with none, they stay in the log
- * @param markDir what a site with an old or empty disk must still know: its fence, and what it has published
+ * @param markDir what a site with an old or empty disk must still know: its fence, what it has published, and the
+ *     ranges of rows that it has served under masks
  * @param keyDigestSecret a file of random bytes that all sites share and no coordinator holds
  * @param siteSecret a file of random bytes that only this site holds; it keys version names and admits publications
- * @param partners where to dial for masked exchange; a site opens a port only if it finds its own name here
+ * @param partners where to dial for masked exchange. With none, that module is not loaded. A site opens a port only if it
+ *     finds its own name here
  * @param memoryBytes the budget for all that grows with rows
  * @param diskShare of the free space under {@code stateDir}, that the spill may count on; 1 unless sites share a disk
  * @param http where health, metrics and publication are served

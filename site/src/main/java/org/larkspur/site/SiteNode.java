@@ -5,6 +5,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -19,7 +21,7 @@ import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.LogArchiver;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
-import org.larkspur.site.masked.MaskedJoins;
+import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.SpillDisk;
 import org.larkspur.site.policy.PolicyFile;
@@ -58,17 +60,21 @@ public record SiteNode(
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
         SiteStore store = SiteStore.open(storeSettings(config, policy), config.sourceDir());
         Evaluator evaluator = new Evaluator(config.scanThreads(), rowMemory(config), own -> workers.join(store, own));
-        MaskedJoins joins = new MaskedJoins(
-                credentials,
-                config.partners().stream()
-                        .collect(Collectors.toMap(
-                                at -> new SiteId(at.name()),
-                                at -> InetSocketAddress.createUnresolved(at.host(), at.port()))),
-                store,
-                evaluator,
-                policy,
-                log,
-                Math.max(2, config.scanThreads()));
+        Optional<MaskedExchange> joins = config.partners().isEmpty()
+                ? Optional.empty()
+                : Optional.of(maskedModule()
+                        .open(
+                                credentials,
+                                config.partners().stream()
+                                        .collect(Collectors.toMap(
+                                                at -> new SiteId(at.name()),
+                                                at -> InetSocketAddress.createUnresolved(at.host(), at.port()))),
+                                config.markDir(),
+                                store,
+                                evaluator,
+                                policy,
+                                log,
+                                Math.max(2, config.scanThreads())));
         Gateway gateway = new Gateway(config.markDir(), store, policy, log, evaluator, joins, Scheduler.system());
         ProtocolVersion protocol = new ProtocolVersion();
         gateway.dial(
@@ -86,6 +92,13 @@ public record SiteNode(
     public static void stock(SiteConfig config, Map<DatasetName, RowSource> datasets) throws IOException {
         SiteStore.open(storeSettings(config, new PolicyFile(config.policyFile())), datasets)
                 .close();
+    }
+
+    private static MaskedExchange.Provider maskedModule() throws IOException {
+        return ServiceLoader.load(MaskedExchange.Provider.class)
+                .findFirst()
+                .orElseThrow(() ->
+                        new IOException("the configuration lists partners, but larkspur-site-masked is not installed"));
     }
 
     private static RowMemory rowMemory(SiteConfig config) {

@@ -56,7 +56,8 @@ public final class JavaCommand {
     private JavaCommand() {}
 
     public static List<String> site(Path file, SiteConfig config) throws IOException {
-        return command(siteFlags(config, 0), "site", "org.larkspur.site.SiteMain", file);
+        String module = config.partners().isEmpty() ? "site" : "site-masked";
+        return command(siteFlags(config, 0), module, "org.larkspur.site.SiteMain", file);
     }
 
     /** @param moreBytes of heap, and as many outside it */

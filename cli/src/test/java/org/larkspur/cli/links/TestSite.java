@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
@@ -21,7 +22,6 @@ import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
-import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.source.RowSource;
@@ -75,9 +75,7 @@ final class TestSite implements AutoCloseable {
         log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
         evaluator = new Evaluator(1, 16 << 20, root.resolve("spill"));
         PolicyFile policy = new PolicyFile(policyFile());
-        MaskedJoins joins =
-                new MaskedJoins(AUTHORITY.issueToSite(id.name()), Map.of(), store, evaluator, policy, log, 1);
-        gateway = new Gateway(marks, store, policy, log, evaluator, joins, scheduler);
+        gateway = new Gateway(marks, store, policy, log, evaluator, Optional.empty(), scheduler);
         gateway.dial(dialer, coordinators);
     }
 

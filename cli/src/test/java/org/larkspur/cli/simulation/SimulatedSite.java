@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +30,6 @@ import org.larkspur.protocol.link.Link;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
-import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Secret;
@@ -100,8 +100,7 @@ final class SimulatedSite {
             store = SiteStore.open(settings, Editions.sources(index, 0));
             log = BoundaryLog.open(id, root.resolve("log"), root.resolve("log-copy"));
             evaluator = new Evaluator(1, 16 << 20, root.resolve("spill"));
-            MaskedJoins joins = new MaskedJoins(CREDENTIALS, Map.of(), store, evaluator, policy, log, 1);
-            gateway = new Gateway(marks, store, policy, log, evaluator, joins, life);
+            gateway = new Gateway(marks, store, policy, log, evaluator, Optional.empty(), life);
         } catch (IOException e) {
             throw new AssertionError(id + " does not start", e);
         }

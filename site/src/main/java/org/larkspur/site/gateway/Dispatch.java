@@ -14,6 +14,7 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Verdict;
+import org.larkspur.gate.joint.Share;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Matrices;
@@ -22,8 +23,6 @@ import org.larkspur.protocol.link.Lane;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.Release;
-import org.larkspur.site.masked.Assignment;
-import org.larkspur.site.masked.Share;
 
 /**
  * One message on its way out, cut into the parts that each get a line in the boundary log. The factories below are all
@@ -117,18 +116,14 @@ final class Dispatch {
         return new Dispatch(bulky ? Lane.BULK : Lane.MAIN, releases);
     }
 
-    static Dispatch refusal(String to, Assignment assignment, Refusal refusal) {
-        return control(
-                to,
-                refusal.name(),
-                assignment.purpose(),
-                stamped(assignment.stamp()).setRefused(refusal.name()));
+    /** For a masked product, whose reply has the step's stamp, and whose line names the job that asked. */
+    static Dispatch refusal(String to, Stamp stamp, Purpose purpose, Refusal refusal) {
+        return control(to, refusal.name(), purpose, stamped(stamp).setRefused(refusal.name()));
     }
 
-    static Dispatch share(String to, Assignment assignment, Share share) {
-        Purpose purpose = assignment.purpose();
+    static Dispatch share(String to, Stamp stamp, Purpose purpose, Lineage side, Share share) {
         Wire.Reply.Builder reply =
-                stamped(assignment.stamp()).setVersion(purpose.version().name()).setShare(share.message());
+                stamped(stamp).setVersion(purpose.version().name()).setShare(share.message());
         boolean order = share.message().hasOrder();
         return new Dispatch(
                 Lane.BULK,
@@ -137,7 +132,7 @@ final class Dispatch {
                         to,
                         order ? "order" : "share",
                         Optional.of(purpose),
-                        Optional.of(assignment.side().lineage()),
+                        Optional.of(side),
                         share.cells(),
                         share.minRows(),
                         bytesOf(reply))));
@@ -226,7 +221,8 @@ final class Dispatch {
             for (Wire.Matrix matrix : contents) {
                 cells += matrix.getValues().size() / Double.BYTES;
             }
-            return Release.aggregate(to, purpose, fragment, cells, cleared.minRows(), payload(answer));
+            Release release = Release.aggregate(to, purpose, fragment, cells, cleared.minRows(), payload(answer));
+            return cleared.withholds() ? release.withholding() : release;
         }
 
         private byte[] payload(Wire.Answer.Builder answer) {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Dialer;
@@ -12,7 +13,6 @@ import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.executor.Evaluator;
-import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.store.SiteStore;
@@ -28,7 +28,7 @@ public final class Gateway implements AutoCloseable {
     private final AwakeClock clock;
     private final Attempts attempts;
     private final Condition condition;
-    private final MaskedJoins joins;
+    private final Optional<MaskedExchange> joins;
     private final Quota unsent;
     private final Map<Endpoint, Call> calls = new ConcurrentHashMap<>();
     private Runnable stopDialling = () -> {};
@@ -42,7 +42,7 @@ public final class Gateway implements AutoCloseable {
             PolicyFile policy,
             BoundaryLog log,
             Evaluator evaluator,
-            MaskedJoins joins,
+            Optional<MaskedExchange> joins,
             Scheduler scheduler)
             throws IOException {
         this.log = log;
@@ -75,7 +75,7 @@ public final class Gateway implements AutoCloseable {
         calls.values().forEach(call -> call.session().close());
         stopDialling.run();
         attempts.closeAll();
-        joins.close();
+        joins.ifPresent(MaskedExchange::close);
     }
 
     private synchronized void tick(Dialer dialer) {

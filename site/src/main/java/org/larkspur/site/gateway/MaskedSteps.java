@@ -7,28 +7,28 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.Stamp;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.Wire;
 import org.larkspur.site.boundary.Purpose;
-import org.larkspur.site.masked.Assignment;
-import org.larkspur.site.masked.MaskedJoins;
 
 /** One session's steps that have to do with masked products. */
 final class MaskedSteps {
     private final String coordinator;
-    private final MaskedJoins joins;
+    private final Optional<MaskedExchange> joins;
     private final Condition site;
     private final Outbox outbox;
 
     /** For each attempt that is building a product, its newest try. An older one is of no use to anyone. */
-    private final Map<AttemptId, Assignment> running = new ConcurrentHashMap<>();
+    private final Map<AttemptId, Stamp> running = new ConcurrentHashMap<>();
 
-    MaskedSteps(String coordinator, MaskedJoins joins, Condition site, Outbox outbox) {
+    MaskedSteps(String coordinator, Optional<MaskedExchange> joins, Condition site, Outbox outbox) {
         this.coordinator = coordinator;
         this.joins = joins;
         this.site = site;
@@ -36,53 +36,44 @@ final class MaskedSteps {
     }
 
     Optional<MaskedTerms> terms() {
-        return joins.terms();
+        return joins.flatMap(MaskedExchange::terms);
     }
 
     /** Why the step is refused before a row is read, if it is. */
     Optional<Refusal> objectionTo(Wire.Step step, Purpose purpose, Work work) {
-        if (!step.hasDeal()) {
-            return step.getReusesCount() == 0
-                    ? Optional.empty()
-                    : step.getReusesList().stream()
-                            .flatMap(reuse -> joins.objectionTo(reuse).stream())
-                            .findFirst();
+        if (!step.hasDeal() && step.getReusesCount() == 0) {
+            return Optional.empty();
         }
-        try {
-            return joins.exchangesWith(
-                            Assignment.of(purpose, step.getDeal(), work).peer())
-                    ? Optional.empty()
-                    : Optional.of(Refusal.NOT_OPTED_IN);
-        } catch (IllegalArgumentException malformed) {
-            return Optional.of(Refusal.MALFORMED);
-        }
+        return joins.isEmpty() ? Optional.of(Refusal.NOT_OPTED_IN) : joins.get().objectionTo(step, purpose, work);
     }
 
-    void start(Assignment assignment, Lease lease, CompletableFuture<List<Verdict>> verdicts) {
-        AttemptId attempt = assignment.stamp().attempt();
-        running.put(attempt, assignment);
+    void start(Wire.Deal deal, Purpose purpose, Work work, Lease lease, CompletableFuture<List<Verdict>> verdicts) {
+        Stamp stamp = purpose.stamp();
+        Purpose logged = MaskedExchange.logged(purpose, deal);
+        Lineage side = work.fragments().getFirst().lineage();
+        running.put(stamp.attempt(), stamp);
         BooleanSupplier wanted =
-                () -> assignment.equals(running.get(attempt)) && !lease.hasEnded() && !outbox.isClosed();
-        var _ = joins.multiply(assignment, verdicts.thenApply(List::getFirst), wanted)
+                () -> stamp.equals(running.get(stamp.attempt())) && !lease.hasEnded() && !outbox.isClosed();
+        var _ = joins.orElseThrow()
+                .multiply(deal, purpose, work, verdicts.thenApply(List::getFirst), wanted)
                 .whenComplete((share, failure) -> {
                     boolean due = wanted.getAsBoolean();
-                    running.remove(attempt, assignment);
+                    running.remove(stamp.attempt(), stamp);
                     if (!site.mayServe()) {
                         outbox.close();
                     } else if (due) {
                         outbox.post(
                                 failure == null
-                                        ? Dispatch.share(coordinator, assignment, share)
-                                        : excuse(assignment, failure));
+                                        ? Dispatch.share(coordinator, stamp, logged, side, share)
+                                        : excuse(purpose, logged, failure));
                     }
                 });
     }
 
-    private Dispatch excuse(Assignment assignment, Throwable failure) {
-        Purpose purpose = assignment.purpose();
+    private Dispatch excuse(Purpose purpose, Purpose logged, Throwable failure) {
         return failure instanceof CancellationException
-                ? Dispatch.busy(coordinator, new Purpose(purpose.analyst(), assignment.stamp(), purpose.version()))
-                : Dispatch.refusal(coordinator, assignment, (Refusal)
+                ? Dispatch.busy(coordinator, purpose)
+                : Dispatch.refusal(coordinator, purpose.stamp(), logged, (Refusal)
                         Declined.verdictOf(failure).answer());
     }
 }

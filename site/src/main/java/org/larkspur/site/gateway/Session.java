@@ -23,7 +23,6 @@ import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.Purpose;
-import org.larkspur.site.masked.MaskedJoins;
 import org.larkspur.site.store.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +47,13 @@ final class Session {
     private final List<Ear> ears = new ArrayList<>();
     private Optional<CatalogAnnouncement> announced = Optional.empty();
 
-    Session(String coordinator, Attempts attempts, Condition site, MaskedJoins joins, Outbox outbox, AwakeClock clock) {
+    Session(
+            String coordinator,
+            Attempts attempts,
+            Condition site,
+            Optional<MaskedExchange> joins,
+            Outbox outbox,
+            AwakeClock clock) {
         this.masked = new MaskedSteps(coordinator, joins, site, outbox);
         this.steps = new Steps(coordinator, attempts, site, masked, outbox);
         this.refusals = new Refusals(coordinator, outbox);

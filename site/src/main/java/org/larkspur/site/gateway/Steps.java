@@ -15,7 +15,6 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.WorkDecoder;
 import org.larkspur.site.boundary.Purpose;
-import org.larkspur.site.masked.Assignment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,8 +60,7 @@ final class Steps {
             refusals.refuse(purpose, objection.get());
         } else if (step.hasDeal()) {
             refusals.granted(attempts.step(step.getTerm(), purpose, decoded.get()), purpose)
-                    .ifPresent(grant ->
-                            masked.start(Assignment.of(purpose, step.getDeal(), work), grant.lease(), grant.value()));
+                    .ifPresent(grant -> masked.start(step.getDeal(), purpose, work, grant.lease(), grant.value()));
         } else {
             evaluate(step, purpose, decoded.get());
         }

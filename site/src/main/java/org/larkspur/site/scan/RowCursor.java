@@ -6,13 +6,14 @@ import java.util.Optional;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.RowStream;
 import org.larkspur.site.store.Table;
 
 /**
  * Evaluates expressions on a range of rows in key order, at its reader's own pace. The shared scan cannot serve a reader
  * that waits for a network, since it waits for no one. For the thread that made it.
  */
-public final class RowCursor implements AutoCloseable {
+public final class RowCursor implements RowStream {
     private final List<RowExpr> roots;
     private final RowProgram program;
     private final RowProgram.Frame frame;
@@ -32,7 +33,7 @@ public final class RowCursor implements AutoCloseable {
         this.end = firstRow + rows;
     }
 
-    /** Moves on to the next few rows, and returns how many they are: none at the end. */
+    @Override
     public int advance() {
         if (next == end) {
             return 0;
@@ -52,12 +53,12 @@ public final class RowCursor implements AutoCloseable {
         return count;
     }
 
-    /** A root's values on those rows, row-major. Read them only. */
+    @Override
     public double[] values(int root) {
         return frame.values(root);
     }
 
-    /** What rule 5 says of the filters inside the expressions. Ask once, after the last row. */
+    @Override
     public Optional<Refusal> refusal() {
         frame.finish();
         return program.refusal(roots);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.gate.Rules;
 import org.larkspur.site.source.ImportException;
 
 /**
@@ -80,7 +81,7 @@ final class VersionRule {
     }
 
     private void requireEnough(long rows, String where) throws FewChanges {
-        if (rows > 0 && rows < threshold) {
+        if (!new Rules(threshold).allowsChange(rows)) {
             throw new FewChanges(rows + " rows" + where);
         }
     }

@@ -1,0 +1,32 @@
+package org.larkspur.gate.joint;
+
+import java.util.OptionalLong;
+import org.larkspur.protocol.Wire;
+
+/**
+ * This site's share of a product whose every cell was certified, or its order for what that would take. Only the
+ * {@link JointGate} can make one.
+ */
+public final class Share {
+    private final Wire.Share message;
+    private final long cells;
+    private final OptionalLong minRows;
+
+    Share(Wire.Share message, long cells, OptionalLong minRows) {
+        this.message = message;
+        this.cells = cells;
+        this.minRows = minRows;
+    }
+
+    public Wire.Share message() {
+        return message;
+    }
+
+    public long cells() {
+        return cells;
+    }
+
+    public OptionalLong minRows() {
+        return minRows;
+    }
+}

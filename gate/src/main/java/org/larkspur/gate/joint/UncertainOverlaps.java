@@ -1,0 +1,56 @@
+package org.larkspur.gate.joint;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Declined;
+import org.larkspur.protocol.masked.Order;
+
+/**
+ * The pairs of a set of the caller's rows and a set of the host's that must share no rows or enough, and of which neither
+ * site can tell. A set goes by its position in its site's outline. Both sites add the same pairs in the same order.
+ */
+public final class UncertainOverlaps {
+    /** @param row the caller's set among {@link #callerSets}, as {@code col} is the host's among {@link #hostSets} */
+    public record Pair(int row, int col) {}
+
+    private final Map<Integer, Integer> rows = new LinkedHashMap<>();
+    private final Map<Integer, Integer> cols = new LinkedHashMap<>();
+    private final Map<Pair, Long> leastShared = new LinkedHashMap<>();
+
+    /** @throws Declined if there are more than a count can settle */
+    void add(int callerSet, int hostSet, long least) {
+        Pair pair = new Pair(
+                rows.computeIfAbsent(callerSet, _ -> rows.size()), cols.computeIfAbsent(hostSet, _ -> cols.size()));
+        leastShared.merge(pair, least, Math::max);
+        if (!Order.fits(rows.size(), cols.size(), leastShared.size())) {
+            throw Declined.because(Refusal.UNCERTIFIED_CELL);
+        }
+    }
+
+    boolean isEmpty() {
+        return leastShared.isEmpty();
+    }
+
+    public Order order(long all) {
+        return new Order(all, rows.size(), cols.size(), leastShared.size());
+    }
+
+    public Set<Integer> callerSets() {
+        return rows.keySet();
+    }
+
+    public Set<Integer> hostSets() {
+        return cols.keySet();
+    }
+
+    public Set<Pair> pairs() {
+        return leastShared.keySet();
+    }
+
+    /** In the order of the pairs. */
+    public long[] leastShared() {
+        return leastShared.values().stream().mapToLong(Long::longValue).toArray();
+    }
+}

@@ -1,0 +1,71 @@
+package org.larkspur.masked;
+
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.id.Stamp;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.masked.DealerRandomness;
+import org.larkspur.protocol.masked.Masks;
+import org.larkspur.protocol.masked.Order;
+import org.larkspur.protocol.masked.Shape;
+import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.gateway.MaskedExchange;
+
+/**
+ * What a coordinator asks of this site in one try at one product.
+ *
+ * @param stamp the step's own, which its reply must carry
+ * @param purpose the same in the name of the job that asked, for the boundary log
+ * @param side its left operand, times its weight and on its cohort's rows, is what will be masked
+ */
+record Assignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment.Moments side) {
+    /** @throws IllegalArgumentException if the step is not one side of a masked product */
+    static Assignment of(Purpose step, Wire.Deal deal, Work work) {
+        if (work.fragments().size() != 1
+                || !(work.fragments().getFirst() instanceof Fragment.Moments side)
+                || !side.right().equals(RowExpr.ONE)
+                || !RowExpr.inputsFirst(side.roots()).stream().allMatch(Assignment::isRepeatable)
+                || deal.getSeed().size() != Masks.SEED_BYTES
+                || deal.getFirstRow() < 0
+                || deal.getRows() < 0
+                || (deal.hasSupplies() && !DealerRandomness.wellFormed(deal))
+                || !Shape.fits(side.resultRows(), deal.getPeerCols())) {
+            throw new IllegalArgumentException("not one side of a masked product");
+        }
+        return new Assignment(step.stamp(), MaskedExchange.logged(step, deal), deal, side);
+    }
+
+    /** Masks cancel only if every pass sees the same bits. A product's sums are taken in no fixed order. */
+    private static boolean isRepeatable(RowExpr node) {
+        return !(node.op() instanceof RowOp.Keep
+                || node.op() instanceof RowOp.Recall
+                || node.op().unperturbed() instanceof RowOp.Product);
+    }
+
+    SiteId peer() {
+        return new SiteId(deal.getPeer());
+    }
+
+    boolean calls() {
+        return deal.getCalls();
+    }
+
+    /** With the column of ones. */
+    int cols() {
+        return side.resultRows();
+    }
+
+    /** The size of the dealer's corrections for a secret count. The caller gets none, but works with as much. */
+    long suppliesBytes() {
+        return deal.hasSupplies()
+                ? Order.of(deal.getRows(), deal.getSupplies().getOrder()).correctionBytes()
+                : 0;
+    }
+
+    Shape shape() {
+        return new Shape(deal.getRows(), calls() ? cols() : deal.getPeerCols(), calls() ? deal.getPeerCols() : cols());
+    }
+}

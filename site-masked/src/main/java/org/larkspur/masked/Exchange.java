@@ -1,0 +1,250 @@
+package org.larkspur.masked;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Verdict;
+import org.larkspur.gate.filter.FoldLimit;
+import org.larkspur.gate.joint.Aspects;
+import org.larkspur.gate.joint.JointGate;
+import org.larkspur.gate.joint.MaskedOperand;
+import org.larkspur.gate.joint.RowSubset;
+import org.larkspur.gate.joint.Share;
+import org.larkspur.gate.joint.UncertainOverlaps;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.protocol.PeerWire;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.masked.Masks;
+import org.larkspur.protocol.masked.Shape;
+import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.boundary.Release;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.RowCursor;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/**
+ * One try at one masked product, as this site sees it. Nothing is masked until both sites have opted in and their keys
+ * have matched, and no value until every cell of the product is certified.
+ */
+final class Exchange {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    /** The peer is silent while it surveys its rows, and may be yielding to other jobs as it does. */
+    private static final double SURVEY_SECONDS_PER_CELL = 5e-7;
+
+    private final ExchangeContext here;
+    private final Assignment assignment;
+    private final Snapshot snapshot;
+    private final Shape shape;
+    private final Rules ownRules;
+    private volatile Optional<PeerConnection> line = Optional.empty();
+    private volatile Duration patience;
+
+    Exchange(ExchangeContext here, Assignment assignment, Snapshot snapshot) {
+        this.here = here;
+        this.assignment = assignment;
+        this.snapshot = snapshot;
+        this.shape = assignment.shape();
+        this.ownRules = new Rules(here.policy().current().threshold());
+        double cells = (double) shape.rows() * (shape.callerCols() + shape.hostCols());
+        this.patience = PATIENCE.plusSeconds((long) (cells * SURVEY_SECONDS_PER_CELL));
+    }
+
+    /**
+     * @param gate what the gate says of the side's column sums, as if a job had asked for them
+     * @throws Declined if this site refuses
+     * @throws IOException if the peer is lost, or has refused
+     */
+    Share run(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
+        try {
+            return assignment.calls() ? call(gate) : host(gate);
+        } finally {
+            hangUp();
+        }
+    }
+
+    boolean stalled() {
+        return line.filter(open -> open.silence().compareTo(patience) > 0).isPresent();
+    }
+
+    void hangUp() {
+        line.ifPresent(PeerConnection::close);
+    }
+
+    private Share call(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
+        Holding own = base().holding();
+        if (assignment.deal().getFirstRow() != 0 || shape.rows() != own.rows()) {
+            throw Declined.because(Refusal.MALFORMED);
+        }
+        PeerSession peer = converse(here.connector().dial(assignment.peer()));
+        peer.tell(
+                Release.OWN_OPT_IN,
+                optIn().setKeysHigh(own.keys().high())
+                        .setKeysLow(own.keys().low())
+                        .build());
+        return multiply(peer, peer.hear(PeerWire.OptIn.getDefaultInstance()), gate);
+    }
+
+    /** Equal digests mean equal sets of keys. Both sites hold their rows in key order, so row meets row. */
+    private Share host(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
+        PeerConnector.Call call = here.connector().await(assignment.peer(), optIn().getStamp());
+        PeerSession peer = converse(call.line());
+        long first = assignment.deal().getFirstRow();
+        KeyDigest theirs =
+                new KeyDigest(call.optIn().getKeysHigh(), call.optIn().getKeysLow());
+        if (call.optIn().getRows() != shape.rows()
+                || shape.rows() > base().rows() - first
+                || !theirs.equals(
+                        here.store().keysOf(snapshot.version(), base().holding().dataset(), first, shape.rows()))) {
+            throw Declined.because(Refusal.KEYS_INTERLEAVE);
+        }
+        if (!here.served().admit(snapshot.version(), base().holding(), first, shape.rows(), ownRules)) {
+            throw Declined.because(Refusal.NARROW_FILTER);
+        }
+        peer.tell(Release.OWN_OPT_IN, optIn().build());
+        return multiply(peer, call.optIn(), gate);
+    }
+
+    private Share multiply(PeerSession peer, PeerWire.OptIn theirs, CompletableFuture<Verdict> gate)
+            throws IOException, InterruptedException {
+        JointGate joint = new JointGate(shape, agreedRules(theirs), peer, here.throttle());
+        Masks pad = agreePad(peer);
+        try {
+            return joint.release(assignment.side(), gate.get(), this::range, new UnderMasks(peer, pad));
+        } catch (ExecutionException | CancellationException e) {
+            throw new IOException("the step was cancelled", e);
+        }
+    }
+
+    private final class UnderMasks implements JointGate.Protocol {
+        private final PeerSession peer;
+        private final Masks pad;
+
+        UnderMasks(PeerSession peer, Masks pad) {
+            this.peer = peer;
+            this.pad = pad;
+        }
+
+        @Override
+        public Optional<Wire.Order> count(UncertainOverlaps doubts, Aspects aspects, List<RowSubset> sets)
+                throws IOException, InterruptedException {
+            patience = PATIENCE;
+            SecretCount count = new SecretCount(here, peer, doubts, assignment.deal());
+            Optional<Wire.Order> order = count.lacking();
+            if (order.isEmpty()) {
+                count.settle(aspects, sets, pad);
+            }
+            return order;
+        }
+
+        @Override
+        public ByteString multiply(MaskedOperand operand, int[] exponents) throws IOException, InterruptedException {
+            patience = PATIENCE;
+            RingMatrix term = new BlockStream(
+                            shape, () -> encoded(operand, exponents), Exchange.this::masks, peer, here.throttle())
+                    .run();
+            peer.tell("finished", Wire.Nothing.getDefaultInstance());
+            peer.hear(Wire.Nothing.getDefaultInstance());
+            return padded(term, pad);
+        }
+    }
+
+    private static BlockStream.Source encoded(MaskedOperand operand, int[] exponents) {
+        double[] scales = Arrays.stream(exponents)
+                .mapToDouble(exponent -> Math.scalb(1.0, exponent))
+                .toArray();
+        MaskedOperand.Reader reader = operand.read();
+        return new BlockStream.Source("block", block -> reader.encode(scales, block), reader::close);
+    }
+
+    /** The stricter of the two policies binds both. */
+    private Rules agreedRules(PeerWire.OptIn theirs) {
+        PeerWire.OptIn.Builder terms =
+                theirs.toBuilder().clearKeysHigh().clearKeysLow().setThreshold(ownRules.threshold());
+        if (!terms.build().equals(optIn().build())) {
+            throw Declined.because(Refusal.MALFORMED);
+        }
+        return new Rules(Math.max(ownRules.threshold(), theirs.getThreshold()));
+    }
+
+    private Masks agreePad(PeerSession peer) throws IOException, InterruptedException {
+        ByteString mine = Masks.freshSeed();
+        peer.tell(
+                Release.PEERS_OPT_IN,
+                PeerWire.Acceptance.newBuilder().setPadSeed(mine).build());
+        ByteString theirs = peer.hear(PeerWire.Acceptance.getDefaultInstance()).getPadSeed();
+        return assignment.calls() ? Masks.agreed(mine, theirs) : Masks.agreed(theirs, mine);
+    }
+
+    /** The dealer knows the masks, so a bare term would tell it t(R) Z. The caller adds a pad and the host takes it off. */
+    private ByteString padded(RingMatrix term, Masks pad) {
+        RingMatrix share = shape.newProduct();
+        pad.fill(share);
+        if (!assignment.calls()) {
+            share.negate();
+        }
+        share.add(term);
+        return ByteString.copyFrom(share.toBytes());
+    }
+
+    private PeerSession converse(PeerConnection opened) {
+        line = Optional.of(opened);
+        return new PeerSession(opened, here.log(), here.policy(), assignment);
+    }
+
+    private PeerWire.OptIn.Builder optIn() {
+        return PeerWire.OptIn.newBuilder()
+                .setStamp(Identifiers.encode(assignment.stamp()))
+                .setThreshold(ownRules.threshold())
+                .setRows(shape.rows())
+                .setCallerCols(shape.callerCols())
+                .setHostCols(shape.hostCols());
+    }
+
+    private Masks masks() {
+        return Masks.dealt(
+                assignment.deal(),
+                here.site(),
+                snapshot.version(),
+                assignment.side().lineage());
+    }
+
+    private RowCursor range(List<RowExpr> roots) {
+        Purpose purpose = assignment.purpose();
+        Request request = here.evaluator().request(purpose.stamp().attempt(), purpose.analyst(), snapshot, ownRules);
+        FoldLimit.check(
+                ownRules,
+                assignment.side().roots(),
+                shape.rows(),
+                request.kept().folds());
+        return here.evaluator()
+                .cursor(
+                        request,
+                        base().holding().dataset(),
+                        roots,
+                        assignment.deal().getFirstRow(),
+                        shape.rows());
+    }
+
+    private Table base() {
+        Table base = snapshot.tables().get(assignment.side().cohort().base());
+        if (base == null) {
+            throw Declined.because(Refusal.MALFORMED);
+        }
+        return base;
+    }
+}

@@ -1,0 +1,210 @@
+package org.larkspur.masked;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.larkspur.algebra.catalog.MaskedTerms;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Verdict;
+import org.larkspur.gate.joint.Share;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.protocol.masked.CpuThrottle;
+import org.larkspur.protocol.masked.Shape;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.gateway.MaskedExchange;
+import org.larkspur.site.memory.Quota;
+import org.larkspur.site.memory.WorkMemory;
+import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.scan.Tile;
+import org.larkspur.site.store.Pin;
+import org.larkspur.site.store.SiteStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the masked products that coordinators assign to this site, as far as its policy and its memory allow. */
+public final class MaskedJoins implements MaskedExchange {
+    private static final Logger LOG = LoggerFactory.getLogger(MaskedJoins.class);
+    private static final Duration ROUNDS = Duration.ofMillis(250);
+
+    /** Beside those that wait for the log, there are four to mask with and three to multiply. */
+    private static final int BLOCKS_HELD = BlockStream.BLOCKS_AHEAD + 7;
+
+    private static final int PRODUCTS_HELD = 4;
+
+    /** A count's triples are twice their correction, and as much again is on its way while they are checked. */
+    private static final int SUPPLIES_HELD = 6;
+
+    private final ExchangeContext here;
+    private final Quota buffers;
+    private volatile boolean closed;
+
+    public static final class Provider implements MaskedExchange.Provider {
+        @Override
+        public MaskedExchange open(
+                Credentials credentials,
+                Map<SiteId, InetSocketAddress> partners,
+                Path markFolder,
+                SiteStore store,
+                Evaluator evaluator,
+                PolicyFile policy,
+                BoundaryLog log,
+                int cores)
+                throws IOException {
+            SiteId site = new SiteId(credentials.identity().name());
+            ServedRanges served = new ServedRanges(markFolder);
+            PeerConnector connector = new PeerConnector(
+                    site,
+                    credentials.sslContext(),
+                    partners,
+                    peer -> policy.current().exchangesWith(peer));
+            CpuThrottle throttle =
+                    new CpuThrottle(cores, () -> evaluator.gauges().consumers() > 0);
+            return new MaskedJoins(new ExchangeContext(
+                    site, store, evaluator, policy, log, connector, throttle, new DealerOrders(), served));
+        }
+    }
+
+    private MaskedJoins(ExchangeContext here) {
+        this.here = here;
+        this.buffers = here.evaluator().workMemory().maskedProducts;
+    }
+
+    @Override
+    public Optional<MaskedTerms> terms() {
+        SitePolicy policy = here.policy().current();
+        return policy.maskedJoinsWith().isEmpty()
+                ? Optional.empty()
+                : Optional.of(new MaskedTerms(
+                        policy.maskedJoinsWith(), here.connector().listens(), policy.threshold()));
+    }
+
+    @Override
+    public Optional<Refusal> objectionTo(Wire.Step step, Purpose purpose, Work work) {
+        try {
+            if (step.hasDeal()) {
+                SiteId peer = Assignment.of(purpose, step.getDeal(), work).peer();
+                return exchangesWith(peer) ? Optional.empty() : Optional.of(Refusal.NOT_OPTED_IN);
+            }
+            return step.getReusesList().stream()
+                    .flatMap(reuse -> objectionTo(reuse).stream())
+                    .findFirst();
+        } catch (IllegalArgumentException malformed) {
+            return Optional.of(Refusal.MALFORMED);
+        }
+    }
+
+    private boolean exchangesWith(SiteId peer) {
+        return !peer.equals(here.site()) && here.policy().current().exchangesWith(peer);
+    }
+
+    /** Why a product that was built earlier may not be used now, if it may not. */
+    private Optional<Refusal> objectionTo(Wire.Reuse reuse) {
+        if (!exchangesWith(new SiteId(reuse.getPeer()))) {
+            return Optional.of(Refusal.NOT_OPTED_IN);
+        }
+        SitePolicy policy = here.policy().current();
+        return reuse.getThreshold() >= policy.threshold()
+                        && reuse.getDatasetsList().stream()
+                                .map(DatasetName::new)
+                                .allMatch(policy::admits)
+                ? Optional.empty()
+                : Optional.of(Refusal.NOT_ADMITTED);
+    }
+
+    @Override
+    public CompletableFuture<Share> multiply(
+            Wire.Deal deal, Purpose purpose, Work work, CompletableFuture<Verdict> gate, BooleanSupplier wanted) {
+        Assignment assignment = Assignment.of(purpose, deal, work);
+        long bytes = buffersOf(assignment);
+        if (bytes > WorkMemory.LARGEST_MASKED_PRODUCT) {
+            return CompletableFuture.failedFuture(Declined.because(Refusal.TOO_LARGE));
+        }
+        if (!buffers.tryTake(bytes)) {
+            return CompletableFuture.failedFuture(new CancellationException());
+        }
+        CompletableFuture<Share> share = new CompletableFuture<>();
+        Thread.ofPlatform().name("masked").daemon().start(() -> {
+            try {
+                share.complete(run(assignment, gate, wanted));
+            } catch (IOException | InterruptedException e) {
+                LOG.info(
+                        "job {}: the masked product with {} broke off: {}",
+                        assignment.stamp().attempt().job(),
+                        assignment.peer(),
+                        e.toString());
+                share.completeExceptionally(Declined.because(Refusal.PEER_LOST));
+            } catch (RuntimeException | Error e) {
+                share.completeExceptionally(e);
+            } finally {
+                buffers.giveBack(bytes);
+            }
+        });
+        return share;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        here.connector().close();
+    }
+
+    private Share run(Assignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted)
+            throws IOException, InterruptedException {
+        try (Pin pin = here.store()
+                .pin(assignment.purpose().version())
+                .orElseThrow(() -> Declined.because(Refusal.VERSION_GONE))) {
+            Exchange exchange = new Exchange(here, assignment, pin.snapshot());
+            Thread worker = Thread.currentThread();
+            Thread watch = Thread.ofVirtual().name("masked-watch").start(() -> watch(exchange, worker, wanted));
+            try {
+                return exchange.run(gate);
+            } finally {
+                watch.interrupt();
+            }
+        }
+    }
+
+    /** A thread that waits on a socket sees nothing else, so another looks out for it. */
+    private void watch(Exchange exchange, Thread worker, BooleanSupplier wanted) {
+        try {
+            while (true) {
+                Thread.sleep(ROUNDS);
+                if (closed || !wanted.getAsBoolean() || !here.store().intact() || exchange.stalled()) {
+                    exchange.hangUp();
+                    worker.interrupt();
+                }
+            }
+        } catch (InterruptedException over) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Each of the two passes has a tile of rows for every node of the operand. */
+    private static long buffersOf(Assignment assignment) {
+        long columns = RowExpr.inputsFirst(assignment.side().roots()).stream()
+                .mapToLong(RowExpr::cols)
+                .sum();
+        Shape shape = assignment.shape();
+        long cells =
+                (long) BLOCKS_HELD * Shape.BLOCK_CELLS + (long) PRODUCTS_HELD * shape.callerCols() * shape.hostCols();
+        return 2 * columns * Tile.ROWS * Double.BYTES
+                + cells * RingMatrix.CELL_BYTES
+                + (long) SUPPLIES_HELD * assignment.suppliesBytes();
+    }
+}

@@ -1,0 +1,144 @@
+package org.larkspur.masked;
+
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.joint.JointGate;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.protocol.PeerWire;
+import org.larkspur.protocol.masked.Bits;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.boundary.Logged;
+import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.boundary.Release;
+import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.SitePolicy;
+
+/**
+ * All that one exchange says to its peer. The policy is read again before each message, and each is in the boundary log
+ * before it is sent.
+ */
+final class PeerSession implements JointGate.Peer {
+    private interface Hearing<T> {
+        T get() throws IOException;
+    }
+
+    private final PeerConnection line;
+    private final BoundaryLog log;
+    private final PolicyFile policy;
+    private final Purpose purpose;
+    private final Optional<Lineage> side;
+    private final boolean calls;
+
+    PeerSession(PeerConnection line, BoundaryLog log, PolicyFile policy, Assignment assignment) {
+        this.line = line;
+        this.log = log;
+        this.policy = policy;
+        this.purpose = assignment.purpose();
+        this.side = Optional.of(assignment.side().lineage());
+        this.calls = assignment.calls();
+    }
+
+    @Override
+    public boolean calls() {
+        return calls;
+    }
+
+    void hangUp() {
+        line.close();
+    }
+
+    void tell(String what, Message message) throws IOException, InterruptedException {
+        send(record(Release.Kind.CONTROL, what, 0, OptionalLong.empty(), PeerConnection.frame(message)));
+    }
+
+    @Override
+    public <M extends Message> M swap(String what, M own) throws IOException, InterruptedException {
+        return inTurn(
+                record(Release.Kind.CONTROL, what, 0, OptionalLong.empty(), PeerConnection.frame(own)),
+                () -> hear(own));
+    }
+
+    @Override
+    public PeerWire.Outline swap(PeerWire.Outline own, long cells, OptionalLong minRows)
+            throws IOException, InterruptedException {
+        return inTurn(
+                record(Release.Kind.AGGREGATE, "outline", cells, minRows, PeerConnection.frame(own)), () -> hear(own));
+    }
+
+    /** The bits of which each site has a share. They must be masked. */
+    Bits open(Bits share) throws IOException, InterruptedException {
+        byte[] own = share.toBytes();
+        return share.xor(inTurn(record(Release.Kind.MASKED, "bits", share.words(), OptionalLong.empty(), own), () -> {
+            byte[] theirs = new byte[own.length];
+            hear(theirs, theirs.length);
+            return Bits.of(theirs, share.words());
+        }));
+    }
+
+    /**
+     * For shares of a value that should be zero.
+     *
+     * @throws Declined unless the peer has the same bytes
+     */
+    void confirm(byte[] share, Refusal otherwise) throws IOException, InterruptedException {
+        PeerWire.Checksum own =
+                PeerWire.Checksum.newBuilder().setSha256(Sha256.hex(share)).build();
+        if (!swap("checksum", own).equals(own)) {
+            throw Declined.because(otherwise);
+        }
+    }
+
+    /** Does not wait for the disk, so the next block can be masked meanwhile. */
+    CompletableFuture<Logged> record(String what, RingMatrix masked) {
+        long cells = (long) masked.rows() * masked.cols();
+        return record(Release.Kind.MASKED, what, cells, OptionalLong.empty(), masked.toBytes());
+    }
+
+    void send(CompletableFuture<Logged> recorded) throws IOException, InterruptedException {
+        try {
+            line.write(recorded.get());
+        } catch (ExecutionException e) {
+            throw new IOException("the boundary log cannot be written", e);
+        }
+    }
+
+    <M extends Message> M hear(M prototype) throws IOException {
+        return line.readFrame(prototype);
+    }
+
+    void hear(byte[] block, int length) throws IOException {
+        line.read(block, length);
+    }
+
+    /** The caller speaks first, since neither could read while both were stuck writing. */
+    private <T> T inTurn(CompletableFuture<Logged> own, Hearing<T> theirs) throws IOException, InterruptedException {
+        if (calls) {
+            send(own);
+            return theirs.get();
+        }
+        T heard = theirs.get();
+        send(own);
+        return heard;
+    }
+
+    private CompletableFuture<Logged> record(
+            Release.Kind kind, String what, long cells, OptionalLong minRows, byte[] payload) {
+        SitePolicy terms = policy.current();
+        if (!terms.exchangesWith(line.peer())) {
+            throw Declined.because(Refusal.NOT_OPTED_IN);
+        } else if (!terms.admits(purpose.analyst())) {
+            throw Declined.because(Refusal.NOT_ADMITTED);
+        }
+        return log.append(List.of(
+                new Release(kind, line.peer().name(), what, Optional.of(purpose), side, cells, minRows, payload)));
+    }
+}

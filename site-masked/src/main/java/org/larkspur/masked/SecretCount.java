@@ -1,0 +1,121 @@
+package org.larkspur.masked;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.joint.Aspects;
+import org.larkspur.gate.joint.RowSubset;
+import org.larkspur.gate.joint.UncertainOverlaps;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.protocol.PeerWire;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.masked.Bits;
+import org.larkspur.protocol.masked.DealerRandomness;
+import org.larkspur.protocol.masked.Masks;
+import org.larkspur.protocol.masked.Order;
+
+/**
+ * Settles the doubts about a product without anyone learning a count. The overlaps are one more masked product, of the
+ * sets' indicators, and stay in shares at the two sites, which then make a {@link Comparison}. The dealer supplies both,
+ * and gets nothing back.
+ */
+final class SecretCount {
+    /** The caller's coefficients must add up within a long. */
+    private static final int COEFFICIENT_BITS = 48;
+
+    private static final BigInteger MODULUS = BigInteger.ONE.shiftLeft(RingMatrix.CELL_BYTES * Byte.SIZE);
+
+    private final ExchangeContext here;
+    private final PeerSession peer;
+    private final UncertainOverlaps doubts;
+    private final DealerRandomness supplies;
+
+    SecretCount(ExchangeContext here, PeerSession peer, UncertainOverlaps doubts, Wire.Deal deal) {
+        this.here = here;
+        this.peer = peer;
+        this.doubts = doubts;
+        this.supplies = new DealerRandomness(doubts.order(deal.getRows()), deal.getSupplies());
+    }
+
+    /** What this site must ask of the dealer, unless both have been sent what they last asked for. */
+    Optional<Wire.Order> lacking() throws IOException, InterruptedException {
+        Wire.Order filled = supplies.dealt().getOrder();
+        boolean supplied = supplies.order().isFor(filled) && here.tickets().redeem(filled.getTicket());
+        PeerWire.Readiness own =
+                PeerWire.Readiness.newBuilder().setSupplied(supplied).build();
+        return peer.swap("readiness", own).getSupplied() && supplied
+                ? Optional.empty()
+                : Optional.of(supplies.order().withTicket(here.tickets().issue()));
+    }
+
+    /**
+     * @param sets all of this site's, as in its outline
+     * @param secret a stream that the two sites share and the dealer lacks
+     * @throws Declined if two sets share a few rows, or the dealer has cheated
+     */
+    void settle(Aspects aspects, List<RowSubset> sets, Masks secret) throws IOException, InterruptedException {
+        Order order = supplies.order();
+        Bits random = secret.bits(order.callerSets());
+        long[] coefficients = new long[order.callerSets()];
+        Arrays.setAll(coefficients, row -> random.word(row) >>> (Long.SIZE - COEFFICIENT_BITS));
+        List<RowSubset> own = (peer.calls() ? doubts.callerSets() : doubts.hostSets())
+                .stream().map(sets::get).toList();
+        RingMatrix overlaps = new BlockStream(
+                        order.shape(),
+                        () -> indicators(aspects, own, coefficients),
+                        supplies::masks,
+                        peer,
+                        here.throttle())
+                .run();
+        overlaps.add(supplies.productShare());
+        peer.confirm(residueOf(overlaps, coefficients), Refusal.MALFORMED);
+        long[] shares = doubts.pairs().stream()
+                .mapToLong(pair -> overlaps.get(pair.row(), pair.col()).longValue())
+                .toArray();
+        Bits few = new Comparison(peer, order, supplies.triples(), secret).fallingShort(shares, doubts.leastShared());
+        peer.confirm(few.toBytes(), Refusal.FEW_SHARED_ROWS);
+    }
+
+    /** The caller has one more column: the sum of its others, each times a coefficient that the dealer does not know. */
+    private BlockStream.Source indicators(Aspects aspects, List<RowSubset> sets, long[] coefficients) {
+        Aspects.Reader reader = aspects.read();
+        Consumer<RingMatrix> next = block -> {
+            for (int index = 0; index < block.rows(); index++) {
+                double[] row = reader.next();
+                long sum = 0;
+                for (int col = 0; col < sets.size(); col++) {
+                    long member = sets.get(col).contains(row) ? 1 : 0;
+                    block.set(index, col, member);
+                    sum += peer.calls() ? member * coefficients[col] : 0;
+                }
+                if (peer.calls()) {
+                    block.set(index, sets.size(), sum);
+                }
+            }
+        };
+        return new BlockStream.Source("indicators", next, reader::close);
+    }
+
+    /**
+     * Freivalds's check: the last row of the overlaps is that same sum of the others. A dealer who added to a count would
+     * have to guess its coefficient. The host negates its share of the difference, so that the two are equal.
+     */
+    private byte[] residueOf(RingMatrix overlaps, long[] coefficients) {
+        StringBuilder residues = new StringBuilder();
+        for (int col = 0; col < overlaps.cols(); col++) {
+            BigInteger residue = overlaps.get(coefficients.length, col);
+            for (int row = 0; row < coefficients.length; row++) {
+                residue = residue.subtract(overlaps.get(row, col).multiply(BigInteger.valueOf(coefficients[row])));
+            }
+            residues.append((peer.calls() ? residue : residue.negate()).mod(MODULUS))
+                    .append(' ');
+        }
+        return residues.toString().getBytes(StandardCharsets.US_ASCII);
+    }
+}

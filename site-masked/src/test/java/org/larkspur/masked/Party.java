@@ -1,0 +1,148 @@
+package org.larkspur.masked;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.id.Stamp;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.joint.Share;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.gateway.MaskedExchange;
+import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.source.RowSource;
+import org.larkspur.site.store.Secret;
+import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.store.StoreSettings;
+
+/** A real site short of its gateway, with one dataset. The test plays the coordinator. */
+final class Party implements AutoCloseable {
+    static final DatasetName DATA = new DatasetName("data");
+    static final AnalystId ADA = new AnalystId("ada");
+
+    final SiteId id;
+    Fragment.Moments side;
+    final MaskedExchange joins;
+    private final Path root;
+    private final SiteStore store;
+    private final Evaluator evaluator;
+    private final BoundaryLog log;
+
+    Party(
+            Path parent,
+            Credentials credentials,
+            Map<SiteId, InetSocketAddress> partners,
+            Matrix rows,
+            LongUnaryOperator keys)
+            throws IOException {
+        id = new SiteId(credentials.identity().name());
+        root = Files.createDirectories(parent.resolve(id.name()));
+        side = new Fragment.Moments(Cohort.allOf(DATA), RowExpr.source(DATA, rows.cols()), RowExpr.ONE, RowExpr.ONE);
+        exchangeWith("*");
+        Secret secret = new Secret(Files.writeString(root.resolve("secret"), "known to all the sites"));
+        store = SiteStore.open(
+                new StoreSettings(
+                        id, root.resolve("state"), root.resolve("marks"), secret, secret, () -> 50, Duration.ZERO),
+                Map.of(DATA, sourceOf(rows, keys)));
+        log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
+        evaluator = new Evaluator(1, 16 << 20, root.resolve("spill"));
+        joins = new MaskedJoins.Provider()
+                .open(
+                        credentials,
+                        partners,
+                        root.resolve("marks"),
+                        store,
+                        evaluator,
+                        new PolicyFile(root.resolve("policy.json")),
+                        log,
+                        2);
+    }
+
+    void exchangeWith(String... peers) throws IOException {
+        SitePolicy.OPEN.withMaskedJoins(Set.of(peers)).write(root.resolve("policy.json"));
+    }
+
+    void bring(RowExpr columns, RowExpr weight, RowExpr... filters) {
+        side = new Fragment.Moments(new Cohort(DATA, List.of(filters)), columns, RowExpr.ONE, weight);
+    }
+
+    DataVersion version() {
+        return store.current().version();
+    }
+
+    CompletableFuture<Share> multiply(Stamp stamp, Wire.Deal deal, BooleanSupplier wanted) {
+        Work work = new Work(List.of(side), Set.of());
+        return joins.multiply(
+                deal,
+                new Purpose(ADA, stamp, version()),
+                work,
+                evaluator
+                        .evaluate(stamp.attempt(), ADA, store.current(), 50, work)
+                        .thenApply(List::getFirst),
+                wanted);
+    }
+
+    Path logFolder() {
+        return root.resolve("log");
+    }
+
+    String logText() throws IOException {
+        StringBuilder text = new StringBuilder();
+        try (Stream<Path> files = Files.list(logFolder())) {
+            for (Path file : files.filter(path -> path.toString().endsWith(".jsonl"))
+                    .sorted()
+                    .toList()) {
+                text.append(Files.readString(file));
+            }
+        }
+        return text.toString();
+    }
+
+    @Override
+    public void close() throws IOException {
+        joins.close();
+        log.close();
+        evaluator.close();
+        store.close();
+    }
+
+    private static RowSource sourceOf(Matrix rows, LongUnaryOperator keys) {
+        return new RowSource() {
+            @Override
+            public List<String> columns() {
+                return IntStream.range(0, rows.cols())
+                        .mapToObj(col -> "c" + col)
+                        .toList();
+            }
+
+            @Override
+            public void sendTo(Sink sink) throws IOException {
+                for (int row = 0; row < rows.rows(); row++) {
+                    sink.accept(keys.applyAsLong(row), rows.values(), row * rows.cols());
+                }
+            }
+        };
+    }
+}

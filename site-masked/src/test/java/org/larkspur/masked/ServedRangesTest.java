@@ -1,0 +1,89 @@
+package org.larkspur.masked;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.gate.Rules;
+
+class ServedRangesTest {
+    private static final Rules RULES = new Rules(50);
+    private static final DataVersion VERSION = new DataVersion("v1");
+    private static final Holding BUREAU =
+            new Holding(new SiteId("partner"), new DatasetName("bureau"), List.of("score"), 1000, 0, KeyDigest.EMPTY);
+
+    @TempDir
+    private Path marks;
+
+    private ServedRanges cuts;
+
+    @BeforeEach
+    void start() throws IOException {
+        cuts = new ServedRanges(marks);
+    }
+
+    @Test
+    void aRangeIsOnDiskOnceItIsAdmitted() throws IOException {
+        assertThat(admits(0, 400)).isTrue();
+        start();
+        assertThat(admits(420, 1000)).isFalse();
+        assertThat(admits(400, 1000)).isTrue();
+    }
+
+    @Test
+    void aDamagedRecordAdmitsNothing() throws IOException {
+        assertThat(admits(0, 400)).isTrue();
+        try (Stream<Path> files = Files.list(marks.resolve("served-ranges"))) {
+            Files.writeString(files.findAny().orElseThrow(), "[0, 4");
+        }
+        assertThatIOException().isThrownBy(() -> admits(420, 1000));
+    }
+
+    @Test
+    void aRangeLeavesNoFewRowsAtEitherEnd() throws IOException {
+        assertThat(admits(49, 500)).isFalse();
+        assertThat(admits(500, 951)).isFalse();
+        assertThat(admits(50, 950)).isTrue();
+    }
+
+    @Test
+    void twoRangesLeaveNoFewRowsBetweenThemAndOverlapInNone() throws IOException {
+        assertThat(admits(0, 400)).isTrue();
+
+        assertThat(admits(420, 1000)).isFalse();
+        assertThat(admits(399, 1000)).isFalse();
+        assertThat(admits(400, 1000)).isTrue();
+        assertThat(admits(0, 400)).isTrue();
+        assertThat(cuts.admit(new DataVersion("v2"), BUREAU, 420, 580, RULES)).isTrue();
+    }
+
+    /** A fragment over one dataset may read the columns of any other with the same keys. */
+    @Test
+    void aCutBindsEveryDatasetWithTheSameKeys() throws IOException {
+        assertThat(admits(0, 400)).isTrue();
+
+        assertThat(cuts.admit(VERSION, flags(BUREAU.keys()), 420, 580, RULES)).isFalse();
+        assertThat(cuts.admit(VERSION, flags(new KeyDigest(1, 2)), 420, 580, RULES))
+                .isTrue();
+    }
+
+    private static Holding flags(KeyDigest keys) {
+        return new Holding(BUREAU.site(), new DatasetName("flags"), List.of("flag"), BUREAU.rows(), 0, keys);
+    }
+
+    private boolean admits(long from, long to) throws IOException {
+        return cuts.admit(VERSION, BUREAU, from, to - from, RULES);
+    }
+}

@@ -1,0 +1,74 @@
+package org.larkspur.site.gateway;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.larkspur.algebra.catalog.MaskedTerms;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.id.Stamp;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Verdict;
+import org.larkspur.gate.joint.Share;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.store.SiteStore;
+
+/** What the module {@code site-masked} adds to a site that loads it. */
+public interface MaskedExchange extends AutoCloseable {
+    /** Found by {@link java.util.ServiceLoader}. */
+    interface Provider {
+        /**
+         * @param partners where peers listen; this site does too if it is among them
+         * @param markFolder outlives the state disk
+         * @param cores how many it may keep busy while no other job runs
+         */
+        MaskedExchange open(
+                Credentials credentials,
+                Map<SiteId, InetSocketAddress> partners,
+                Path markFolder,
+                SiteStore store,
+                Evaluator evaluator,
+                PolicyFile policy,
+                BoundaryLog log,
+                int cores)
+                throws IOException;
+    }
+
+    /** A product is logged in the name of the job that asked for it, and not of the attempt that builds it. */
+    static Purpose logged(Purpose step, Wire.Deal deal) {
+        Stamp stamp = step.stamp();
+        AttemptId asking =
+                new AttemptId(new JobId(deal.getJob()), stamp.attempt().number());
+        return new Purpose(step.analyst(), new Stamp(asking, stamp.step(), stamp.tryNumber()), step.version());
+    }
+
+    /** What the site announces. Empty unless its policy opts in. */
+    Optional<MaskedTerms> terms();
+
+    /** Why a step that builds or reuses a masked product is refused before a row is read, if it is. */
+    Optional<Refusal> objectionTo(Wire.Step step, Purpose purpose, Work work);
+
+    /**
+     * Does not block. The future fails with {@link Declined} for a refusal, and is cancelled if the site has no room.
+     *
+     * @param gate the verdict on the work's one fragment
+     * @param wanted whether anyone still waits for this try
+     */
+    CompletableFuture<Share> multiply(
+            Wire.Deal deal, Purpose purpose, Work work, CompletableFuture<Verdict> gate, BooleanSupplier wanted);
+
+    @Override
+    void close();
+}
