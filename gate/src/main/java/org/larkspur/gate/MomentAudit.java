@@ -45,11 +45,10 @@ public final class MomentAudit {
         }
     }
 
-    /** @param table the sums about pivots that follow from the table's own cells */
-    public MomentAudit(Rules rules, MomentSums sums, MomentTable table) {
+    public MomentAudit(Rules rules, MomentSums sums) {
         this.rules = new TallyRules(rules);
         this.sums = sums;
-        this.table = table;
+        this.table = Pivots.refit(sums);
         this.suppression = new Suppression(sums);
         this.leftColumns = auditsOf(sums.left());
         this.rightColumns = sums.symmetric() ? leftColumns : auditsOf(sums.right());
@@ -157,7 +156,7 @@ public final class MomentAudit {
     }
 
     /** The left columns that fail by themselves, whatever they are multiplied with. Known once the table is released. */
-    public synchronized BitSet faultyColumns() {
+    synchronized BitSet faultyColumns() {
         BitSet faulty = new BitSet();
         for (int i = 0; i < leftColumns.size(); i++) {
             faulty.set(i, leftColumns.get(i).failed());

@@ -18,7 +18,7 @@ import org.larkspur.kernels.gram.TermSummary;
  * Clears one column of a cross product from a few of its rows and a bound on the terms of all the others. It can only
  * clear: where it has doubts, the product must be judged in a pass.
  */
-public final class SampleAudit {
+final class SampleAudit {
     private static final int[] EVERY_ROW = IntStream.range(0, Panel.ROWS).toArray();
 
     private final TallyRules rules;
@@ -33,7 +33,7 @@ public final class SampleAudit {
      * @param unseenTwoLargest for each cell, an upper bound on any two terms of rows that are not outliers, in magnitude
      * @param leastMass for each cell, a lower bound on the sum of the magnitudes of all its terms
      */
-    public SampleAudit(Rules rules, double[] unseenTwoLargest, double[] leastMass) {
+    SampleAudit(Rules rules, double[] unseenTwoLargest, double[] leastMass) {
         this.rules = new TallyRules(rules);
         this.unseenTwoLargest = unseenTwoLargest;
         this.leastMass = leastMass;
@@ -44,7 +44,7 @@ public final class SampleAudit {
     }
 
     /** Adds the terms {@code panel[row, cell] * factors[row]}. No row may be added twice. */
-    public void add(Panel panel, double[] factors) {
+    void add(Panel panel, double[] factors) {
         rowsSeen += panel.rows();
         for (int cell = doubtful.nextSetBit(0); cell >= 0; cell = doubtful.nextSetBit((cell / LANES + 1) * LANES)) {
             strips[cell / LANES].add(panel, cell / LANES * LANES, noPivots, EVERY_ROW, factors, panel.rows());
@@ -52,7 +52,7 @@ public final class SampleAudit {
     }
 
     /** Whether every cell is sure to pass. To be asked only once all the outliers have been added. */
-    public boolean settle() {
+    boolean settle() {
         for (int cell = doubtful.nextSetBit(0); cell >= 0; cell = doubtful.nextSetBit(cell + 1)) {
             TermSummary seen = strips[cell / LANES].tally(cell % LANES);
             if (rules.surelyVaries(seen, rowsSeen)
@@ -64,7 +64,7 @@ public final class SampleAudit {
     }
 
     /** The product, if the audit of each of its columns is settled. */
-    public static Optional<Cleared> clear(Matrix product, List<SampleAudit> columns) {
+    static Optional<Cleared> clear(Matrix product, List<SampleAudit> columns) {
         if (columns.size() != product.cols() || !columns.stream().allMatch(audit -> audit.doubtful.isEmpty())) {
             return Optional.empty();
         }

@@ -12,8 +12,7 @@ final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
     private record Auditing(Fragment.Moments moments, MomentSums sums) implements ShardPlan<MomentAudit.Progress> {
         @Override
         public AuditConsumer consumer(Request request) {
-            return new AuditConsumer(
-                    new MomentRows(request, moments), new MomentAudit(request.rules(), sums, Pivots.refit(sums)));
+            return new AuditConsumer(new MomentRows(request, moments), new MomentAudit(request.rules(), sums));
         }
     }
 

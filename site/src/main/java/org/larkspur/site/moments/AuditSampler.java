@@ -8,6 +8,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.gate.AuditSample;
 import org.larkspur.gate.MomentSide;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.scan.Request;

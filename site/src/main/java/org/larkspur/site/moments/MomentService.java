@@ -16,6 +16,9 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.AuditSample;
+import org.larkspur.gate.AuditedTable;
+import org.larkspur.gate.KeptProduct;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.view.ColumnView;
@@ -104,8 +107,9 @@ public final class MomentService {
         Table rows = request.table(dataset);
         return table(request, moments)
                 .whole()
-                .filter(KeptTable.Whole::inRange)
-                .map(whole -> new KeptProduct(whole, auditSample(request, moments, whole), rows, left.get()))
+                .filter(AuditedTable::inRange)
+                .map(whole ->
+                        new KeptProduct(whole, auditSample(request, moments, whole), rows::uncheckedRow, left.get()))
                 .flatMap(kept -> kept.times(right.get(), product.factor(), request.rules()));
     }
 
@@ -135,7 +139,7 @@ public final class MomentService {
         });
     }
 
-    private AuditSample auditSample(Request request, Fragment.Moments moments, KeptTable.Whole whole) {
+    private AuditSample auditSample(Request request, Fragment.Moments moments, AuditedTable whole) {
         Key key = keyOf(request, moments);
         return auditSamples.get(key, request::cancelled, _ -> {
             Request consumer = consumerOf(request, key);

@@ -4,10 +4,12 @@ import java.util.Optional;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.AuditedTable;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.MomentAudit;
 import org.larkspur.gate.MomentGate;
 import org.larkspur.gate.MomentSums;
+import org.larkspur.gate.Pivots;
 import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
@@ -38,14 +40,12 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
         for (int repeat = 0; repeat < MOST_REPEATS && misplaced(sums); repeat++) {
             sums = sumAgain(sums);
         }
-        MomentTable table = Pivots.refit(sums);
-        MomentAudit audit = new MomentAudit(request.rules(), sums, table);
+        MomentAudit audit = new MomentAudit(request.rules(), sums);
         if (!audit.settled()) {
             submit(new AuditConsumer(new MomentRows(request, moments), audit));
         }
         Cleared release = MomentGate.release(audit, unshifted);
-        return new KeptTable(
-                release, Optional.of(new KeptTable.Whole(table, sums.left(), sums.weights(), audit.faultyColumns())));
+        return new KeptTable(release, Optional.of(new AuditedTable(audit)));
     }
 
     private Optional<TableConsumer.Origin> samplePivots() {

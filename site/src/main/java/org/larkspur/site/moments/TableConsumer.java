@@ -11,6 +11,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.MomentSide;
 import org.larkspur.gate.MomentSums;
+import org.larkspur.gate.Pivots;
 import org.larkspur.gate.WeightProfile;
 import org.larkspur.gate.filter.FilterTallies;
 import org.larkspur.kernels.gram.ColumnProfile;

@@ -1,4 +1,4 @@
-package org.larkspur.site.moments;
+package org.larkspur.gate;
 
 import java.util.Arrays;
 import java.util.BitSet;

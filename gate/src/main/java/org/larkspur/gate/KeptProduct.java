@@ -1,4 +1,4 @@
-package org.larkspur.site.moments;
+package org.larkspur.gate;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -8,14 +8,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.gate.Cleared;
-import org.larkspur.gate.Rules;
-import org.larkspur.gate.SampleAudit;
-import org.larkspur.gate.WeightProfile;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.gram.Panel;
-import org.larkspur.site.store.Table;
 
 /**
  * Answers a {@link Fragment.KeptGramProduct} from the whole table of the dataset that its sides are views of, and has
@@ -24,21 +20,22 @@ import org.larkspur.site.store.Table;
  * <p>The value equals that of a pass up to rounding if the views are faithful, the table is in the safe range, and the
  * product is finite and does not cancel. Otherwise the site makes the pass.
  */
-final class KeptProduct {
+public final class KeptProduct {
     /** Beyond this much cancellation the table has fewer than eleven digits to give, and a pass does better. */
     private static final double MOST_CANCELLATION = 1e5;
 
     /** A left column as the gate looks at it. One that is shifted is looked at both with its shift and without. */
     private record Probe(int col, double shift) {}
 
-    private final KeptTable.Whole whole;
+    private final AuditedTable whole;
     private final AuditSample auditSample;
-    private final Table rows;
+    private final LongFunction<MemorySegment> rows;
     private final ColumnView left;
     private final int[] leftCols;
     private final Probe[] probes;
 
-    KeptProduct(KeptTable.Whole whole, AuditSample auditSample, Table rows, ColumnView left) {
+    /** @param rows the cells of the row at a position */
+    public KeptProduct(AuditedTable whole, AuditSample auditSample, LongFunction<MemorySegment> rows, ColumnView left) {
         this.whole = whole;
         this.auditSample = auditSample;
         this.rows = rows;
@@ -58,14 +55,14 @@ final class KeptProduct {
     }
 
     /** Empty if the product must be computed and judged in a pass. */
-    Optional<Cleared> times(ColumnView right, Matrix factor, Rules rules) {
-        if (Arrays.stream(leftCols).anyMatch(whole.faultyColumns()::get)) {
+    public Optional<Cleared> times(ColumnView right, Matrix factor, Rules rules) {
+        if (Arrays.stream(leftCols).anyMatch(whole.faultyColumns::get)) {
             return Optional.empty();
         }
         double[] product = new double[left.cols() * factor.cols()];
         List<SampleAudit> audits = new ArrayList<>();
         for (int c = 0; c < factor.cols(); c++) {
-            ProductCoefficients form = new ProductCoefficients(whole.table(), right, factor, c);
+            ProductCoefficients form = new ProductCoefficients(whole.table, right, factor, c);
             double sizes = 0;
             double magnitudes = 0;
             for (int k = 0; k < leftCols.length; k++) {
@@ -95,8 +92,8 @@ final class KeptProduct {
         double[] shifts = new double[cells.length];
         Arrays.setAll(shifts, p -> p < probes.length ? probes[p].shift() : 0);
         double[] factors = new double[Panel.ROWS];
-        double[] row = new double[rows.cols() + 1];
-        row[rows.cols()] = 1;
+        double[] row = new double[whole.side().ones() + 1];
+        row[whole.side().ones()] = 1;
         int count = auditSample.rows().length;
         for (int w = 0; w < count; w++) {
             read(auditSample.rows()[w], row);
@@ -118,7 +115,7 @@ final class KeptProduct {
 
     /** Two rows' weighted values of the form are bounded by the radius, and also by the sum of all their squares. */
     private double[] unseenTwoLargest(ProductCoefficients form) {
-        WeightProfile weights = whole.weights();
+        WeightProfile weights = whole.weights;
         double byRadius = 2 * weights.peak() * form.reach(auditSample);
         double twoValues =
                 weights.oneSigned() ? Math.min(byRadius, Math.sqrt(2 * weights.peak() * form.energy())) : byRadius;
@@ -140,6 +137,12 @@ final class KeptProduct {
     }
 
     private void read(long position, double[] into) {
-        MemorySegment.copy(rows.uncheckedRow(position), ValueLayout.JAVA_DOUBLE, 0, into, 0, rows.cols());
+        MemorySegment.copy(
+                rows.apply(position),
+                ValueLayout.JAVA_DOUBLE,
+                0,
+                into,
+                0,
+                whole.side().ones());
     }
 }

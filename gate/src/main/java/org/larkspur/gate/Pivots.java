@@ -1,12 +1,10 @@
-package org.larkspur.site.moments;
+package org.larkspur.gate;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
-import org.larkspur.gate.MomentSide;
-import org.larkspur.gate.MomentSums;
 import org.larkspur.kernels.gram.Panel;
 
 /**
@@ -14,7 +12,7 @@ import org.larkspur.kernels.gram.Panel;
  * works about pivots guessed from a few rows, which must not leave. The table is then moved to pivots that follow from
  * its own sums.
  */
-final class Pivots {
+public final class Pivots {
     /** A mean within so many deviations of zero costs little more than one digit. */
     private static final double HARMLESS_DEVIATIONS = 4;
 
@@ -27,7 +25,7 @@ final class Pivots {
     private Pivots() {}
 
     /** The median of each column whose sample huddles far from zero. Columns with zeros keep them exact. */
-    static double[] guess(List<double[]> sample, int cols) {
+    public static double[] guess(List<double[]> sample, int cols) {
         double[] pivots = new double[Panel.widthFor(cols + 1)];
         double[] values = new double[sample.size()];
         for (int col = 0; col < cols; col++) {
@@ -46,14 +44,14 @@ final class Pivots {
     }
 
     /** Whether some column was summed so far from its mean that digits were lost. */
-    static boolean misplaced(MomentSide side) {
+    public static boolean misplaced(MomentSide side) {
         return IntStream.range(0, side.ones())
                 .anyMatch(col ->
                         hasMean(side, col) && Math.abs(side.offset(col)) > TOLERABLE_DEVIATIONS * deviation(side, col));
     }
 
     /** For each column, zero or the roundest number within a deviation of its mean. */
-    static double[] fitted(MomentSide side) {
+    public static double[] fitted(MomentSide side) {
         double[] pivots = new double[side.pivots().length];
         for (int col = 0; col < side.ones(); col++) {
             double mean = side.mean(col);
