@@ -1,12 +1,5 @@
 package org.larkspur.coordinator;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -17,6 +10,7 @@ import java.util.stream.Collectors;
 import org.larkspur.coordinator.api.ApiConfig;
 import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.coordinator.ledger.Retention;
+import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.protocol.identity.Credentials;
 
 /**
@@ -48,13 +42,6 @@ public record CoordinatorConfig(
         List<String> sites,
         List<Peer> coordinators) {
 
-    private static final double USUAL_WAN_MBIT = 1000;
-
-    private static final ObjectMapper JSON = new ObjectMapper()
-            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-            .registerModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance));
-
     /**
      * @param api where analysts are sent when it leads
      * @param ledger the host and port at which this coordinator reaches its ledger port; each may have its own route
@@ -83,11 +70,7 @@ public record CoordinatorConfig(
     }
 
     public static CoordinatorConfig read(Path file) throws IOException {
-        JsonNode settings = JSON.readTree(file.toFile());
-        if (settings instanceof ObjectNode given) {
-            given.putIfAbsent("wan_mbit", given.numberNode(USUAL_WAN_MBIT));
-        }
-        return JSON.treeToValue(settings, CoordinatorConfig.class);
+        return JsonFile.read(file, CoordinatorConfig.class, Map.of("wan_mbit", "1000"));
     }
 
     double wanBytesPerSecond() {
@@ -95,7 +78,7 @@ public record CoordinatorConfig(
     }
 
     public void write(Path file) throws IOException {
-        JSON.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), this);
+        JsonFile.write(file, this);
     }
 
     /** All that it listens on. */

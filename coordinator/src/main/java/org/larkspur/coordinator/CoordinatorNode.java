@@ -122,7 +122,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub, ledger.protocol()));
         Jobs jobs = own(new Jobs(ledger, new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
         // The leader term ends before any part goes, so that no job is failed for what stopping does to it.
-        ledger.start(new Succession(ledger, register, hub, jobs));
+        ledger.start(new LeadershipListener(ledger, register, hub, jobs));
         parts.push(ledger);
         own(new ApiServer(config.api(credentials), ledger, jobs, new Sites(hub::catalog, hub::health), meters));
         measure(meters, ledger, jobs, hub);
@@ -156,7 +156,8 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     /** Jobs run only while the hub leads, so they start after it and stop before it. */
-    private record Succession(Ledger ledger, LedgerRegister register, Hub hub, Jobs jobs) implements Leadership {
+    private record LeadershipListener(Ledger ledger, LedgerRegister register, Hub hub, Jobs jobs)
+            implements Leadership {
         @Override
         public void lead(LeaderTerm leaderTerm) {
             register.writeUnder(leaderTerm);

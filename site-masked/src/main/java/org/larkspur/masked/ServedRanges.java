@@ -10,8 +10,8 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.joint.JointGate;
-import org.larkspur.site.disk.Durable;
-import org.larkspur.site.disk.JsonFile;
+import org.larkspur.protocol.disk.Durable;
+import org.larkspur.protocol.disk.JsonFile;
 
 /**
  * The ends of the ranges of rows that this site has served as a host. There is a file for each version and set of keys,

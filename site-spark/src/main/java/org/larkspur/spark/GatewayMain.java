@@ -7,7 +7,7 @@ import org.larkspur.site.SiteMain;
 import org.larkspur.site.WorkersConfig;
 import org.larkspur.spark.cluster.SparkDriver;
 import org.larkspur.spark.cluster.SparkSettings;
-import org.larkspur.spark.gateway.DividedScan;
+import org.larkspur.spark.gateway.ShardedScan;
 
 /** Runs a site whose passes are taken by its workers. */
 public final class GatewayMain {
@@ -21,7 +21,7 @@ public final class GatewayMain {
                 config.workers().stream().map(WorkersConfig.Worker::name).toList();
         SiteMain.serve(
                 Path.of(arguments[0]),
-                (store, own) -> new DividedScan(
+                (store, own) -> new ShardedScan(
                         store, own, names, endpoint -> new SparkDriver(settings.driver(), endpoint), System::nanoTime));
     }
 }

@@ -35,7 +35,7 @@ import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
 import org.larkspur.spark.gateway.Cluster;
-import org.larkspur.spark.gateway.DividedScan;
+import org.larkspur.spark.gateway.ShardedScan;
 import org.larkspur.spark.wire.GatewayEndpoint;
 import org.larkspur.spark.wire.ObjectCodec;
 import org.larkspur.spark.wire.Outcome;
@@ -92,7 +92,7 @@ final class Yard implements Cluster {
         divided = new Evaluator(
                 2,
                 new RowMemory(MEMORY, RowMemory.spillFor(MEMORY), root.resolve("gateway")),
-                own -> new DividedScan(store, own, names, this::answeredBy, nanos::get));
+                own -> new ShardedScan(store, own, names, this::answeredBy, nanos::get));
         for (int worker = 0; worker < workers; worker++) {
             start(worker);
         }

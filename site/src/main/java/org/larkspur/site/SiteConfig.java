@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.site.disk.JsonFile;
+import org.larkspur.protocol.disk.JsonFile;
 
 /**
  * What a site's operator decides, as one JSON file. Only {@code stateDir} may be lost without harm.

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.larkspur.site.disk.JsonFile;
+import org.larkspur.protocol.disk.JsonFile;
 
 /**
  * The Spark cluster of one site, as one JSON file that is the same on all of its machines.

@@ -18,7 +18,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.approval.Approver;
-import org.larkspur.site.disk.JsonFile;
+import org.larkspur.protocol.disk.JsonFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

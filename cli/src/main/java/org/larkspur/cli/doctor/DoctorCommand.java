@@ -33,7 +33,7 @@ public final class DoctorCommand extends CommandBase implements Callable<Integer
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        List<Finding> findings = config == null ? ConsortiumExam.of(access.connect()) : NodeExam.of(config);
+        List<Finding> findings = config == null ? ConsortiumChecks.of(access.connect()) : NodeChecks.of(config);
         TextTable table = new TextTable("VERDICT", "SUBJECT", "DETAIL");
         findings.forEach(finding -> table.add(finding.verdict(), finding.subject(), finding.detail()));
         printing.print(findings, table);

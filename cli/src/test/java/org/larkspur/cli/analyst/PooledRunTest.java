@@ -68,7 +68,7 @@ class PooledRunTest {
 
     @Test
     void aBadFileIsNamed() throws IOException {
-        write("data/b/loans.csv", "x,key,y\n1,4,two\n");
+        write("data/b/loans.csv", "x,key,y\n1,4\n");
         run(COPY, "X=loans", "by=1", "B=b").failed(Exit.FAILED, "b/loans.csv", "column 'y'");
     }
 
@@ -83,14 +83,14 @@ class PooledRunTest {
 
     @Test
     void sitesThatDisagreeOnTheColumnsAreRefused() throws IOException {
-        write("data/b/loans.csv", "y,key,x\n1,4,2\n");
+        write("data/b/loans.csv", "z,key,x\n1,4,2\n");
 
         run(COPY, "X=loans", "by=1", "B=b").failed(Exit.FAILED, "b/loans.csv", "does not have the columns");
     }
 
     @Test
-    void aKeyHeldTwiceIsRefused() throws IOException {
-        write("data/b/loans.csv", "x,key,y\n1,70,2\n");
+    void aKeyThatOneSiteHoldsTwiceIsRefused() throws IOException {
+        write("data/b/loans.csv", "x,key,y\n1,70,2\n3,70,4\n");
         run(COPY, "X=loans", "by=1", "B=b").failed(Exit.FAILED, "a key occurs twice");
     }
 

@@ -37,7 +37,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.approval.Approver;
-import org.larkspur.site.disk.JsonFile;
+import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.policy.SitePolicy;
 
 /** A site that admits one script, and a coordinator that opens that script and then sends what it likes. */

@@ -3,8 +3,6 @@ package org.larkspur.coordinator.api;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -12,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.protocol.disk.FileStamp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,35 +22,29 @@ import org.slf4j.LoggerFactory;
 final class TokenRegistry {
     private static final Logger LOG = LoggerFactory.getLogger(TokenRegistry.class);
 
-    private record Edition(Object inode, FileTime modified, long size) {}
-
     private final Path file;
-    private Edition loaded;
+    private Optional<FileStamp> loaded = Optional.empty();
     private Map<String, AnalystId> analysts = Map.of();
 
     TokenRegistry(Path file) throws IOException {
         this.file = file;
-        refresh(edition());
+        refresh();
     }
 
     Optional<AnalystId> ownerOf(String token) {
         try {
-            return Optional.ofNullable(refresh(edition()).get(Sha256.hex(token)));
+            return Optional.ofNullable(refresh().get(Sha256.hex(token)));
         } catch (IOException e) {
             LOG.warn("the tokens cannot be read: {}", e.toString());
             return Optional.empty();
         }
     }
 
-    private Edition edition() throws IOException {
-        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-        return new Edition(attributes.fileKey(), attributes.lastModifiedTime(), attributes.size());
-    }
-
-    private synchronized Map<String, AnalystId> refresh(Edition edition) throws IOException {
-        if (!edition.equals(loaded)) {
+    private synchronized Map<String, AnalystId> refresh() throws IOException {
+        Optional<FileStamp> stamp = FileStamp.of(file);
+        if (stamp.isEmpty() || !stamp.equals(loaded)) {
             analysts = parse(Files.readAllLines(file));
-            loaded = edition;
+            loaded = stamp;
         }
         return analysts;
     }

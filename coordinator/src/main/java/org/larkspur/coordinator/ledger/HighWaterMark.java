@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.larkspur.algebra.Checksum;
+import org.larkspur.protocol.disk.Durable;
 
 /**
  * A coordinator's {@link Position}, and the last term in which it led, kept off the disk that holds its log. The file
@@ -26,7 +27,7 @@ final class HighWaterMark implements Closeable {
     HighWaterMark(Path folder) throws IOException {
         Files.createDirectories(folder);
         file = new RandomAccessFile(folder.resolve("ledger.mark").toFile(), "rw");
-        Snapshots.sync(folder);
+        Durable.sync(folder);
         if (file.length() == BYTES + Integer.BYTES) {
             byte[] content = new byte[BYTES];
             file.readFully(content);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.protocol.disk.Durable;
 
 /**
  * The documents of all jobs, appended to a few large files. A snapshot seals the open pack and then simply names the
@@ -95,7 +96,7 @@ final class PackFiles implements Closeable {
         }
         for (String name : openRecovery.values()) {
             if (Files.exists(path(name))) {
-                Snapshots.sync(path(name));
+                Durable.sync(path(name));
             }
         }
         close();

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Optional;
+import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +55,7 @@ final class PeerHighWaterMark {
     private void remember(long heard) {
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
         try {
-            Snapshots.sync(Files.writeString(draft, Long.toString(heard)));
+            Durable.sync(Files.writeString(draft, Long.toString(heard)));
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             LOG.debug("{} could not be written", file, e);

@@ -3,10 +3,8 @@ package org.larkspur.coordinator.ledger;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +25,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.larkspur.protocol.disk.Durable;
 
 /** The folder that holds the latest snapshot: one image of the {@link JobTable}, and the packs that it names. */
 final class Snapshots implements StateMachineStorage {
@@ -62,9 +61,9 @@ final class Snapshots implements StateMachineStorage {
         }
         // Ratis does not sync the files of a snapshot that it receives.
         for (Path file : files()) {
-            sync(file);
+            Durable.sync(file);
         }
-        sync(folder.getParent());
+        Durable.sync(folder.getParent());
         adopt(newest.get(), image);
         return image;
     }
@@ -75,8 +74,7 @@ final class Snapshots implements StateMachineStorage {
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft), 1 << 16)) {
             Entry.JSON.writeValue(out, image);
         }
-        sync(draft);
-        Files.move(draft, imageFile(lastEntry), StandardCopyOption.ATOMIC_MOVE);
+        Durable.move(draft, imageFile(lastEntry));
         adopt(lastEntry, image);
     }
 
@@ -114,7 +112,7 @@ final class Snapshots implements StateMachineStorage {
             }
         }
         needed.addFirst(imageFile(lastEntry));
-        sync(folder);
+        Durable.sync(folder);
         latest = new FileListSnapshotInfo(
                 needed.stream().map(file -> new FileInfo(file, null)).toList(), lastEntry);
         keepOnly(needed);
@@ -136,11 +134,5 @@ final class Snapshots implements StateMachineStorage {
 
     private Path imageFile(TermIndex lastEntry) {
         return folder.resolve("image-%d-%d.json.gz".formatted(lastEntry.getTerm(), lastEntry.getIndex()));
-    }
-
-    static void sync(Path fileOrFolder) throws IOException {
-        try (FileChannel channel = FileChannel.open(fileOrFolder)) {
-            channel.force(true);
-        }
     }
 }

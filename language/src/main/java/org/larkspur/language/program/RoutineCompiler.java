@@ -82,7 +82,7 @@ final class RoutineCompiler {
     }
 
     private void choice(Statement.If choice) {
-        choice(choice, Roles.of(choice, testedByWhile), innermostWhile);
+        choice(choice, BranchRoles.of(choice, testedByWhile), innermostWhile);
     }
 
     private void choice(Statement.If choice, Instruction.Role role, Optional<Instruction.Loop> loop) {
@@ -99,9 +99,10 @@ final class RoutineCompiler {
     private void whileLoop(Statement.While loop) {
         Optional<Instruction.Loop> outer = innermostWhile;
         Set<String> testedByOuter = testedByWhile;
-        Instruction.Loop self = new Instruction.Loop(scope.newBranch(), loopDepth > 0, Roles.backtracks(loop.body()));
+        Instruction.Loop self =
+                new Instruction.Loop(scope.newBranch(), loopDepth > 0, BranchRoles.backtracks(loop.body()));
         innermostWhile = Optional.of(self);
-        testedByWhile = Roles.variablesIn(loop.condition());
+        testedByWhile = BranchRoles.variablesIn(loop.condition());
         loop(self, loop.condition(), () -> block(loop.body()));
         innermostWhile = outer;
         testedByWhile = testedByOuter;
@@ -127,7 +128,7 @@ final class RoutineCompiler {
             assign(done.name(), Expr.Application.of("+", line, done, new Expr.Literal(1L, line)));
             boolean outer = inParfor;
             inParfor |= loop.parallel();
-            Roles.guardOf(loop)
+            BranchRoles.guardOf(loop)
                     .ifPresentOrElse(
                             guard -> choice(guard, Instruction.Role.ENDS_LOOP_IF_FALSE, Optional.of(self)),
                             () -> block(loop.body()));

@@ -37,7 +37,7 @@ public final class Approver {
 
     private final PossibleFragments fragments;
     private final Catalog catalog;
-    private final List<Take> takes = new ArrayList<>();
+    private final List<Variant> allVariants = new ArrayList<>();
     private final Set<Lineage> bound = new HashSet<>();
     private boolean branches;
     private int seeds;
@@ -46,7 +46,7 @@ public final class Approver {
     public record Draft(Approval approval, boolean whole) {}
 
     /** A scenario may hold a random generator, so it is made anew for each rehearsal. */
-    private record Take(Catalog catalog, Supplier<Scenario> scenario) {}
+    private record Variant(Catalog catalog, Supplier<Scenario> scenario) {}
 
     private Approver(PossibleFragments fragments, Catalog catalog) {
         this.fragments = fragments;
@@ -59,8 +59,9 @@ public final class Approver {
         approver.explore();
         ShapeGrammar grammar = new ShapeGrammar(approver.bound);
         boolean whole = false;
-        for (Take take : approver.takes) {
-            whole |= fragments.rehearse(take.catalog, take.scenario.get(), (fragment, _) -> grammar.learn(fragment));
+        for (Variant variant : approver.allVariants) {
+            whole |= fragments.rehearse(
+                    variant.catalog, variant.scenario.get(), (fragment, _) -> grammar.learn(fragment));
         }
         return new Draft(grammar.approval(subject), whole);
     }
@@ -75,7 +76,7 @@ public final class Approver {
         }
         for (int i = 0; i < ERRATIC_SCENARIOS; i++) {
             int seed = ++seeds;
-            takes.add(new Take(catalog, () -> {
+            allVariants.add(new Variant(catalog, () -> {
                 SplittableRandom random = new SplittableRandom(seed);
                 return new Scenario(seed, Rounding.NONE, 12, 1 + seed % 4, seed % 3, _ -> random.nextBoolean());
             }));
@@ -84,14 +85,14 @@ public final class Approver {
 
     /** Binds what stays the same while everything but the choice of arms changes. */
     private void exploreWith(IntPredicate arms) {
-        List<Take> variants = new ArrayList<>();
+        List<Variant> variants = new ArrayList<>();
         for (int length : LOOP_LENGTHS) {
-            variants.add(take(catalog, Rounding.NONE, length, arms));
+            variants.add(variant(catalog, Rounding.NONE, length, arms));
         }
-        variants.add(take(catalog, ASKEW, 2, arms));
-        variants.add(take(grown(catalog), Rounding.NONE, 2, arms));
+        variants.add(variant(catalog, ASKEW, 2, arms));
+        variants.add(variant(grown(catalog), Rounding.NONE, 2, arms));
         Set<Lineage> always = null;
-        for (Take variant : variants) {
+        for (Variant variant : variants) {
             Set<Lineage> seen = new HashSet<>();
             boolean whole = fragments.rehearse(variant.catalog, variant.scenario.get(), (fragment, turn) -> {
                 if (turn <= TURNS_BOUND) {
@@ -105,13 +106,13 @@ public final class Approver {
             }
         }
         bound.addAll(always);
-        takes.addAll(variants);
-        takes.add(take(catalog, Rounding.NONE, 0, arms));
+        allVariants.addAll(variants);
+        allVariants.add(variant(catalog, Rounding.NONE, 0, arms));
     }
 
-    private Take take(Catalog datasets, Rounding rounding, int length, IntPredicate arms) {
+    private Variant variant(Catalog datasets, Rounding rounding, int length, IntPredicate arms) {
         Scenario scenario = new Scenario(++seeds, rounding, length, length, length - 1, arms);
-        return new Take(datasets, () -> scenario);
+        return new Variant(datasets, () -> scenario);
     }
 
     private static void note(Fragment fragment, Set<Lineage> seen) {

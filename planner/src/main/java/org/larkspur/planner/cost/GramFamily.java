@@ -33,22 +33,22 @@ public record GramFamily(List<CallSite> members, List<GramPlace> options, GramDe
                 .flatMap(ask -> ask.needs().stream())
                 .map(Coverage::key)
                 .collect(Collectors.toSet());
-        List<Gathering> gatherings = new ArrayList<>();
+        List<Builder> builders = new ArrayList<>();
         forecast.aggregates().filter(ask -> ask.allows(GramPlace.CENTRE)).forEach(ask -> {
-            Gathering joined = new Gathering(ask, wanted);
-            for (Iterator<Gathering> others = gatherings.iterator(); others.hasNext(); ) {
-                Gathering other = others.next();
+            Builder joined = new Builder(ask, wanted);
+            for (Iterator<Builder> others = builders.iterator(); others.hasNext(); ) {
+                Builder other = others.next();
                 if (other.members.contains(ask.origin())
                         || other.largest.contains(largestOf(ask, wanted).key())) {
                     others.remove();
                     joined = other.absorb(joined);
                 }
             }
-            gatherings.add(joined);
+            builders.add(joined);
         });
-        return gatherings.stream()
-                .filter(Gathering::isAChoice)
-                .map(Gathering::family)
+        return builders.stream()
+                .filter(Builder::isAChoice)
+                .map(Builder::family)
                 .sorted(Comparator.comparingInt(GramFamily::line))
                 .toList();
     }
@@ -64,7 +64,7 @@ public record GramFamily(List<CallSite> members, List<GramPlace> options, GramDe
                 .orElseThrow();
     }
 
-    private static final class Gathering {
+    private static final class Builder {
         private final Set<CallSite> members = new LinkedHashSet<>();
         private final Set<TableKey> largest = new HashSet<>();
         private final Map<RowExpr, BitSet> columns = new HashMap<>();
@@ -75,7 +75,7 @@ public record GramFamily(List<CallSite> members, List<GramPlace> options, GramDe
         private boolean needsTables;
         private boolean sumsFromSquare;
 
-        Gathering(Aggregate ask, Set<TableKey> wanted) {
+        Builder(Aggregate ask, Set<TableKey> wanted) {
             first = largestOf(ask, wanted).key();
             members.add(ask.origin());
             largest.add(first);
@@ -90,7 +90,7 @@ public record GramFamily(List<CallSite> members, List<GramPlace> options, GramDe
             needsTables = !ask.allows(GramPlace.SCAN);
         }
 
-        Gathering absorb(Gathering other) {
+        Builder absorb(Builder other) {
             members.addAll(other.members);
             largest.addAll(other.largest);
             other.columns.forEach(this::want);

@@ -8,9 +8,9 @@ import org.larkspur.gate.Declined;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.filter.FilterCounts;
 import org.larkspur.site.memory.Shard;
-import org.larkspur.site.scan.Divisible;
 import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.Shardable;
 import org.larkspur.spark.wire.ObjectCodec;
 import org.larkspur.spark.wire.Outcome;
 import org.larkspur.spark.wire.PassRequest;
@@ -20,7 +20,7 @@ record WaitingConsumer<F>(
         RemoteAttempts.Registration registration,
         Request request,
         Cohort cohort,
-        Divisible<F> consumer,
+        Shardable<F> consumer,
         CompletableFuture<PassResult> done) {
     PassRequest passRequest() {
         return new PassRequest(

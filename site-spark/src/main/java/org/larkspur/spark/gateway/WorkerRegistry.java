@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.memory.Shard;
 import org.larkspur.site.scan.ScanGauges;
-import org.larkspur.spark.wire.Cut;
 import org.larkspur.spark.wire.GatewayCall;
+import org.larkspur.spark.wire.ShardBounds;
 import org.larkspur.spark.wire.WorkerIncarnation;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,7 +85,7 @@ final class WorkerRegistry {
         }
         return Stream.of(index, Math.floorMod(index - 1, shards()))
                 .distinct()
-                .map(shard -> Cut.reach(shard, shards()))
+                .map(shard -> ShardBounds.reach(shard, shards()))
                 .toList();
     }
 

@@ -7,7 +7,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.gate.Rules;
 import org.larkspur.site.memory.KeptValues;
-import org.larkspur.site.scan.Divisible;
+import org.larkspur.site.scan.Shardable;
 
 /**
  * One consumer's pass, the same for every shard.
@@ -17,7 +17,7 @@ import org.larkspur.site.scan.Divisible;
  */
 public record PassRequest(
         long registration,
-        Cut cut,
+        ShardBounds cut,
         AttemptId attempt,
         AnalystId analyst,
         DataVersion version,
@@ -25,7 +25,7 @@ public record PassRequest(
         KeptValues.Inventory kept,
         boolean cancellable,
         byte[] spec) {
-    public record ConsumerSpec(Cohort cohort, Divisible.ShardPlan<?> shardPlan) {}
+    public record ConsumerSpec(Cohort cohort, Shardable.ShardPlan<?> shardPlan) {}
 
     /** The requests of one Spark job. */
     public record Batch(int lanes, List<PassRequest> passRequests) {}

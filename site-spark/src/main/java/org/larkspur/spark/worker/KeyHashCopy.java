@@ -11,7 +11,7 @@ import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.TableMetadata;
 
 /** A shard's key hashes, which the worker fetches only when some job first asks for a random fold. */
-record KeyHashCopy(TableMetadata metadata, Copies copies, Shard shard) implements Table {
+record KeyHashCopy(TableMetadata metadata, BlockCache copies, Shard shard) implements Table {
     @Override
     public Holding holding() {
         return metadata.holding();

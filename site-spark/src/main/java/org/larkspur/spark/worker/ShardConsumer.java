@@ -13,9 +13,9 @@ import org.larkspur.gate.Declined;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.Shard;
-import org.larkspur.site.scan.Divisible;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
+import org.larkspur.site.scan.Shardable;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.ObjectCodec;
@@ -30,7 +30,7 @@ final class ShardConsumer {
 
     private final Request request;
     private final Cohort cohort;
-    private final CompletableFuture<Divisible<?>> consumer = new CompletableFuture<>();
+    private final CompletableFuture<Shardable<?>> consumer = new CompletableFuture<>();
 
     ShardConsumer(
             PassRequest passRequest,

@@ -47,7 +47,7 @@ public final class ShardScanner implements AutoCloseable {
     private final Path spill;
     private final RowMemory memory;
     private final SharedScan scan;
-    private final Copies copies;
+    private final BlockCache copies;
     private final Map<Long, KeptValues> registrations = new ConcurrentHashMap<>();
     private volatile Optional<ShardAssignment> assignment = Optional.empty();
     private volatile boolean prefetched;
@@ -65,7 +65,7 @@ public final class ShardScanner implements AutoCloseable {
         this.spill = stateDir.resolve("spill");
         this.memory = new RowMemory(memoryBytes, RowMemory.spillFor(memoryBytes), spill);
         this.scan = new SharedScan(threads, memory);
-        this.copies = new Copies(stateDir.resolve("tables"), gateway);
+        this.copies = new BlockCache(stateDir.resolve("tables"), gateway);
     }
 
     public String name() {

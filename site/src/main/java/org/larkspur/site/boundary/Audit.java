@@ -18,7 +18,7 @@ import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
-import org.larkspur.site.disk.JsonFile;
+import org.larkspur.protocol.disk.JsonFile;
 
 /**
  * Verifies one copy of a boundary log and its archive from their files alone, whether or not the site is running.

@@ -19,8 +19,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
-import org.larkspur.site.disk.Durable;
-import org.larkspur.site.disk.JsonFile;
+import org.larkspur.protocol.disk.Durable;
+import org.larkspur.protocol.disk.JsonFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

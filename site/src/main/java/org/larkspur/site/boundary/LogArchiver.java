@@ -6,8 +6,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.link.Scheduler;
-import org.larkspur.site.disk.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

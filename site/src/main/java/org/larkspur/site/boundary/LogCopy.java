@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.larkspur.site.disk.Durable;
+import org.larkspur.protocol.disk.Durable;
 
 /** The growing end of one copy. What is written counts only once it is committed; until then it can be retracted. */
 final class LogCopy implements AutoCloseable {

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.larkspur.site.disk.Durable;
+import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -167,7 +167,7 @@ public final class Evaluator implements AutoCloseable {
 
     /** The bytes that all kept values together may take. Workers keep theirs on their own disks. */
     public long roomForValues() {
-        return passes.divides() ? Long.MAX_VALUE : memory.roomForValues();
+        return passes.isSharded() ? Long.MAX_VALUE : memory.roomForValues();
     }
 
     public ScanGauges gauges() {

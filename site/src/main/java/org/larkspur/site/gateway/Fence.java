@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.larkspur.site.disk.Durable;
+import org.larkspur.protocol.disk.Durable;
 
 /**
  * The highest term of any leader that this site has heard. It is kept off the state disk, so that not even a site that

@@ -1,9 +1,9 @@
 package org.larkspur.site.moments;
 
-import org.larkspur.site.scan.Divisible;
+import org.larkspur.site.scan.Shardable;
 
 /** A pass over the operands of a table of moments. Unless it says otherwise, it costs what reading them costs. */
-abstract class MomentConsumer<F> implements Divisible<F> {
+abstract class MomentConsumer<F> implements Shardable<F> {
     final MomentRows rows;
 
     MomentConsumer(MomentRows rows) {

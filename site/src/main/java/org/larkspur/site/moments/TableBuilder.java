@@ -31,7 +31,7 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
     /** @param unshifted see {@link MomentGate#release} */
     KeptTable build(Optional<MomentTable> unshifted) {
         MomentRows rows = new MomentRows(request, moments);
-        TableConsumer first = new TableConsumer(rows, scan.divides() ? samplePivots() : Optional.empty());
+        TableConsumer first = new TableConsumer(rows, scan.isSharded() ? samplePivots() : Optional.empty());
         Optional<Refusal> refusal = submit(first).refusal().or(rows::refusal);
         if (refusal.isPresent()) {
             return KeptTable.refused(refusal.get());

@@ -13,7 +13,7 @@ import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.gate.Verdict;
-import org.larkspur.site.disk.JsonFile;
+import org.larkspur.protocol.disk.JsonFile;
 
 /** The scripts that a policy admits: all, or those whose approvals it names. */
 public final class Approvals {

@@ -3,8 +3,8 @@ package org.larkspur.site.policy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.larkspur.site.disk.Edition;
-import org.larkspur.site.disk.JsonFile;
+import org.larkspur.protocol.disk.FileStamp;
+import org.larkspur.protocol.disk.JsonFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,17 +18,17 @@ public final class PolicyFile {
     private final Path file;
     private volatile Reading last;
 
-    private record Reading(Optional<Edition> edition, SitePolicy policy, Approvals approvals) {}
+    private record Reading(Optional<FileStamp> stamp, SitePolicy policy, Approvals approvals) {}
 
     /** @throws IOException if the file is broken from the start, which is better told at once */
     public PolicyFile(Path file) throws IOException {
         this.file = file;
-        this.last = read(Edition.of(file));
+        this.last = read(FileStamp.of(file));
     }
 
     public SitePolicy current() {
         Reading reading = last;
-        return reading.edition().equals(Edition.of(file)) ? reading.policy() : reread();
+        return reading.stamp().equals(FileStamp.of(file)) ? reading.policy() : reread();
     }
 
     /** As of the last call of {@link #current}. Their files are read only when the policy's own has changed. */
@@ -36,19 +36,19 @@ public final class PolicyFile {
         return last.approvals();
     }
 
-    private Reading read(Optional<Edition> edition) throws IOException {
+    private Reading read(Optional<FileStamp> stamp) throws IOException {
         SitePolicy policy = JsonFile.read(file, SitePolicy.class);
-        return new Reading(edition, policy, policy.approvalsBeside(file));
+        return new Reading(stamp, policy, policy.approvalsBeside(file));
     }
 
     private synchronized SitePolicy reread() {
-        Optional<Edition> edition = Edition.of(file);
-        if (!last.edition().equals(edition)) {
+        Optional<FileStamp> stamp = FileStamp.of(file);
+        if (!last.stamp().equals(stamp)) {
             try {
-                last = read(edition);
+                last = read(stamp);
                 LOG.info("The policy has changed");
             } catch (IOException e) {
-                last = new Reading(edition, last.policy().closed(), Approvals.NOTHING);
+                last = new Reading(stamp, last.policy().closed(), Approvals.NOTHING);
                 LOG.error("Admitting nobody until {} is corrected: {}", file, e.getMessage());
             }
         }

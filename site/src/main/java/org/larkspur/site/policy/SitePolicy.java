@@ -10,7 +10,7 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.site.disk.JsonFile;
+import org.larkspur.protocol.disk.JsonFile;
 
 /**
  * The owner's terms.

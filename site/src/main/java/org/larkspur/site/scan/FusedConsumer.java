@@ -11,7 +11,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.filter.FilterTallies;
 
 /** The summations of one step on one cohort, as one consumer, so that what their operands share is computed once. */
-final class FusedConsumer implements Divisible<FusedConsumer.Found> {
+final class FusedConsumer implements Shardable<FusedConsumer.Found> {
     private final RowProgram program;
     private final List<Summation> sums;
     private final Plan plan;

@@ -22,7 +22,7 @@ interface Summation {
     /** The lane's steps run after the frame's. */
     ScanConsumer.Lane newLane(RowProgram.Frame frame);
 
-    /** A copy of a summation may take the pass elsewhere, as {@link Divisible} says. This is what it found there. */
+    /** A copy of a summation may take the pass elsewhere, as {@link Shardable} says. This is what it found there. */
     Findings findings();
 
     /** Adds what a copy found on other rows. */

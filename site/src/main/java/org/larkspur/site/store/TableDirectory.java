@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import org.larkspur.site.disk.Durable;
+import org.larkspur.protocol.disk.Durable;
 
 /**
  * The store's part of the state disk: one file for each table, named after its content. Nothing here is trusted until

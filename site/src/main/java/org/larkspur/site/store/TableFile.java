@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Checksum;
-import org.larkspur.site.disk.Edition;
+import org.larkspur.protocol.disk.FileStamp;
 
 /**
  * A table's file, mapped whole: its cells from the first byte on, and then its {@link Footer}.
@@ -20,7 +20,7 @@ import org.larkspur.site.disk.Edition;
  */
 final class TableFile implements AutoCloseable {
     private final Path path;
-    private final Optional<Edition> edition;
+    private final Optional<FileStamp> stamp;
     private final Arena arena;
     private final MemorySegment bytes;
     private final Footer footer;
@@ -29,9 +29,9 @@ final class TableFile implements AutoCloseable {
     private int nextToScrub;
     private volatile boolean corrupt;
 
-    private TableFile(Path path, Optional<Edition> edition, Arena arena, MemorySegment bytes, Footer footer) {
+    private TableFile(Path path, Optional<FileStamp> stamp, Arena arena, MemorySegment bytes, Footer footer) {
         this.path = path;
-        this.edition = edition;
+        this.stamp = stamp;
         this.arena = arena;
         this.bytes = bytes;
         this.footer = footer;
@@ -41,13 +41,13 @@ final class TableFile implements AutoCloseable {
 
     /** Empty if the file is missing or its footer is damaged. The blocks are not checked yet. */
     static Optional<TableFile> map(Path path) {
-        Optional<Edition> edition = Edition.of(path);
+        Optional<FileStamp> stamp = FileStamp.of(path);
         Arena arena = Arena.ofShared();
         Optional<TableFile> file;
         try (FileChannel channel = FileChannel.open(path)) {
             MemorySegment bytes =
                     Mapped.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
-            file = Footer.of(bytes).map(footer -> new TableFile(path, edition, arena, bytes, footer));
+            file = Footer.of(bytes).map(footer -> new TableFile(path, stamp, arena, bytes, footer));
         } catch (IOException e) {
             file = Optional.empty();
         }
@@ -114,7 +114,7 @@ final class TableFile implements AutoCloseable {
 
     /** Whether no program has written, replaced or removed the file since it was mapped. */
     boolean untouched() {
-        return edition.equals(Edition.of(path));
+        return stamp.equals(FileStamp.of(path));
     }
 
     /** Checks about that many bytes of blocks, going on from the last call, and starting again at the end. */

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.disk.Durable;
+import org.larkspur.protocol.disk.Durable;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SchemaFile;

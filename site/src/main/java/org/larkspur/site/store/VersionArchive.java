@@ -9,8 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import org.larkspur.site.disk.Durable;
-import org.larkspur.site.disk.JsonFile;
+import org.larkspur.protocol.disk.Durable;
+import org.larkspur.protocol.disk.JsonFile;
 
 /**
  * The store's part of the mark disk: the list of versions that jobs may still use, the files they came from, and their

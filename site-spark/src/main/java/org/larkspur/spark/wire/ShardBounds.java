@@ -11,18 +11,19 @@ import org.larkspur.site.memory.Shard;
  *
  * @param bounds one more than there are shards, in steps of which an even shard has {@link #STEPS}
  */
-public record Cut(List<Integer> bounds) {
+public record ShardBounds(List<Integer> bounds) {
     private static final int STEPS = 64;
 
     /** A shard has between a quarter and seven quarters of the even one's rows. */
     private static final int LEEWAY = 24;
 
-    public static Cut even(int shards) {
-        return new Cut(IntStream.rangeClosed(0, shards).mapToObj(i -> i * STEPS).toList());
+    public static ShardBounds even(int shards) {
+        return new ShardBounds(
+                IntStream.rangeClosed(0, shards).mapToObj(i -> i * STEPS).toList());
     }
 
     /** The cut with which shards that go at these speeds end as nearly together as the leeway allows. */
-    public static Cut forSpeeds(double[] speeds) {
+    public static ShardBounds forSpeeds(double[] speeds) {
         int shards = speeds.length;
         double[] bounds = even(shards).bounds.stream().mapToDouble(i -> i).toArray();
         // Each bound in turn levels its two neighbours. That spreads like heat, so it takes the square of their number.
@@ -33,7 +34,7 @@ public record Cut(List<Integer> bounds) {
                 bounds[i] = Math.clamp(level, i * STEPS - LEEWAY, i * STEPS + LEEWAY);
             }
         }
-        return new Cut(
+        return new ShardBounds(
                 Arrays.stream(bounds).mapToObj(bound -> (int) Math.round(bound)).toList());
     }
 

@@ -9,10 +9,10 @@ package org.larkspur.site.scan;
  *
  * @param <F> the findings: sums and evidence of some rows, which no gate has seen
  */
-public interface Divisible<F> extends ScanConsumer {
+public interface Shardable<F> extends ScanConsumer {
     /** What the consumer is to do, as plain data. */
     interface ShardPlan<F> {
-        Divisible<F> consumer(Request request);
+        Shardable<F> consumer(Request request);
     }
 
     /** Asked before the pass. */

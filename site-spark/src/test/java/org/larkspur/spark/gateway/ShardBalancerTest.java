@@ -8,12 +8,12 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.larkspur.site.memory.Shard;
-import org.larkspur.spark.wire.Cut;
+import org.larkspur.spark.wire.ShardBounds;
 
-class BalanceTest {
+class ShardBalancerTest {
     private long now;
     private boolean alone = true;
-    private final Balance balance = new Balance(8, () -> now, _ -> alone);
+    private final ShardBalancer balance = new ShardBalancer(8, () -> now, _ -> alone);
 
     @Test
     void unevenMachinesEndTheirPassesTogether() {
@@ -33,14 +33,14 @@ class BalanceTest {
     @Test
     void aSmallGainIsNotWorthANewCut() {
         submit(new double[] {1, 1.02, 0.98, 1, 1, 0.99, 1.01, 1});
-        assertThat(balance.cut()).isEqualTo(Cut.even(8));
+        assertThat(balance.cut()).isEqualTo(ShardBounds.even(8));
     }
 
     @Test
     void noThirdCutIsMadeWhileValuesLieInTheFirst() {
         alone = false;
         submit(new double[] {1, 2, 1, 1, 1, 1, 1, 1});
-        assertThat(balance.cut()).isEqualTo(Cut.even(8));
+        assertThat(balance.cut()).isEqualTo(ShardBounds.even(8));
     }
 
     @Test
@@ -49,11 +49,12 @@ class BalanceTest {
         for (int trial = 0; trial < 500; trial++) {
             int shards = 1 + random.nextInt(20);
             long rows = 1L + random.nextInt(1 << (10 + trial % 20));
-            Cut cut = Cut.forSpeeds(random.doubles(shards, 0.01, 1).toArray());
+            ShardBounds cut =
+                    ShardBounds.forSpeeds(random.doubles(shards, 0.01, 1).toArray());
             int next = 0;
             for (int index = 0; index < shards; index++) {
                 Shard shard = cut.shard(index);
-                Shard held = Cut.reach(index, shards);
+                Shard held = ShardBounds.reach(index, shards);
                 assertThat(shard.firstBlock(rows)).isEqualTo(next);
                 next = shard.endBlock(rows);
                 assertThat(List.of(held.firstBlock(rows), shard.firstBlock(rows), next, held.endBlock(rows)))
@@ -65,7 +66,7 @@ class BalanceTest {
 
     private void submit(double[] speeds) {
         for (int pass = 0; pass < 20; pass++) {
-            now += Balance.WATCH.toNanos();
+            now += ShardBalancer.WATCH.toNanos();
             balance.timed(
                     balance.cut(),
                     Arrays.stream(seconds(speeds))

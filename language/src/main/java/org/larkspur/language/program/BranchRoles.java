@@ -10,8 +10,8 @@ import org.larkspur.language.syntax.Expr;
 import org.larkspur.language.syntax.Statement;
 
 /** Reads from the text of a loop or a branch what it is probably for. */
-final class Roles {
-    private Roles() {}
+final class BranchRoles {
+    private BranchRoles() {}
 
     /** @param tested the variables in the condition of the enclosing loop */
     static Instruction.Role of(Statement.If choice, Set<String> tested) {

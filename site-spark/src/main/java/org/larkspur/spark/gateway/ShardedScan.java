@@ -13,13 +13,13 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.kernels.gram.Panel;
-import org.larkspur.site.scan.Divisible;
 import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.scan.ScanGauges;
 import org.larkspur.site.scan.ServiceClass;
+import org.larkspur.site.scan.Shardable;
 import org.larkspur.site.scan.WorkerGauges;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.spark.wire.CancellableWait;
@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * no block counts twice however often a task was run. Whatever the workers cannot do, the gateway's own scan does: that
  * costs time, and never an answer.
  */
-public final class DividedScan implements Scan {
-    private static final Logger LOG = LoggerFactory.getLogger(DividedScan.class);
+public final class ShardedScan implements Scan {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardedScan.class);
     private static final int MOST_JOBS_PER_BATCH = 3;
 
     private static final int MOST_CONSUMERS_IN_BATCH = 512;
@@ -49,7 +49,7 @@ public final class DividedScan implements Scan {
     private final Scan own;
     private final WorkerRegistry registry;
     private final RemoteAttempts registrations = new RemoteAttempts();
-    private final Balance balance;
+    private final ShardBalancer balance;
     private final BlockServer blockServer;
     private final Cluster cluster;
 
@@ -64,7 +64,7 @@ public final class DividedScan implements Scan {
      * @param workers their names, one for each shard
      * @param cluster given what answers the workers' calls
      */
-    public DividedScan(
+    public ShardedScan(
             SiteStore store,
             Scan own,
             List<String> workers,
@@ -72,7 +72,7 @@ public final class DividedScan implements Scan {
             LongSupplier nanos) {
         this.own = own;
         this.registry = new WorkerRegistry(workers, nanos);
-        this.balance = new Balance(workers.size(), nanos, registrations::keepOnlyIn);
+        this.balance = new ShardBalancer(workers.size(), nanos, registrations::keepOnlyIn);
         this.blockServer = new BlockServer(store, registry, registrations);
         for (ServiceClass service : ServiceClass.values()) {
             dispatchers.put(
@@ -87,16 +87,16 @@ public final class DividedScan implements Scan {
 
     @Override
     public CompletableFuture<PassResult> submit(Request request, Cohort cohort, ScanConsumer consumer) {
-        if (!(consumer instanceof Divisible<?> divisible)) {
+        if (!(consumer instanceof Shardable<?> shardable)) {
             return submitInGateway(request, cohort, consumer);
         }
         CompletableFuture<PassResult> done = new CompletableFuture<>();
         try {
             // A heavy consumer has a Spark job to itself, since it may wait for memory. So has one that may leave
             // early.
-            ServiceClass service = divisible.brief() ? ServiceClass.HEAVY : ServiceClass.of(request, cohort, consumer);
+            ServiceClass service = shardable.brief() ? ServiceClass.HEAVY : ServiceClass.of(request, cohort, consumer);
             RemoteAttempts.Registration registration = registrations.admit(request.kept(), balance.cut());
-            dispatchers.get(service).add(new WaitingConsumer<>(registration, request, cohort, divisible, done));
+            dispatchers.get(service).add(new WaitingConsumer<>(registration, request, cohort, shardable, done));
         } catch (RuntimeException e) {
             done.completeExceptionally(e);
         }
@@ -104,7 +104,7 @@ public final class DividedScan implements Scan {
     }
 
     @Override
-    public boolean divides() {
+    public boolean isSharded() {
         return true;
     }
 

@@ -1,4 +1,4 @@
-package org.larkspur.site.disk;
+package org.larkspur.protocol.disk;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;

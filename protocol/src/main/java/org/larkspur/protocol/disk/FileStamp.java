@@ -1,4 +1,4 @@
-package org.larkspur.site.disk;
+package org.larkspur.protocol.disk;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,12 +8,12 @@ import java.nio.file.attribute.FileTime;
 import java.util.Optional;
 
 /** What changes whenever a file is written or replaced. Asking costs one system call. */
-public record Edition(FileTime modified, long size, Object identity) {
+public record FileStamp(FileTime modified, long size, Object identity) {
     /** Empty if the file cannot be found. */
-    public static Optional<Edition> of(Path file) {
+    public static Optional<FileStamp> of(Path file) {
         try {
             BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-            return Optional.of(new Edition(attributes.lastModifiedTime(), attributes.size(), attributes.fileKey()));
+            return Optional.of(new FileStamp(attributes.lastModifiedTime(), attributes.size(), attributes.fileKey()));
         } catch (IOException e) {
             return Optional.empty();
         }

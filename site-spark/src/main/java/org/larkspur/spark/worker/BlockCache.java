@@ -21,7 +21,7 @@ import org.larkspur.spark.wire.ObjectCodec;
 import org.larkspur.spark.wire.TableMetadata;
 
 /** A worker's disk. Versions that hold the same table share its copy. */
-final class Copies implements AutoCloseable {
+final class BlockCache implements AutoCloseable {
     private static final String SUFFIX = ".blocks";
 
     private final Path folder;
@@ -31,7 +31,7 @@ final class Copies implements AutoCloseable {
 
     private final Map<DataVersion, List<TableMetadata>> keyHashes = new HashMap<>();
 
-    Copies(Path folder, GatewayEndpoint gateway) {
+    BlockCache(Path folder, GatewayEndpoint gateway) {
         this.folder = folder;
         this.gateway = gateway;
     }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.larkspur.spark.wire.Cut;
+import org.larkspur.spark.wire.ShardBounds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * A pass ends with its slowest shard, so the shards are sized by how long they have lately taken. It need not know why: a
  * slower machine, busier rows and a worker that stands in for its neighbour all look alike ({@code journal/0167}).
  */
-final class Balance {
+final class ShardBalancer {
     /** The least time over which passes are watched. After a new cut the workers must find each cohort's rows again. */
     static final Duration WATCH = Duration.ofSeconds(2);
 
@@ -28,29 +28,29 @@ final class Balance {
 
     private static final double LEAST_GAIN = 0.04;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Balance.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ShardBalancer.class);
 
     private final LongSupplier nanos;
-    private final Predicate<Cut> alone;
+    private final Predicate<ShardBounds> alone;
     private final double[] spent;
-    private volatile Cut cut;
+    private volatile ShardBounds cut;
     private int passes;
     private long watchingSince;
 
     /** @param alone whether no attempt holds on to an earlier cut than that. Each cut in use takes passes of its own */
-    Balance(int shards, LongSupplier nanos, Predicate<Cut> alone) {
+    ShardBalancer(int shards, LongSupplier nanos, Predicate<ShardBounds> alone) {
         this.nanos = nanos;
         this.alone = alone;
         this.spent = new double[shards];
-        this.cut = Cut.even(shards);
+        this.cut = ShardBounds.even(shards);
     }
 
-    Cut cut() {
+    ShardBounds cut() {
         return cut;
     }
 
     /** @param passNanos how long one consumer took on each shard */
-    synchronized void timed(Cut taken, long[] passNanos) {
+    synchronized void timed(ShardBounds taken, long[] passNanos) {
         long longest = Arrays.stream(passNanos).max().orElseThrow();
         if (!taken.equals(cut) || longest < SHORTEST_PASS.toNanos()) {
             return;
@@ -68,7 +68,7 @@ final class Balance {
 
     private void reconsider() {
         double mean = Arrays.stream(spent).average().orElseThrow();
-        Cut better = Cut.forSpeeds(IntStream.range(0, spent.length)
+        ShardBounds better = ShardBounds.forSpeeds(IntStream.range(0, spent.length)
                 .mapToDouble(shard -> cut.share(shard)
                         * Math.pow(Math.clamp(mean / spent[shard], 1 / LARGEST_FACTOR, LARGEST_FACTOR), DAMPING))
                 .toArray());
@@ -78,7 +78,7 @@ final class Balance {
         }
     }
 
-    private double slowestWith(Cut other) {
+    private double slowestWith(ShardBounds other) {
         return IntStream.range(0, spent.length)
                 .mapToDouble(shard -> spent[shard] * other.share(shard) / cut.share(shard))
                 .max()

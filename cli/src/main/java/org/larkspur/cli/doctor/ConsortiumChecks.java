@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 import org.larkspur.cli.client.ApiClient;
 
 /** The checks that only the coordinators can answer: which sites they hear from, and whose keys agree. */
-final class ConsortiumExam {
-    private ConsortiumExam() {}
+final class ConsortiumChecks {
+    private ConsortiumChecks() {}
 
     static List<Finding> of(ApiClient api) throws IOException, InterruptedException {
         List<Finding> findings = new ArrayList<>();

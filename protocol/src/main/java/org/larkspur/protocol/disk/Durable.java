@@ -1,4 +1,4 @@
-package org.larkspur.site.disk;
+package org.larkspur.protocol.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;

@@ -1,2 +1,2 @@
 /** Small files that must survive a crash whole. */
-package org.larkspur.site.disk;
+package org.larkspur.protocol.disk;

@@ -11,15 +11,15 @@ import java.util.stream.Collectors;
 import org.larkspur.cli.DataFile;
 import org.larkspur.cli.Json;
 import org.larkspur.coordinator.CoordinatorConfig;
+import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
 import org.larkspur.site.SiteConfig;
-import org.larkspur.site.disk.JsonFile;
 import org.larkspur.site.policy.SitePolicy;
 
 /** The checks that are made on a node's own machine. */
-final class NodeExam {
-    private NodeExam() {}
+final class NodeChecks {
+    private NodeChecks() {}
 
     static List<Finding> of(Path config) throws IOException, InterruptedException {
         boolean isCoordinator = Json.MAPPER.readTree(Files.readAllBytes(config)).has("ledger_port");
