@@ -1,12 +1,13 @@
 package org.larkspur.accuracy;
 
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.Lineage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.language.Margin;
 import org.larkspur.language.Rounding;
 
 /** How one run rounds and decides at the centre. It notes how near its decisions came to going the other way. */
@@ -14,41 +15,38 @@ final class CentralRounding implements Rounding {
     /** A loop may never get far past its goal, so it is kept going only for so long. */
     private static final int MOST_OVERRULED_RUNNING = 2;
 
-    private final Rounding noise;
-    private final int signOfZeros;
+    private final Noise noise;
+    private final boolean thorough;
     private final Map<Test, RoundingRange> closeCalls;
     private final int side;
     private final Map<Test, Set<List<Double>>> overruled = new HashMap<>();
+    private final Map<Lineage, Integer> aggregates = new HashMap<>();
     private final Comparisons comparisons = new Comparisons();
-    private final Margins margins = new Margins();
+    private final Trajectory trajectory = new Trajectory();
     private boolean doubtedAZero;
 
     /**
-     * @param signOfZeros unless it is 0, no difference that cancels is taken for exactly zero, but for a little more (1)
-     *     or less (-1). If the result stands even so, it does not matter whether its zeros are true ones.
+     * @param noise null for the script's own run
+     * @param thorough whether amplified runs go with it, which can tell a true zero from a rounded one
+     * @param side in each close call, the left side is taken for the larger (1) or the smaller (-1)
      */
-    CentralRounding(Rounding noise, int signOfZeros) {
-        this(noise, signOfZeros, Map.of(), 0);
-    }
-
-    private CentralRounding(Rounding noise, int signOfZeros, Map<Test, RoundingRange> closeCalls, int side) {
+    CentralRounding(Noise noise, boolean thorough, Map<Test, RoundingRange> closeCalls, int side) {
         this.noise = noise;
-        this.signOfZeros = signOfZeros;
+        this.thorough = thorough;
         this.closeCalls = closeCalls;
         this.side = side;
     }
 
-    /** The same again, but in each close call the left side is taken for the larger (1) or the smaller (-1). */
-    CentralRounding deciding(Map<Test, RoundingRange> calls, int way) {
-        return new CentralRounding(noise, signOfZeros, calls, way);
+    static CentralRounding exact() {
+        return new CentralRounding(null, false, Map.of(), 0);
     }
 
     Comparisons comparisons() {
         return comparisons;
     }
 
-    Margins margins() {
-        return margins;
+    Trajectory trajectory() {
+        return trajectory;
     }
 
     boolean doubtedAZero() {
@@ -73,29 +71,46 @@ final class CentralRounding implements Rounding {
     }
 
     @Override
-    public void approaches(int line, Margin margin) {
-        margins.note(line, margin);
+    public void approaches(int line, double margin) {
+        trajectory.note(line, margin);
+    }
+
+    @Override
+    public void passes(int line, String operator, Matrix value) {
+        trajectory.waypoints().note(line, operator, value);
     }
 
     @Override
     public boolean isExact() {
-        return noise.isExact();
+        return noise == null;
     }
 
     @Override
     public double disturb(double value, double magnitude) {
-        return noise.disturb(value, magnitude);
+        return isExact() ? value : noise.disturb(value, magnitude);
     }
 
+    /** Mirrored runs agree on the order of their aggregates. Copies of a table are kept for each noise, so it gets no salt. */
     @Override
     public Rounding of(Fragment aggregate) {
-        return noise.of(aggregate);
+        if (isExact() || !noise.amplified() || aggregate instanceof Fragment.Moments) {
+            return isExact() ? this : noise;
+        }
+        return noise.salted(aggregates.computeIfAbsent(aggregate.lineage(), _ -> aggregates.size()));
     }
 
-    /** A third, since a whole place might be just what the script itself has. */
+    @Override
+    public boolean closesGaps() {
+        return thorough && noise.draw() == 0;
+    }
+
+    /**
+     * At first no difference is taken for exactly zero. If the result stands even so, it does not matter whether its zeros
+     * are true ones. It is a third of a place, since a whole one might be just what the script itself has.
+     */
     @Override
     public double cancelled(double operand) {
-        doubtedAZero |= signOfZeros != 0;
-        return signOfZeros == 0 ? 0 : signOfZeros * Math.ulp(operand) / 3;
+        doubtedAZero |= !thorough;
+        return thorough ? 0 : noise.side() * Math.ulp(operand) / 3;
     }
 }

@@ -1,5 +1,6 @@
 package org.larkspur.accuracy;
 
+import org.larkspur.language.Waypoints;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IdentityHashMap;
@@ -24,9 +25,13 @@ final class CheckedRun {
     private static final int MIRRORED_PAIR = 2;
     private static final int ROUNDS_OF_GRACE = 20;
 
+    /** Where rounding picks one of two results, so many runs all pick the script's once in 256 times. */
+    private static final int RUNS_AFTER_PARTING = 8;
+
+    private final Function<Rounding, PlannedRun> start;
     private final ReplySource source;
     private final boolean thorough;
-    private final CentralRounding centre = new CentralRounding(Rounding.NONE, 0);
+    private final CentralRounding centre = CentralRounding.exact();
     private final RowProbe probe = new RowProbe();
     private final PlannedRun own;
     private final List<PerturbedRun> plain;
@@ -35,6 +40,7 @@ final class CheckedRun {
 
     /** @param thorough whether to add a pair of amplified runs, which settle ties and zeros */
     CheckedRun(Function<Rounding, PlannedRun> start, ReplySource source, int runs, boolean thorough) {
+        this.start = start;
         this.source = source;
         this.thorough = thorough;
         this.own = start.apply(centre);
@@ -47,7 +53,7 @@ final class CheckedRun {
         }
     }
 
-    static void requireFewRounds(int rounds) {
+    private static void requireFewRounds(int rounds) {
         if (rounds > AccuracyCheck.MOST_ROUNDS) {
             throw new LarkspurException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -61,7 +67,7 @@ final class CheckedRun {
         try {
             Optional<Verdict> first = finish(tolerance, ROUNDS_OF_GRACE);
             return first.orElse(null) instanceof Verdict.Vouched vouched
-                            && addRunsForCloseCalls(vouched.largestError() / tolerance)
+                            && addLateRuns(vouched.largestError() / tolerance)
                     ? finish(tolerance, roundsOfOwn + ROUNDS_OF_GRACE)
                     : first;
         } catch (LarkspurException failure) {
@@ -72,15 +78,27 @@ final class CheckedRun {
         }
     }
 
-    /** @param used the share of the tolerance that the runs so far have used up */
-    private boolean addRunsForCloseCalls(double used) {
+    /**
+     * Adds the runs that those so far show a need for, if any.
+     *
+     * @param used the share of the tolerance that the runs so far have used up
+     */
+    private boolean addLateRuns(double used) {
+        int before = perturbed.size();
         Map<Rounding.Test, RoundingRange> closeCalls = centre.comparisons()
                 .closeCalls(
                         plain.stream().map(run -> run.centre().comparisons()).toList(), used);
-        return !closeCalls.isEmpty()
-                && perturbed.addAll(List.of(
-                        plain.getFirst().deciding(closeCalls, -1),
-                        plain.getLast().deciding(closeCalls, 1)));
+        if (!closeCalls.isEmpty()) {
+            perturbed.add(new PerturbedRun(start, new Noise(0, false), thorough, closeCalls, -1));
+            perturbed.add(new PerturbedRun(start, new Noise(plain.size() - 1, false), thorough, closeCalls, 1));
+        }
+        // Runs that parted and met again may have fallen into the same one of several minima.
+        Waypoints ofOwn = centre.trajectory().waypoints();
+        if (plain.stream().anyMatch(run -> ofOwn.wereLeftBy(run.centre().trajectory().waypoints()))) {
+            IntStream.range(plain.size(), RUNS_AFTER_PARTING)
+                    .forEach(draw -> perturbed.add(new PerturbedRun(start, new Noise(draw, false), thorough)));
+        }
+        return perturbed.size() > before;
     }
 
     /** @param grace for how many rounds after the script's end a run that doubted a zero may go on */
@@ -89,6 +107,10 @@ final class CheckedRun {
         for (int rounds = 1; ; rounds++) {
             requireFewRounds(rounds);
             List<Question> questions = own.questions();
+            // Whether a tie is exact can be told only from the terms that the script wrote.
+            if (thorough && own.withoutFusion().isPresent()) {
+                return own.withoutFusion().map(Verdict.Replan::new);
+            }
             if (questions.isEmpty()) {
                 Drift.requireFinite(own.result());
                 // It may be waiting for a change of exactly zero.
@@ -125,6 +147,7 @@ final class CheckedRun {
         if (!thorough) {
             probe.questions(
                             own.aggregates(),
+ own.withoutFusion().isPresent(),
                             theirs.getFirst().stream()
                                     .map(Round.Request::unperturbed)
                                     .toList())
@@ -147,7 +170,7 @@ final class CheckedRun {
             Verdict.Vouched vouched = Drift.vouchFor(
                     own.result(), perturbed.stream().map(PerturbedRun::result).toList(), tolerance);
             boolean byChance = !thorough
-                    && centre.margins().areNarrow(plain.getFirst().centre().margins());
+                    && centre.trajectory().nearlyTiesIn(plain.getFirst().centre().trajectory());
             return byChance ? Optional.empty() : Optional.of(vouched);
         } catch (LarkspurException failure) {
             if (failure.code() == ErrorCode.NUMERICALLY_UNSTABLE && doubtedAZero()) {

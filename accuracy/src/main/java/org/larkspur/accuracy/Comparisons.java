@@ -9,24 +9,24 @@ import java.util.function.ToDoubleFunction;
 import org.larkspur.language.Rounding;
 
 /**
- * How near one run's comparisons of two numbers came to going the other way. A twin is one draw, and seldom meets the
+ * How near one run's comparisons of two numbers came to going the other way. A perturbed run is one draw, and seldom meets the
  * rare rounding that ends a loop in another iteration. But it shows how far the compared values wander, and so which
  * comparisons were close calls.
  */
 final class Comparisons {
-    /** Another computation's values may wander this much further than a twin's did. */
+    /** Another computation's values may wander this much further than a perturbed run's did. */
     private static final double SAFETY = 3;
 
     /**
      * Values that have drifted wholly apart are still of the size that their loop has reached. They may be this many
-     * times larger or smaller where the twins have used up all the tolerance, and less in proportion.
+     * times larger or smaller where the perturbed runs have used up all the tolerance, and less in proportion.
      */
     private static final double WIDEST_RATIO = 1e4;
 
-    /** Twins that end within this share of the tolerance, although their values drifted apart, had converged by then. */
+    /** Runs that end within this share of the tolerance, although their values drifted apart, had converged by then. */
     private static final double SETTLED = 0.03;
 
-    /** Values that are this close have not drifted apart. Their loop may be making progress whatever the twins say. */
+    /** Values that are this close have not drifted apart. Their loop may be making progress whatever the perturbed runs say. */
     private static final double IN_STEP = 0.01;
 
     /** Values that have wandered by the same amount all along, within this factor, do so for the rounding of others. */
@@ -61,13 +61,13 @@ final class Comparisons {
     /**
      * The tests that had a close call, each with how far rounding might have moved it.
      *
-     * @param used the share of the tolerance that the twins' results have used up
+     * @param used the share of the tolerance that the perturbed runs' results have used up
      */
-    Map<Rounding.Test, RoundingRange> closeCalls(List<Comparisons> twins, double used) {
+    Map<Rounding.Test, RoundingRange> closeCalls(List<Comparisons> perturbed, double used) {
         Map<Rounding.Test, RoundingRange> reaches = new HashMap<>();
         turns.forEach((test, own) -> {
-            for (Comparisons twin : twins) {
-                List<Turn> other = twin.turns.getOrDefault(test, List.of());
+            for (Comparisons run : perturbed) {
+                List<Turn> other = run.turns.getOrDefault(test, List.of());
                 RoundingRange reach = new RoundingRange(ratioReached(own, other, used), distanceReached(own, other));
                 if (reach.ratio() > 0 || reach.distance() > 0) {
                     reaches.merge(test, reach, RoundingRange::or);

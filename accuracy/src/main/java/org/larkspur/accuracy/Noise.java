@@ -1,6 +1,5 @@
 package org.larkspur.accuracy;
 
-import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.language.Rounding;
 
@@ -8,13 +7,14 @@ import org.larkspur.language.Rounding;
  * A perturbed run's errors in sums over rows and at the centre: one to two units in the last place of what was summed.
  * Like real rounding they are a function of the value, so a sum that is taken twice comes out the same, and a symmetric
  * matrix stays symmetric. They never vanish, and an odd draw's go the other way from the even draw's before it, so that
- * one of a pair breaks a tie on each side.
+ * one of a pair breaks a tie on each side. An amplified pair's are exactly opposite.
  *
- * @param salt tells the aggregates of an amplified run apart
+ * @param salt tells the aggregates of an amplified run apart, and their cells, so that equal values do not stay equal
  */
 record Noise(int draw, boolean amplified, long salt) implements Rounding {
     private static final double PLACE = Math.ulp(1.0);
     private static final int LAST_BITS = 10;
+    private static final int AMPLIFIED_BITS = 24;
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
     Noise(int draw, boolean amplified) {
@@ -35,18 +35,22 @@ record Noise(int draw, boolean amplified, long salt) implements Rounding {
             return value;
         }
         long bits = Double.doubleToRawLongBits(value);
-        double size = 1 + Math.abs(mix(bits + salt + (draw + 1) * GOLDEN_RATIO) * 0x1p-63);
         // The last bits have no say in the direction, so that a value that is disturbed again does not go back.
-        boolean up = mix((bits >>> LAST_BITS) + salt + (draw / 2 + 1) * GOLDEN_RATIO) < 0;
-        return value + magnitude * PLACE * amplification() * side() * (up ? size : -size);
+        long leading = amplified ? (bits + (1L << (AMPLIFIED_BITS - 1))) >>> AMPLIFIED_BITS : bits >>> LAST_BITS;
+        long ofPair = mix(leading + salt + (draw / 2 + 1) * GOLDEN_RATIO);
+        double size = 1 + Math.abs((amplified ? ofPair << 1 : mix(bits + (draw + 1) * GOLDEN_RATIO)) * 0x1p-63);
+        double moved = value + magnitude * PLACE * amplification() * side() * (ofPair < 0 ? size : -size);
+        // A whole number would pass for exact from here on.
+        return moved == Math.rint(moved) && moved != value ? moved + Math.copySign(Math.ulp(moved), moved - value) : moved;
     }
 
-    /** The noise of one aggregate. Copies of a table are kept for each noise, so a table gets no salt. */
     @Override
-    public Rounding of(Fragment aggregate) {
-        return !amplified || aggregate instanceof Fragment.Moments
-                ? this
-                : new Noise(draw, true, aggregate.lineage().a());
+    public Rounding ofCell(int row, int col) {
+        return salted(((long) Math.min(row, col) << Integer.SIZE) + Math.max(row, col));
+    }
+
+    Noise salted(long more) {
+        return amplified ? new Noise(draw, true, mix(salt + more + 1)) : this;
     }
 
     private static long mix(long seed) {

@@ -13,9 +13,6 @@ import org.larkspur.planner.kept.LiveValue;
 
 /** A run of the script that rounds otherwise: within rows, in the sums over rows, and at the centre. */
 final class PerturbedRun {
-    private final Function<Rounding, PlannedRun> start;
-    private final Noise noise;
-    private final boolean thorough;
     private final CentralRounding centre;
     private final RowPerturbation rows;
     private final PlannedRun run;
@@ -23,30 +20,22 @@ final class PerturbedRun {
     private List<Round.Request> asked = List.of();
     private LarkspurException failure;
 
-    /** @param thorough whether amplified runs go with it, which can tell a true zero from a rounded one */
     PerturbedRun(Function<Rounding, PlannedRun> start, Noise noise, boolean thorough) {
-        this(start, noise, thorough, new CentralRounding(noise, thorough ? 0 : noise.side()), noise.amplification());
+        this(start, noise, thorough, Map.of(), 0);
     }
 
-    private PerturbedRun(
+    /** With close calls to decide, it is the furthest that a draw could go, and so needs no margin. */
+    PerturbedRun(
             Function<Rounding, PlannedRun> start,
             Noise noise,
             boolean thorough,
-            CentralRounding centre,
-            double amplification) {
-        this.start = start;
-        this.noise = noise;
-        this.thorough = thorough;
-        this.centre = centre;
+            Map<Rounding.Test, RoundingRange> closeCalls,
+            int side) {
+        this.centre = new CentralRounding(noise, thorough, closeCalls, side);
         this.rows = new RowPerturbation(
                 new Perturbation(noise.draw() % Perturbation.DRAWS, noise.amplified(), false), thorough);
         this.run = start.apply(centre);
-        this.amplification = amplification;
-    }
-
-    /** This run over again, but for the close calls. It is the furthest that a draw could go, and so needs no margin. */
-    PerturbedRun deciding(Map<Rounding.Test, RoundingRange> closeCalls, int side) {
-        return new PerturbedRun(start, noise, thorough, centre.deciding(closeCalls, side), Drift.MARGIN);
+        this.amplification = closeCalls.isEmpty() ? noise.amplification() : Drift.MARGIN;
     }
 
     CentralRounding centre() {
@@ -71,7 +60,7 @@ final class PerturbedRun {
         if (failure == null) {
             run.answer(asked.stream()
                     .map(request -> replies.apply(request.question())
-                            .perturbed(noise.of(request.question().fragment())))
+                            .perturbed(centre.of(request.question().fragment())))
                     .toList());
         }
     }

@@ -43,12 +43,17 @@ final class RowProbe {
     private final Set<Long> discontinuitiesOfPerturbedRun = new HashSet<>(Set.of(0L));
     private final Set<CallSite> probedOnce = new HashSet<>();
     private final List<Probe> open = new ArrayList<>();
+    private boolean movesAllWeights;
     private boolean gaveUp;
 
     private record Probe(Question own, Question amplified, double limit) {}
 
-    /** @param perturbed a perturbed run's questions of the same round, which show what the centre has rounded */
-    List<Question> questions(List<Question> own, List<Question> perturbed) {
+    /**
+     * @param fused whether products were merged, so that even whole weights may round otherwise than the script's
+     * @param perturbed a perturbed run's questions of the same round, which show what the centre has rounded
+     */
+    List<Question> questions(List<Question> own, boolean fused, List<Question> perturbed) {
+        movesAllWeights = fused;
         open.clear();
         perturbed.forEach(question -> discontinuitiesOfPerturbedRun.add(
                 Exposure.of(question.fragment(), exposures).discontinuities()));
@@ -105,12 +110,13 @@ final class RowProbe {
                 .toList();
     }
 
-    private static Question amplified(Question question, Perturbation how, List<Matrix> theirs) {
+    private Question amplified(Question question, Perturbation how, List<Matrix> theirs) {
         int side = how.draw() % 2 == 0 ? 1 : -1;
         return RowPerturbation.rewritten(question, new RowMemo<>((node, inputs) -> {
             RowExpr moved = switch (node.op()) {
                 case RowOp.Constant(Matrix row) -> RowExpr.constant(extrapolated(row, theirs, side));
-                case RowOp.Product(Matrix factor) -> node.input(0).times(extrapolated(factor, theirs, side));
+                case RowOp.Product(Matrix factor) -> node.input(0).times(
+ extrapolated(movesAllWeights && !how.movesWeights(factor) ? how.weights(factor) : factor, theirs, side));
                 default -> node;
             };
             return RowPerturbation.perturbed(moved, inputs, how);

@@ -1,5 +1,6 @@
 package org.larkspur.language;
 
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 
@@ -24,8 +25,20 @@ public interface Rounding {
         return false;
     }
 
-    /** Hears of each central operation that has discontinuities. */
-    default void approaches(int line, Margin margin) {}
+    /**
+     * Hears of each central operation that has discontinuities.
+     *
+     * @param margin the least distance of a cell from one, or zero if rounding could put a cell on either side
+     */
+    default void approaches(int line, double margin) {}
+
+    /** Hears of each aggregate, and of each central sum, difference and matrix product. */
+    default void passes(int line, String operator, Matrix value) {}
+
+    /** Whether two values that differ only in their last places are to count as equal. */
+    default boolean closesGaps() {
+        return false;
+    }
 
     /** What becomes of a difference that is exactly zero, although its operands may have been rounded. */
     default double cancelled(double operand) {
@@ -34,6 +47,11 @@ public interface Rounding {
 
     /** The rounding of one aggregate, which need not be that of another with the same value. */
     default Rounding of(Fragment aggregate) {
+        return this;
+    }
+
+    /** Likewise that of one cell. Its mirror image has the same, so that a symmetric matrix stays so. */
+    default Rounding ofCell(int row, int col) {
         return this;
     }
 }

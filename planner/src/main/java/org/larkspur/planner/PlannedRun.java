@@ -116,6 +116,11 @@ public final class PlannedRun {
         return executor.reordered();
     }
 
+    /** If products have been fused so far, the forcing under which they stay as the script wrote them. */
+    public Optional<Forcing> withoutFusion() {
+        return premises.fuses() ? Optional.of(replanner.restartWithout(Stage.FUSION)) : Optional.empty();
+    }
+
     private void advance() {
         if (++rounds > MOST_ROUNDS) {
             throw new LarkspurException(

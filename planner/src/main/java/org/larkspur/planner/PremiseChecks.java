@@ -19,8 +19,10 @@ final class PremiseChecks {
     private final Lru<Lineage, Boolean> seen = new Lru<>(REMEMBERED);
     private final List<PlanNode.Premise> premises = new ArrayList<>();
     private final List<Question> questions = new ArrayList<>();
+    private boolean fuses;
 
     void add(PlanNode.Premise premise, CallSite origin) {
+        fuses |= premise.stage() == Stage.FUSION;
         Question count = Question.of(premise.count(), origin);
         Lineage name = count.fragment().lineage();
         if (seen.find(name).isEmpty()) {
@@ -28,6 +30,11 @@ final class PremiseChecks {
             premises.add(premise);
             questions.add(count);
         }
+    }
+
+    /** Whether products have been fused, which always rests on a premise. */
+    boolean fuses() {
+        return fuses;
     }
 
     boolean isFull() {

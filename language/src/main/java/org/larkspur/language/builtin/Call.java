@@ -97,7 +97,7 @@ public final class Call {
         if (!(size >= 0)) {
             throw Errors.script(name() + " cannot take a negative " + parameter, "Give a whole number from 0.");
         }
-        return Span.whole(size);
+        return Span.whole(graph, scalar(parameter));
     }
 
     String text(String parameter) {

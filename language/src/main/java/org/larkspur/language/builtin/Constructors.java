@@ -104,7 +104,7 @@ final class Constructors {
         }
         double to = call.number("to");
         double step = call.number("incr", from <= to ? 1 : -1);
-        long length = LoopRanges.length(from, to, step);
+        long length = LoopRanges.length(call, from, to, step);
         if (length == 0) {
             throw Errors.script("the step of seq leads away from its end", "Change the sign of the step.");
         }

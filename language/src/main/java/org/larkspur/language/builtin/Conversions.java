@@ -1,5 +1,6 @@
 package org.larkspur.language.builtin;
 
+import org.larkspur.language.operator.Discontinuities;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -107,13 +108,20 @@ public final class Conversions {
         return cast(call.graph(), scalar, type);
     }
 
-    private static Central cast(Graph graph, Central scalar, Central.Type type) {
+    public static Central cast(Graph graph, Central scalar, Central.Type type) {
         if (scalar.type() == type || scalar.type() == Central.Type.BOOLEAN || type == Central.Type.DOUBLE) {
             return scalar.as(type);
         }
-        Supplier<Matrix> recipe = type == Central.Type.INTEGER
-                ? () -> Matrix.scalar((long) scalar.number())
-                : () -> Matrix.scalar(scalar.number() != 0 ? 1 : 0);
-        return graph.compute("cast", type, 1, 1, recipe, scalar);
+        Discontinuities jumps = Discontinuities.at(graph, scalar);
+        Supplier<Matrix> recipe = () -> {
+            double number = scalar.number();
+            if (type == Central.Type.INTEGER) {
+                jumps.atWholes(number);
+                return Matrix.scalar((long) number);
+            }
+            jumps.atZero(number);
+            return Matrix.scalar(number != 0 ? 1 : 0);
+        };
+        return graph.compute("cast", type, 1, 1, recipe, scalar).discreteIf(true);
     }
 }

@@ -51,16 +51,8 @@ final class LinearAlgebra {
     }
 
     private static Matrix input(Graph graph, Central matrix) {
-        return Disturbance.input(graph.rounding(), paidFor(graph, matrix));
-    }
-
-    private static Matrix system(Graph graph, Central matrix) {
-        return Disturbance.system(graph.rounding(), paidFor(graph, matrix));
-    }
-
-    private static Matrix paidFor(Graph graph, Central matrix) {
         graph.meter().work((double) matrix.size() * Math.min(matrix.rows(), matrix.cols()));
-        return matrix.matrix();
+        return Disturbance.input(graph.rounding(), matrix.matrix());
     }
 
     /** With more equations than unknowns it finds the least squares. */
@@ -75,7 +67,7 @@ final class LinearAlgebra {
         }
         Supplier<Matrix> recipe = () -> {
             graph.meter().work((double) system.size() * sides.cols());
-            return Solvers.solve(system(graph, system), Disturbance.system(graph.rounding(), sides.matrix()));
+            return Solvers.solve(input(graph, system), Disturbance.input(graph.rounding(), sides.matrix()));
         };
         return graph.matrix("solve", sides.rows(), sides.cols(), recipe, system, sides);
     }
@@ -84,13 +76,13 @@ final class LinearAlgebra {
         Graph graph = call.graph();
         Central square = call.square("A");
         return graph.matrix(
-                call.name(), square.rows(), square.cols(), () -> function.apply(system(graph, square)), square);
+                call.name(), square.rows(), square.cols(), () -> function.apply(input(graph, square)), square);
     }
 
     private static Value determinant(Call call) {
         Graph graph = call.graph();
         Central square = call.square("A");
-        Supplier<Matrix> recipe = () -> Matrix.scalar(Solvers.determinant(system(graph, square)));
+        Supplier<Matrix> recipe = () -> Matrix.scalar(Solvers.determinant(input(graph, square)));
         return graph.compute("det", Central.Type.DOUBLE, 1, 1, recipe, square);
     }
 

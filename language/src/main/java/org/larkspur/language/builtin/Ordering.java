@@ -1,5 +1,6 @@
 package org.larkspur.language.builtin;
 
+import org.larkspur.language.operator.Discontinuities;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -35,9 +36,15 @@ final class Ordering {
         }
         int direction = call.flag("decreasing", false) ? -1 : 1;
         boolean positions = call.flag("index.return", false);
+        Discontinuities jumps = Discontinuities.at(call.graph(), target);
         Supplier<Matrix> recipe = () -> {
             call.graph().meter().work((double) WORK_OF_SORTING_A_CELL * target.rows() * keys.length);
             Matrix cells = target.matrix();
+            // A single column comes out the same whichever of two tied cells goes first.
+            for (int key = 0; key < keys.length && (positions || cells.cols() > 1); key++) {
+                int by = (int) keys[key] - 1;
+                jumps.ofSorting(Cellwise.tabulate(cells.rows(), 1, (row, _) -> cells.get(row, by)).values());
+            }
             int[] sorted = IntStream.range(0, target.rows())
                     .boxed()
                     .sorted((one, other) -> direction * compare(cells, keys, one, other))
@@ -47,7 +54,7 @@ final class Ordering {
                     ? Cellwise.tabulate(target.rows(), 1, (row, _) -> sorted[row] + 1)
                     : Cellwise.tabulate(target.rows(), target.cols(), (row, col) -> cells.get(sorted[row], col));
         };
-        return call.graph().matrix("order", target.rows(), positions ? 1 : target.cols(), recipe, target);
+        return call.graph().matrix("order", target.rows(), positions ? 1 : target.cols(), recipe, target).discreteIf(positions);
     }
 
     /** Adding zero makes the two zeros equal. */
@@ -85,8 +92,10 @@ final class Ordering {
         if (input.cols() != 1 || input.rows() == 0) {
             throw Errors.script(call.name() + " needs a column, not " + input.description(), "Pick one with X[, j].");
         }
+        Discontinuities jumps = Discontinuities.at(call.graph(), shares);
         Supplier<Matrix> recipe = () -> {
             call.graph().meter().work((double) WORK_OF_SORTING_A_CELL * input.rows());
+            jumps.atWholes(Arrays.stream(shares.matrix().values()).map(share -> share * input.rows()).toArray());
             double[] sorted = Arrays.stream(input.matrix().values()).sorted().toArray();
             int last = sorted.length - 1;
             return Cellwise.tabulate(shares.rows(), shares.cols(), (row, col) -> {

@@ -102,7 +102,7 @@ final class Machine {
     }
 
     Central condition() {
-        return Shapes.scalar(graph, stack.getLast(), "a condition");
+        return Conversions.cast(graph, Shapes.scalar(graph, stack.getLast(), "a condition"), Central.Type.BOOLEAN);
     }
 
     void take(Instruction.Branch branch, boolean outcome) {

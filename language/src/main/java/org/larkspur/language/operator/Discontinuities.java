@@ -1,55 +1,91 @@
 package org.larkspur.language.operator;
 
+import org.larkspur.language.value.Central;
+import java.util.List;
+import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.kernels.dense.Cellwise;
-import org.larkspur.language.Margin;
 import org.larkspur.language.Rounding;
+import org.larkspur.language.value.Graph;
 
-/** Tells a run's {@link Rounding} how near the cells of a central operation are to a jump in its result. */
-final class Discontinuities {
-    private Discontinuities() {}
+/**
+ * Tells a run's {@link Rounding} how near the cells of a central operation are to a jump in its result. Whatever rounds to
+ * a whole number, compares, sorts or tests for zero must do so.
+ */
+public record Discontinuities(Rounding rounding, int line, List<Central> operands) {
+    /** Of the script's present line. Take it before a recipe runs, since that may be many lines later. */
+    public static Discontinuities at(Graph graph, Central... operands) {
+        return new Discontinuities(graph.rounding(), graph.line(), List.of(operands));
+    }
 
-    static void report(Rounding rounding, int line, UnaryOp function, Matrix input) {
-        double[] cells = input.values();
-        IntToDoubleFunction distance = switch (function) {
-            case SIGN, NOT -> i -> cells[i];
-            case FLOOR, CEIL -> i -> fromWhole(cells[i]);
-            case ROUND -> i -> fromWhole(cells[i] + 0.5);
-            default -> null;
-        };
-        if (distance != null) {
-            rounding.approaches(line, margin(cells, distance));
+    void of(UnaryOp function, double[] cells) {
+        switch (function) {
+            case SIGN, NOT -> atZero(cells);
+            case FLOOR, CEIL -> atWholes(cells);
+            case ROUND -> report(cells, i -> fromWhole(cells[i] + 0.5));
+            default -> {}
         }
     }
 
-    /** @param test whether it is a comparison of two numbers, whose margin {@link Rounding#overrules} is told */
-    static void report(Rounding rounding, int line, BinaryOp function, Matrix left, Matrix right, boolean test) {
-        if (!function.jumps() || function == BinaryOp.AND || function == BinaryOp.OR || function == BinaryOp.XOR) {
-            return;
-        }
-        boolean compares = function.isLogical();
-        Matrix gaps = Cellwise.zip(compares ? BinaryOp.SUBTRACT : BinaryOp.DIVIDE, left, right);
-        double[] cells = Cellwise.repeat(left, gaps.rows(), gaps.cols()).values();
-        Margin margin = margin(cells, i -> compares ? gaps.values()[i] : fromWhole(gaps.values()[i]));
-        if (!test) {
-            rounding.approaches(line, margin);
-        } else if (margin.tied() > 0) {
-            rounding.approaches(line, new Margin(Double.POSITIVE_INFINITY, margin.tied()));
+    void of(BinaryOp function, Matrix left, Matrix right) {
+        switch (function) {
+            case AND, OR, XOR -> {
+                atZero(left.values());
+                atZero(right.values());
+            }
+            case MODULO, INTEGER_DIVIDE ->
+                atWholes(Cellwise.zip(BinaryOp.DIVIDE, left, right).values());
+            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, EQUAL, NOT_EQUAL -> {
+                Matrix gaps = Cellwise.zip(BinaryOp.SUBTRACT, left, right);
+                report(Cellwise.repeat(left, gaps.rows(), gaps.cols()).values(), i -> gaps.values()[i]);
+            }
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, POWER, MIN, MAX -> {}
         }
     }
 
-    private static Margin margin(double[] cells, IntToDoubleFunction distance) {
-        double least = Double.POSITIVE_INFINITY;
-        double tied = 0;
+    /** A comparison of two numbers. Only a tie counts here, since {@link Rounding#overrules} is told the wider margins. */
+    void ofTest(double left, double right) {
+        boolean near = Disturbance.isWithinRounding(left - right, left);
+        report(new double[] {left}, _ -> near ? left - right : Double.POSITIVE_INFINITY);
+    }
+
+    public void atZero(double... cells) {
+        report(cells, i -> cells[i]);
+    }
+
+    public void atWholes(double... cells) {
+        report(cells, i -> fromWhole(cells[i]));
+    }
+
+    /** Of values whose order matters. */
+    public void ofSorting(double[] keys) {
+        double[] sorted = Arrays.stream(keys).sorted().toArray();
+        report(sorted, i -> i == 0 ? Double.POSITIVE_INFINITY : sorted[i] - sorted[i - 1]);
+    }
+
+    /** Of values among which one was picked as the extreme. */
+    void ofPicking(double[] cells, int picked) {
+        report(cells, i -> i == picked ? Double.POSITIVE_INFINITY : cells[i] - cells[picked]);
+    }
+
+    boolean hasRoundedOperand() {
+        return operands.stream().anyMatch(Central::isRounded);
+    }
+
+    /** A tie of exact values is safe. One at zero is left to {@link Rounding#cancelled}. */
+    private void report(double[] cells, IntToDoubleFunction distance) {
+        boolean rounded = hasRoundedOperand();
+        double margin = Double.POSITIVE_INFINITY;
         for (int i = 0; i < cells.length; i++) {
             double gap = Math.abs(distance.applyAsDouble(i));
-            least = gap > 0 && gap < least ? gap : least;
-            tied += gap == 0 && fromWhole(cells[i]) != 0 ? Math.abs(cells[i]) : 0;
+            if (gap > 0 || (gap == 0 && rounded && cells[i] != 0)) {
+                margin = Math.min(margin, Disturbance.isWithinRounding(gap, cells[i]) ? 0 : gap);
+            }
         }
-        return new Margin(least, tied);
+        rounding.approaches(line, margin);
     }
 
     private static double fromWhole(double value) {

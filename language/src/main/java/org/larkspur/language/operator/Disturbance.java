@@ -1,6 +1,6 @@
 package org.larkspur.language.operator;
 
-import java.util.function.IntToDoubleFunction;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.Products;
@@ -14,12 +14,15 @@ public final class Disturbance {
     /** Above this a double may be whole only for lack of digits. */
     private static final double LARGEST_SURE_INTEGER = 0x1p44;
 
+    /** Values that differ by this share, some 64 last places, may well be equal in another engine. */
+    private static final double WITHIN_ROUNDING = 0x1p-46;
+
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
     private Disturbance() {}
 
     static Matrix product(Rounding rounding, Matrix left, Matrix right, Matrix product) {
-        if (rounding.isExact() || left.cols() == 1 || (isWhole(left.values()) && isWhole(right.values()))) {
+        if (rounding.isExact() || left.cols() == 1 || largestWhole(left) * largestWhole(right) * left.cols() < 0x1p53) {
             return product;
         }
         Matrix magnitudes = Products.magnitudes(left, right);
@@ -53,7 +56,7 @@ public final class Disturbance {
      * The result of adding to or subtracting from {@code left}. Where it cancels, it is a small multiple of the operands'
      * last place, and a perturbed run often lands on the very same multiple. So its own is put between two of them.
      */
-    static Matrix difference(Rounding rounding, Matrix left, Matrix difference) {
+    static Matrix difference(Rounding rounding, Matrix left, Matrix difference, boolean ofRounded) {
         if (rounding.isExact()) {
             return difference;
         }
@@ -62,12 +65,14 @@ public final class Disturbance {
         double[] cells = difference.values().clone();
         for (int i = 0; i < cells.length; i++) {
             double size = Math.abs(operands[i]);
-            boolean exact = size < LARGEST_SURE_INTEGER && isWhole(size) && isWhole(cells[i]);
+            boolean exact = !ofRounded && size < LARGEST_SURE_INTEGER && isWhole(size) && isWhole(cells[i]);
             if (exact || !(Math.abs(cells[i]) < CANCELLED * size)) {
                 continue;
             }
             if (cells[i] == 0) {
                 cells[i] = rounding.cancelled(size);
+            } else if (rounding.closesGaps() && isWithinRounding(cells[i], size)) {
+                cells[i] = 0;
             } else {
                 double place = Math.ulp(size - Math.abs(cells[i]));
                 double fraction = Math.IEEEremainder(rounding.disturb(cells[i], size) - cells[i], place);
@@ -77,6 +82,34 @@ public final class Disturbance {
         return new Matrix(difference.rows(), difference.cols(), cells);
     }
 
+    /**
+     * Whether adding two numbers may have rounded away the last bits of one. A perturbed run would lose its difference from the
+     * script with them, though another engine's might have tipped the sum, and a recurrence can make anything of that.
+     */
+    static boolean absorbs(Matrix left, Matrix right, Matrix sum) {
+        double smaller = Math.min(Math.abs(left.get(0, 0)), Math.abs(right.get(0, 0)));
+        double size = Math.abs(sum.get(0, 0));
+        return smaller > CANCELLED * size && smaller < size;
+    }
+
+    static boolean isWithinRounding(double gap, double value) {
+        return Math.abs(gap) <= WITHIN_ROUNDING * Math.abs(value) && Double.isFinite(gap);
+    }
+
+    /** The right side of a test for equality. No noise makes two values equal often enough, so one run is told to. */
+    static Matrix drawnTo(Rounding rounding, Matrix left, Matrix right) {
+        if (!rounding.closesGaps()) {
+            return right;
+        }
+        Matrix gaps = Cellwise.zip(BinaryOp.SUBTRACT, left, right);
+        Matrix lefts = Cellwise.repeat(left, gaps.rows(), gaps.cols());
+        Matrix rights = Cellwise.repeat(right, gaps.rows(), gaps.cols());
+        return Cellwise.tabulate(
+                gaps.rows(),
+                gaps.cols(),
+                (row, col) -> (isWithinRounding(gaps.get(row, col), lefts.get(row, col)) ? lefts : rights).get(row, col));
+    }
+
     /** The outcome of comparing two numbers. Counters are exact. */
     static Matrix outcome(Rounding rounding, Rounding.Test test, double left, double right, Matrix outcome) {
         boolean overruled = !(isWhole(left) && isWhole(right)) && rounding.overrules(test, left, right);
@@ -84,31 +117,22 @@ public final class Disturbance {
     }
 
     /** The results of a function that libraries round differently. */
-    static Matrix results(Rounding rounding, Matrix results) {
+    public static Matrix results(Rounding rounding, Matrix results) {
         if (rounding.isExact()) {
             return results;
         }
         return Cellwise.tabulate(results.rows(), results.cols(), (row, col) -> {
             double cell = results.get(row, col);
-            return isWhole(cell) ? cell : relative(rounding, cell);
+            return isWhole(cell) && Math.abs(cell) < LARGEST_SURE_INTEGER ? cell : relative(rounding, cell);
         });
     }
 
-    /** The input of a decomposition, whose own rounding amounts to a change of its input. Symmetry is kept. */
-    public static Matrix input(Rounding rounding, Matrix input) {
-        return input(rounding, input, _ -> 1);
-    }
-
     /**
-     * The input of a solver. Equal cells change each in its own way here: otherwise a column that is a copy of another
-     * would stay one, and every perturbed run would settle their tie as the script does.
+     * The input of a solver or a decomposition, whose own rounding amounts to a change of its input. Symmetry is kept, but
+     * other equal cells change each in its own way. Otherwise a copied column would stay a copy, a repeated eigenvalue
+     * would stay repeated, and every run would settle the tie as the script does.
      */
-    public static Matrix system(Rounding rounding, Matrix input) {
-        return input(rounding, input, at -> 1 - at * GOLDEN_RATIO % 1 / 2);
-    }
-
-    /** @param disguise for each cell, a factor that its value is multiplied with to pick its change */
-    private static Matrix input(Rounding rounding, Matrix input, IntToDoubleFunction disguise) {
+    public static Matrix input(Rounding rounding, Matrix input) {
         if (rounding.isExact()) {
             return input;
         }
@@ -120,7 +144,7 @@ public final class Disturbance {
                 int at = row * cols + col;
                 int mirror = col * cols + row;
                 boolean mirrored = input.rows() == cols && col < row && cells[mirror] == cells[at];
-                double key = cells[at] * disguise.applyAsDouble(at);
+                double key = cells[at] * (1 - at * GOLDEN_RATIO % 1 / 2);
                 double change = Double.isFinite(key) ? rounding.disturb(key, Math.abs(cells[at])) - key : 0;
                 disturbed[at] = mirrored ? disturbed[mirror] : cells[at] + change;
             }
@@ -132,13 +156,16 @@ public final class Disturbance {
         return Double.isFinite(value) ? rounding.disturb(value, Math.abs(value)) : value;
     }
 
-    private static boolean isWhole(double[] values) {
-        for (double value : values) {
-            if (!isWhole(value)) {
-                return false;
+    /** NaN unless all cells are whole. */
+    private static double largestWhole(Matrix matrix) {
+        double largest = 0;
+        for (double cell : matrix.values()) {
+            if (!isWhole(cell)) {
+                return Double.NaN;
             }
+            largest = Math.max(largest, Math.abs(cell));
         }
-        return true;
+        return largest;
     }
 
     private static boolean isWhole(double value) {

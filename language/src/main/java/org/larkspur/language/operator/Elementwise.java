@@ -151,13 +151,13 @@ public final class Elementwise {
                         : function == UnaryOp.NEGATE && input.type() == Central.Type.INTEGER
                                 ? Central.Type.INTEGER
                                 : Central.Type.DOUBLE;
-        int line = graph.line();
+        Discontinuities jumps = Discontinuities.at(graph, input);
         Supplier<Matrix> recipe = () -> {
-            Discontinuities.report(graph.rounding(), line, function, input.matrix());
+            jumps.of(function, input.matrix().values());
             Matrix result = Cellwise.map(function, input.matrix());
             return function.isTranscendental() ? transcendental(graph, result) : result;
         };
-        return graph.compute(name, type, input.rows(), input.cols(), recipe, input);
+        return graph.compute(name, type, input.rows(), input.cols(), recipe, input).discreteIf(function.jumps() && function != UnaryOp.SQRT);
     }
 
     public static Central central(Graph graph, BinaryOp function, Central left, Central right) {
@@ -169,22 +169,35 @@ public final class Elementwise {
         if (rows < 0 || cols < 0) {
             throw Errors.shapes(function.symbol(), left, right);
         }
-        int line = graph.line();
-        Supplier<Matrix> recipe = () -> {
-            Matrix result = Cellwise.zip(function, left.matrix(), right.matrix());
-            boolean ofNumbers = rows == 1 && cols == 1 && COMPARISONS.contains(function);
-            Discontinuities.report(graph.rounding(), line, function, left.matrix(), right.matrix(), ofNumbers);
-            if (ofNumbers) {
-                Rounding.Test test = new Rounding.Test(line, function);
-                return Disturbance.outcome(graph.rounding(), test, left.number(), right.number(), result);
-            }
-            if (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT) {
-                return Disturbance.difference(graph.rounding(), left.matrix(), result);
-            }
-            boolean power = function == BinaryOp.POWER && !(right.size() == 1 && right.number() == 2);
-            return power ? transcendental(graph, result) : result;
-        };
-        return graph.compute(function.symbol(), typeOf(function, left, right), rows, cols, recipe, left, right);
+        Discontinuities jumps = Discontinuities.at(graph, left, right);
+        Supplier<Matrix> recipe = isCount(left) && isCount(right) && function.jumps()
+                ? () -> Cellwise.zip(function, left.matrix(), right.matrix())
+                : () -> rounded(graph, jumps, function, left.matrix(), right.matrix());
+        return graph.compute(function.symbol(), typeOf(function, left, right), rows, cols, recipe, left, right).discreteIf(function.jumps() && function != BinaryOp.MODULO);
+    }
+
+    private static boolean isCount(Central value) {
+        return value.type() == Central.Type.INTEGER || value.type() == Central.Type.BOOLEAN;
+    }
+
+    /** The result under the run's rounding. */
+    private static Matrix rounded(Graph graph, Discontinuities jumps, BinaryOp function, Matrix left, Matrix right) {
+        Rounding rounding = graph.rounding();
+        boolean equates = function == BinaryOp.EQUAL || function == BinaryOp.NOT_EQUAL;
+        Matrix result = Cellwise.zip(function, left, equates ? Disturbance.drawnTo(rounding, left, right) : right);
+        if (result.values().length == 1 && COMPARISONS.contains(function)) {
+            jumps.ofTest(left.get(0, 0), right.get(0, 0));
+            Rounding.Test test = new Rounding.Test(jumps.line(), function);
+            return Disturbance.outcome(rounding, test, left.get(0, 0), right.get(0, 0), result);
+        }
+        jumps.of(function, left, right);
+        if (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT) {
+            rounding.passes(jumps.line(), function.symbol(), result);
+            boolean absorbs = result.values().length == 1 && jumps.hasRoundedOperand() && Disturbance.absorbs(left, right, result);
+            return absorbs ? Disturbance.results(rounding, result) : Disturbance.difference(rounding, left, result, jumps.hasRoundedOperand());
+        }
+        boolean power = function == BinaryOp.POWER && !(right.values().length == 1 && right.get(0, 0) == 2);
+        return power ? transcendental(graph, result) : result;
     }
 
     /** {@code i < 300 & norm > tolerance} need not wait for the norm once i reaches 300. */
@@ -217,10 +230,14 @@ public final class Elementwise {
         Central.Type type = !(test.isScalar() && ifTrue.isScalar() && ifFalse.isScalar())
                 ? Central.Type.MATRIX
                 : ifTrue.type() == ifFalse.type() ? ifTrue.type() : Central.Type.DOUBLE;
-        Supplier<Matrix> recipe = () -> Cellwise.choose(
+        Discontinuities jumps = Discontinuities.at(graph, test);
+        Supplier<Matrix> recipe = () -> {
+            jumps.atZero(test.matrix().values());
+            return Cellwise.choose(
                 Cellwise.repeat(test.matrix(), rows, cols),
                 Cellwise.repeat(ifTrue.matrix(), rows, cols),
                 Cellwise.repeat(ifFalse.matrix(), rows, cols));
+        };
         return graph.compute("ifelse", type, rows, cols, recipe, test, ifTrue, ifFalse);
     }
 

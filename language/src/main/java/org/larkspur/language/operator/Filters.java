@@ -77,6 +77,7 @@ public final class Filters {
         }
         double[] cells = graph.need(mask).values();
         graph.meter().work(length);
+        Discontinuities.at(graph).atZero(cells);
         return IntStream.range(0, length).filter(i -> cells[i] != 0).toArray();
     }
 }

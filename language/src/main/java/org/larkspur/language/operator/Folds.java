@@ -14,7 +14,6 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.CompensatedSum;
-import org.larkspur.language.Rounding;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Columns;
 import org.larkspur.language.value.Errors;
@@ -120,26 +119,27 @@ public final class Folds {
     private static Central central(Graph graph, RowFold function, Axis axis, Central input) {
         int rows = axis == Axis.ROW ? input.rows() : 1;
         int cols = axis == Axis.COLUMN ? input.cols() : 1;
+        Discontinuities jumps = Discontinuities.at(graph, input);
         Supplier<Matrix> recipe = () -> {
             graph.meter().work(2.0 * input.size());
             double[] cells = (axis == Axis.COLUMN ? input.matrix().transpose() : input.matrix()).values();
             double[] results = new double[rows * cols];
             int run = cells.length / Math.max(1, results.length);
-            Arrays.setAll(results, i -> fold(graph.rounding(), function, cells, i * run, (i + 1) * run));
+            Arrays.setAll(results, i -> fold(jumps, function, cells, i * run, (i + 1) * run));
             return new Matrix(rows, cols, results);
         };
         Central.Type type = axis == Axis.ALL ? Central.Type.DOUBLE : Central.Type.MATRIX;
-        return graph.compute(nameOf(function, axis), type, rows, cols, recipe, input);
+        return graph.compute(nameOf(function, axis), type, rows, cols, recipe, input).discreteIf(function == RowFold.INDEX_OF_MIN || function == RowFold.INDEX_OF_MAX);
     }
 
-    private static double fold(Rounding rounding, RowFold function, double[] cells, int from, int to) {
+    private static double fold(Discontinuities jumps, RowFold function, double[] cells, int from, int to) {
         return switch (function) {
             case SUM -> {
                 CompensatedSum sum = new CompensatedSum();
                 for (int i = from; i < to; i++) {
                     sum.add(cells[i]);
                 }
-                yield Disturbance.sum(rounding, sum.value(), cells, from, to);
+                yield Disturbance.sum(jumps.rounding(), sum.value(), cells, from, to);
             }
             case PRODUCT -> Arrays.stream(cells, from, to).reduce(1, (x, y) -> x * y);
             case MIN -> Arrays.stream(cells, from, to).reduce(Double.POSITIVE_INFINITY, Math::min);
@@ -150,6 +150,7 @@ public final class Folds {
                 for (int i = from + 1; i < to; i++) {
                     best = sign * cells[i] >= sign * cells[best] ? i : best;
                 }
+                jumps.ofPicking(Arrays.copyOfRange(cells, from, to), best - from);
                 yield best - from + 1;
             }
         };

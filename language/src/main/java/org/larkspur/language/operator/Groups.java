@@ -110,7 +110,7 @@ public final class Groups {
 
     private static Value indicators(Graph graph, Value codes, Central count) {
         requireColumn(graph, codes);
-        long width = Span.whole(graph.need(count).get(0, 0));
+        long width = Span.whole(graph, count);
         Value tooLow = Elementwise.binary(graph, BinaryOp.LESS, codes, Central.ONE);
         Central faults = (Central) Folds.fold(graph, RowFold.SUM, Axis.ALL, tooLow);
         if (width < 1) {
@@ -157,7 +157,13 @@ public final class Groups {
             throw codeBelowOne();
         }
         graph.meter().work(longest.size());
-        return graph.matrix(NAME, height, width, () -> count(columns, longest, (int) height, (int) width), columns);
+        Discontinuities jumps = Discontinuities.at(graph, columns[0], columns[1]);
+        Supplier<Matrix> recipe = () -> {
+            jumps.atWholes(columns[0].matrix().values());
+            jumps.atWholes(columns[1].matrix().values());
+            return count(columns, longest, (int) height, (int) width);
+        };
+        return graph.matrix(NAME, height, width, recipe, columns);
     }
 
     private static Matrix count(Central[] columns, Central longest, int rows, int cols) {

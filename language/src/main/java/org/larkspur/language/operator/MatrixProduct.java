@@ -138,9 +138,11 @@ public final class MatrixProduct {
         if (scaled.isPresent()) {
             return scaled.get().as(Central.Type.MATRIX);
         }
+        int line = graph.line();
         Supplier<Matrix> recipe = () -> {
             graph.meter().work(WORK_OF_A_TERM * left.size() * right.cols());
             Matrix product = Products.times(left.matrix(), right.matrix());
+            graph.rounding().passes(line, NAME, product);
             return Disturbance.product(graph.rounding(), left.matrix(), right.matrix(), product);
         };
         return graph.matrix(NAME, left.rows(), right.cols(), recipe, left, right);

@@ -26,14 +26,23 @@ public sealed interface Span {
         if (!(this instanceof Between(Central first, Central last))) {
             return new Range(0, extent);
         }
-        long from = whole(graph.need(first).get(0, 0));
-        long to = whole(graph.need(last).get(0, 0));
+        long from = whole(graph, first);
+        long to = whole(graph, last);
         if (from < 1 || to < from || to > extent) {
             throw Errors.script(
                     "the index %s is outside the %d %s".formatted(from == to ? from : from + ":" + to, extent, what),
                     "Indices count from 1, and a range must ascend.");
         }
         return new Range((int) from - 1, (int) to);
+    }
+
+    /** An index or a size, now. */
+    static long whole(Graph graph, Central value) {
+        double number = graph.need(value).get(0, 0);
+        if (value.type() != Central.Type.INTEGER) {
+            Discontinuities.at(graph, value).atWholes(number);
+        }
+        return whole(number);
     }
 
     /** Rounds down, but not from just below a whole number that a division was meant to give. */

@@ -52,6 +52,17 @@ public record Central(Type type, int rows, int cols, Lazy<Matrix> cells, Labels 
         return cells.isKnown();
     }
 
+    /** Whether, in a perturbed run, another order of the sums over rows could have changed its last bits. */
+    public boolean isRounded() {
+        return cells.restsOnRounding && !cells.isDiscrete;
+    }
+
+    /** Marks a new value as the outcome of a discontinuous operation, if it is one. */
+    public Central discreteIf(boolean discrete) {
+        cells.isDiscrete = discrete;
+        return this;
+    }
+
     /** For a recipe that lists this value among its inputs. Anyone else asks {@link Graph#need}. */
     public Matrix matrix() {
         return cells.get();

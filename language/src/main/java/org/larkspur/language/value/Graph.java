@@ -1,5 +1,6 @@
 package org.larkspur.language.value;
 
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -168,6 +169,7 @@ public final class Graph {
             node.newestTrip = Math.max(node.newestTrip, input.newestTrip);
             unknown |= input.state == Lazy.State.UNKNOWN;
             node.restsOnPlaceholder |= unknown || input.restsOnPlaceholder;
+            node.restsOnRounding |= input.restsOnRounding && !input.isDiscrete;
         }
         node.trips = node.kind == Lazy.Kind.AGGREGATE ? trips + 1 : trips;
         if (trips > 0) {
@@ -206,6 +208,9 @@ public final class Graph {
             aggregate.newestTrip = Math.max(aggregate.newestTrip, question.firstTrip);
             aggregate.settle(real ? Lazy.State.KNOWN : Lazy.State.UNKNOWN);
             meter.allocate(question.cells);
+            aggregate.restsOnRounding |= !rounding.isExact()
+                    && Arrays.stream(question.answer.values()).anyMatch(cell -> cell != Math.rint(cell));
+            rounding.passes(aggregate.line, "aggregate", question.answer);
         }
     }
 

@@ -39,6 +39,12 @@ public final class Lazy<T> {
     LarkspurException failure;
     boolean restsOnPlaceholder;
 
+    /** Whether it was computed from an aggregate that is not whole. It may have come out whole all the same. */
+    boolean restsOnRounding;
+
+    /** Whether it is the outcome of a discontinuous operation, which passes on no last bits. */
+    boolean isDiscrete;
+
     /** An aggregate's question, from when its fragment is known until it is answered. */
     PendingAggregate question;
 

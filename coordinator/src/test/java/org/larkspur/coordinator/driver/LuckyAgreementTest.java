@@ -1,0 +1,104 @@
+package org.larkspur.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.coordinator.driver.Scripts.table;
+
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+
+/** Scripts in which rounding picks one of a few answers, so that one or two perturbed runs often agree by luck. */
+class LuckyAgreementTest {
+    private static final int TABLES = 20;
+
+    /** A plan of so many passes has a single perturbed run. */
+    private static final String MANY_PASSES =
+            "b = matrix(0.1, 3, 1); for (i in 1:22) { b = 0.1 + t(X) %*% sin(X %*% b) / nrow(X) / 99 }\n";
+
+    /** The shares add up to one but for rounding, and the two totals are equal but for rounding. */
+    private static final String TIES = """
+            one = sum(abs(x) / sum(abs(x))); totals = colSums(cbind(x / 10 * 3, x * 0.3)); steps = seq(1, 10)
+            """;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(one >= 1)",
+                "(one < 1)",
+                "(one != 1)",
+                "as.integer(one)",
+                "as.logical(one - 1)",
+                "ifelse(one - 1, 1, 2)",
+                "((one - 1) & TRUE)",
+                "!(one - 1)",
+                "sum(matrix(one, 2, 1) == 1)",
+                "nrow(seq(0, one, 0.25))",
+                "nrow(seq(0, 1, one / 4))",
+                "quantile(steps, one / 2)",
+                "sum(table(matrix(one + 1, 2, 1), matrix(1, 2, 1), 2, 1) * seq(1, 2))",
+                "sum(totals[1, 1] > totals[1, 2])",
+                "sum(totals == max(totals))",
+                "rowIndexMax(totals)",
+                "rowIndexMin(cbind(as.matrix(one), as.matrix(1)))",
+                "order(target = t(totals), index.return = TRUE)",
+                "order(target = cbind(t(totals), seq(1, 2)), by = 1)"
+            })
+    void aTieAtTheCentreIsRefused(String decided) {
+        assertThat(returned(MANY_PASSES + TIES + "B = sum(b) + " + decided)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                // From a saddle point.
+                "B = mean(x) - mean(x * 3) / 3; for (i in 1:90) B = mean(tanh(2 * B * (1 + abs(x))))",
+                // Steps that are too long at first, on a loss with two minima.
+                "B = 0.3; for (i in 1:130) B = B - ifelse(i < 70, 1.9, 0.3) * (B ^ 3 - B) * mean(1 + sin(x * B) / 99)",
+                "z = 0.3 + mean(x); for (i in 1:80) z = 3.99 * z * (1 - z); B = z - 0.5; for (i in 1:60) B = tanh(3 * B)"
+            })
+    void aMinimumThatRoundingPicksIsRefusedUnlessEightRunsPickIt(String script) {
+        assertThat(returned(script)).isLessThanOrEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "z = 0.3 + mean(x); for (i in 1:80) z = 3.99 * z * (1 - z); B = z; for (i in 1:99) B = cos(B)",
+                MANY_PASSES + "B = order(target = b, index.return = TRUE) + rowIndexMax(t(b)) + as.integer(sum(b) * 99)",
+                MANY_PASSES + "B = sum(b == max(b)) + (sum(x > 0) >= sum(x > 0)) + ifelse(b - max(b), 1, 2)",
+                MANY_PASSES + "B = order(target = rbind(b, b, 0 * b), index.return = TRUE)"
+            })
+    void whatRoundingCannotPickIsReturned(String script) throws InterruptedException {
+        for (int seed = 0; seed < TABLES; seed++) {
+            on(seed).assertRight(script);
+        }
+    }
+
+    private static long returned(String script) {
+        return IntStream.range(0, TABLES)
+                .filter(seed -> isReturned(on(seed), script))
+                .count();
+    }
+
+    private static boolean isReturned(Scripts scripts, String script) {
+        try {
+            scripts.run(script);
+            return true;
+        } catch (LarkspurException refusal) {
+            assertThat(refusal.code()).as(refusal.getMessage()).isEqualTo(ErrorCode.NUMERICALLY_UNSTABLE);
+            return false;
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static Scripts on(int seed) {
+        Random random = new Random(seed);
+        return new Scripts(
+                new MemoryConsortium().atLenders("X", table(3, (_, _) -> random.nextGaussian())),
+                "X = read('X'); x = X[, 1]\n");
+    }
+}

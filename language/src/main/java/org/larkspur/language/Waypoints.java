@@ -1,0 +1,79 @@
+package org.larkspur.language;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.larkspur.algebra.Matrix;
+
+/**
+ * The aggregates, sums and products that one run has computed at the centre, each reduced to a single number. Two runs are compared
+ * as sets of these, so it does not matter if an inner loop of one took a turn more.
+ */
+public final class Waypoints {
+    /** Of the largest value that the operation had. What differs only once it has shrunk, as a residual does, is near. */
+    private static final double FAR = 1e-3;
+
+    /** With fewer it is in no loop, and may be all rounding without harm, as the mean of a centred column is. */
+    private static final int FEWEST_OF_AN_OPERATION = 8;
+
+    private static final int MOST_OF_AN_OPERATION = 2048;
+    private static final int MOST_IN_ALL = 1 << 17;
+    private static final double GOLDEN_RATIO = 0.6180339887498949;
+
+    private record Operation(int line, String operator, int cells) {}
+
+    private static final class Series {
+        private double[] points = new double[4];
+        private int count;
+        private double largest;
+    }
+
+    private final Map<Operation, Series> series = new HashMap<>();
+    private int noted;
+
+    /** Whole numbers are left out, since they are counters as a rule. */
+    public void note(int line, String operator, Matrix value) {
+        double[] cells = value.values();
+        if (noted == MOST_IN_ALL || (cells.length == 1 && cells[0] == Math.rint(cells[0]))) {
+            return;
+        }
+        Series its = series.computeIfAbsent(new Operation(line, operator, cells.length), _ -> new Series());
+        if (its.count == MOST_OF_AN_OPERATION) {
+            return;
+        }
+        double projection = 0;
+        double squares = 0;
+        double weight = 1 - GOLDEN_RATIO;
+        for (double cell : cells) {
+            weight += weight < 1 - GOLDEN_RATIO ? GOLDEN_RATIO : GOLDEN_RATIO - 1;
+            projection += Double.isFinite(cell) ? cell * (2 * weight - 1) : 0;
+            squares += Double.isFinite(cell) ? cell * cell : 0;
+        }
+        if (its.count == its.points.length) {
+            its.points = Arrays.copyOf(its.points, 2 * its.count);
+        }
+        its.points[its.count++] = projection;
+        its.largest = Math.max(its.largest, Math.sqrt(squares));
+        noted++;
+    }
+
+    /** Whether the other run has been far from anywhere that this one was. */
+    public boolean wereLeftBy(Waypoints other) {
+        return series.entrySet().stream()
+                .anyMatch(own -> own.getValue().count >= FEWEST_OF_AN_OPERATION && other.series.containsKey(own.getKey())
+                        && isLeftBy(own.getValue(), other.series.get(own.getKey())));
+    }
+
+    private static boolean isLeftBy(Series own, Series other) {
+        double[] sorted = Arrays.stream(own.points, 0, own.count).sorted().toArray();
+        // The other's last points may be those that this run had no room for.
+        int compared = Math.min(other.count, own.count < MOST_OF_AN_OPERATION ? own.count : own.count / 2);
+        return Arrays.stream(other.points, 0, compared).anyMatch(point -> distance(point, sorted) > FAR * own.largest);
+    }
+
+    private static double distance(double point, double[] sorted) {
+        int found = Arrays.binarySearch(sorted, point);
+        int above = Math.min(found < 0 ? -found - 1 : found, sorted.length - 1);
+        return Math.min(Math.abs(sorted[above] - point), Math.abs(sorted[Math.max(above - 1, 0)] - point));
+    }
+}
