@@ -22,8 +22,8 @@
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>
-      <artifactId>commons-math3</artifactId>
-      <version>3.6.1</version>
+      <artifactId>commons-statistics-distribution</artifactId>
+      <version>1.1</version>
     </dependency>
     <!-- Only for the DML scripts inside it, which the tests run unchanged. -->
     <dependency>

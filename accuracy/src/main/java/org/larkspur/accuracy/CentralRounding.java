@@ -1,12 +1,12 @@
 package org.larkspur.accuracy;
 
-import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.Lineage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Rounding;
 

@@ -1,6 +1,5 @@
 package org.larkspur.accuracy;
 
-import org.larkspur.language.Waypoints;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IdentityHashMap;
@@ -12,6 +11,7 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Rounding;
+import org.larkspur.language.Waypoints;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
@@ -94,7 +94,8 @@ final class CheckedRun {
         }
         // Runs that parted and met again may have fallen into the same one of several minima.
         Waypoints ofOwn = centre.trajectory().waypoints();
-        if (plain.stream().anyMatch(run -> ofOwn.wereLeftBy(run.centre().trajectory().waypoints()))) {
+        if (plain.stream()
+                .anyMatch(run -> ofOwn.wereLeftBy(run.centre().trajectory().waypoints()))) {
             IntStream.range(plain.size(), RUNS_AFTER_PARTING)
                     .forEach(draw -> perturbed.add(new PerturbedRun(start, new Noise(draw, false), thorough)));
         }
@@ -147,7 +148,7 @@ final class CheckedRun {
         if (!thorough) {
             probe.questions(
                             own.aggregates(),
- own.withoutFusion().isPresent(),
+                            own.withoutFusion().isPresent(),
                             theirs.getFirst().stream()
                                     .map(Round.Request::unperturbed)
                                     .toList())
@@ -170,7 +171,8 @@ final class CheckedRun {
             Verdict.Vouched vouched = Drift.vouchFor(
                     own.result(), perturbed.stream().map(PerturbedRun::result).toList(), tolerance);
             boolean byChance = !thorough
-                    && centre.trajectory().nearlyTiesIn(plain.getFirst().centre().trajectory());
+                    && centre.trajectory()
+                            .nearlyTiesIn(plain.getFirst().centre().trajectory());
             return byChance ? Optional.empty() : Optional.of(vouched);
         } catch (LarkspurException failure) {
             if (failure.code() == ErrorCode.NUMERICALLY_UNSTABLE && doubtedAZero()) {

@@ -41,7 +41,9 @@ record Noise(int draw, boolean amplified, long salt) implements Rounding {
         double size = 1 + Math.abs((amplified ? ofPair << 1 : mix(bits + (draw + 1) * GOLDEN_RATIO)) * 0x1p-63);
         double moved = value + magnitude * PLACE * amplification() * side() * (ofPair < 0 ? size : -size);
         // A whole number would pass for exact from here on.
-        return moved == Math.rint(moved) && moved != value ? moved + Math.copySign(Math.ulp(moved), moved - value) : moved;
+        return moved == Math.rint(moved) && moved != value
+                ? moved + Math.copySign(Math.ulp(moved), moved - value)
+                : moved;
     }
 
     @Override

@@ -115,8 +115,12 @@ final class RowProbe {
         return RowPerturbation.rewritten(question, new RowMemo<>((node, inputs) -> {
             RowExpr moved = switch (node.op()) {
                 case RowOp.Constant(Matrix row) -> RowExpr.constant(extrapolated(row, theirs, side));
-                case RowOp.Product(Matrix factor) -> node.input(0).times(
- extrapolated(movesAllWeights && !how.movesWeights(factor) ? how.weights(factor) : factor, theirs, side));
+                case RowOp.Product(Matrix factor) ->
+                    node.input(0)
+                            .times(extrapolated(
+                                    movesAllWeights && !how.movesWeights(factor) ? how.weights(factor) : factor,
+                                    theirs,
+                                    side));
                 default -> node;
             };
             return RowPerturbation.perturbed(moved, inputs, how);

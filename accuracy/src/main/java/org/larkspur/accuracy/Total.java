@@ -53,7 +53,8 @@ public record Total(Matrix sum, double[] magnitudes) {
     /** The sum as another order of adding might have given it. */
     Matrix disturbed(Rounding rounding) {
         double[] cells = new double[magnitudes.length];
-        Arrays.setAll(cells, i -> rounding.ofCell(i / sum.cols(), i % sum.cols()).disturb(sum.values()[i], magnitudes[i]));
+        Arrays.setAll(
+                cells, i -> rounding.ofCell(i / sum.cols(), i % sum.cols()).disturb(sum.values()[i], magnitudes[i]));
         return new Matrix(sum.rows(), sum.cols(), cells);
     }
 }

@@ -1,10 +1,10 @@
 package org.larkspur.accuracy;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.larkspur.language.Waypoints;
 
 /** What one run went through at the centre. It tells whether another run may have ended at the same result by luck. */
@@ -34,6 +34,7 @@ final class Trajectory {
 
     private static boolean areNarrow(List<Double> own, List<Double> perturbed) {
         return IntStream.range(0, Math.min(own.size(), perturbed.size()))
-                .anyMatch(turn -> Drift.MARGIN * Math.abs(own.get(turn) - perturbed.get(turn)) >= Math.min(own.get(turn), perturbed.get(turn)));
+                .anyMatch(turn -> Drift.MARGIN * Math.abs(own.get(turn) - perturbed.get(turn))
+                        >= Math.min(own.get(turn), perturbed.get(turn)));
     }
 }

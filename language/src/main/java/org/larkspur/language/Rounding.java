@@ -1,7 +1,7 @@
 package org.larkspur.language;
 
-import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 
 /** Disturbs central arithmetic as another order of operations might have. The accuracy check's perturbed runs use it. */

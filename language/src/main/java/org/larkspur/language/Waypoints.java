@@ -60,7 +60,8 @@ public final class Waypoints {
     /** Whether the other run has been far from anywhere that this one was. */
     public boolean wereLeftBy(Waypoints other) {
         return series.entrySet().stream()
-                .anyMatch(own -> own.getValue().count >= FEWEST_OF_AN_OPERATION && other.series.containsKey(own.getKey())
+                .anyMatch(own -> own.getValue().count >= FEWEST_OF_AN_OPERATION
+                        && other.series.containsKey(own.getKey())
                         && isLeftBy(own.getValue(), other.series.get(own.getKey())));
     }
 

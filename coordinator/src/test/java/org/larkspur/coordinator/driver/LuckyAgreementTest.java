@@ -67,7 +67,8 @@ class LuckyAgreementTest {
     @ValueSource(
             strings = {
                 "z = 0.3 + mean(x); for (i in 1:80) z = 3.99 * z * (1 - z); B = z; for (i in 1:99) B = cos(B)",
-                MANY_PASSES + "B = order(target = b, index.return = TRUE) + rowIndexMax(t(b)) + as.integer(sum(b) * 99)",
+                MANY_PASSES
+                        + "B = order(target = b, index.return = TRUE) + rowIndexMax(t(b)) + as.integer(sum(b) * 99)",
                 MANY_PASSES + "B = sum(b == max(b)) + (sum(x > 0) >= sum(x > 0)) + ifelse(b - max(b), 1, 2)",
                 MANY_PASSES + "B = order(target = rbind(b, b, 0 * b), index.return = TRUE)"
             })

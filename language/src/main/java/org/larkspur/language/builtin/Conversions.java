@@ -1,11 +1,11 @@
 package org.larkspur.language.builtin;
 
-import org.larkspur.language.operator.Discontinuities;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.language.operator.Discontinuities;
 import org.larkspur.language.operator.Joins;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.Wording;

@@ -3,18 +3,17 @@ package org.larkspur.language.builtin;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleBiFunction;
-import org.apache.commons.math3.distribution.ChiSquaredDistribution;
-import org.apache.commons.math3.distribution.ExponentialDistribution;
-import org.apache.commons.math3.distribution.FDistribution;
-import org.apache.commons.math3.distribution.NormalDistribution;
-import org.apache.commons.math3.distribution.RealDistribution;
-import org.apache.commons.math3.distribution.TDistribution;
-import org.apache.commons.math3.special.Gamma;
+import org.apache.commons.statistics.distribution.ChiSquaredDistribution;
+import org.apache.commons.statistics.distribution.ContinuousDistribution;
+import org.apache.commons.statistics.distribution.ExponentialDistribution;
+import org.apache.commons.statistics.distribution.FDistribution;
+import org.apache.commons.statistics.distribution.NormalDistribution;
+import org.apache.commons.statistics.distribution.TDistribution;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
-import org.larkspur.language.Rounding;
+import org.larkspur.language.operator.Disturbance;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
@@ -24,7 +23,6 @@ import org.larkspur.language.value.Value;
 /** Distribution functions and their inverses, for the tests and intervals of a fitted model. */
 final class Distributions {
     private static final String PARAMETERS = "mean?, sd?, df?, df1?, df2?, rate?, lower.tail?";
-    private static final double ACCURACY = 1e-14;
     private static final double LARGEST_PARAMETER = 1e10;
     private static final int WORK_OF_A_CELL = 100_000;
 
@@ -40,57 +38,50 @@ final class Distributions {
                 });
     }
 
+    /** Each tail is computed directly. One less the other would lose the digits of a small p-value. */
     private static Value probabilities(Call call, String family) {
         boolean lower = call.flag("lower.tail", true);
         return eachCell(call, family, (distribution, x) -> {
             if (!Double.isFinite(x)) {
                 return Math.clamp(lower ? x : -x, 0, 1);
             }
-            return lower ? distribution.cumulativeProbability(x) : above(distribution, x);
+            return lower ? distribution.cumulativeProbability(x) : distribution.survivalProbability(x);
         });
     }
 
-    /** One less the probability below would lose the digits of a small p-value. */
-    private static double above(RealDistribution distribution, double x) {
-        return switch (distribution) {
-            case ChiSquaredDistribution chi when x > 0 -> Gamma.regularizedGammaQ(chi.getDegreesOfFreedom() / 2, x / 2);
-            case FDistribution f
-            when x > 0 ->
-                new FDistribution(null, f.getDenominatorDegreesOfFreedom(), f.getNumeratorDegreesOfFreedom(), ACCURACY)
-                        .cumulativeProbability(1 / x);
-            case ExponentialDistribution exponential when x > 0 -> Math.exp(-x / exponential.getMean());
-            case NormalDistribution normal -> normal.cumulativeProbability(2 * normal.getMean() - x);
-            case TDistribution t -> t.cumulativeProbability(-x);
-            default -> 1;
-        };
-    }
-
-    /** The search goes by the probability below, which is known only to its last place. So a perturbed run's is disturbed. */
     private static Value quantiles(Call call, String family) {
         boolean lower = call.flag("lower.tail", true);
-        Rounding rounding = call.graph().rounding();
         return eachCell(call, family, (distribution, p) -> {
-            double below = lower ? p : 1 - p;
-            double sought = below > 0.5 && below < 1 ? Math.min(1, rounding.disturb(below, below)) : below;
-            return p >= 0 && p <= 1 ? distribution.inverseCumulativeProbability(sought) : Double.NaN;
+            if (!(p >= 0 && p <= 1)) {
+                return Double.NaN;
+            }
+            // The search goes by the smaller tail, and matches it only to its last place.
+            double tail = Math.min(p, 1 - p);
+            double sought = tail == 0.5 ? tail : call.graph().rounding().disturb(tail, tail);
+            return lower == (p <= 0.5)
+                    ? distribution.inverseCumulativeProbability(sought)
+                    : distribution.inverseSurvivalProbability(sought);
         });
     }
 
-    private static Value eachCell(Call call, String family, ToDoubleBiFunction<RealDistribution, Double> function) {
+    private static Value eachCell(
+            Call call, String family, ToDoubleBiFunction<ContinuousDistribution, Double> function) {
         if (call.value("target") instanceof Rows) {
             throw Errors.unsupported(call.name() + " of a value at the sites", "Use sigmoid as the link.");
         }
         Graph graph = call.graph();
         Central target = call.central("target");
-        RealDistribution distribution = distribution(call, family);
+        ContinuousDistribution distribution = distribution(call, family);
         Supplier<Matrix> recipe = () -> {
             graph.meter().work((double) WORK_OF_A_CELL * target.size());
             try {
-                return Cellwise.tabulate(
-                        target.rows(),
-                        target.cols(),
-                        (row, col) -> function.applyAsDouble(
-                                distribution, target.matrix().get(row, col)));
+                return Disturbance.results(
+                        graph.rounding(),
+                        Cellwise.tabulate(
+                                target.rows(),
+                                target.cols(),
+                                (row, col) -> function.applyAsDouble(
+                                        distribution, target.matrix().get(row, col))));
             } catch (IllegalArgumentException | IllegalStateException _) {
                 throw new LarkspurException(
                         ErrorCode.NUMERICALLY_UNSTABLE, call.name() + " did not converge", "Check its parameters.");
@@ -100,14 +91,13 @@ final class Distributions {
         return graph.compute(call.name(), type, target.rows(), target.cols(), recipe, target);
     }
 
-    /** Nothing is ever drawn from it, so it gets no random generator. */
-    private static RealDistribution distribution(Call call, String family) {
+    private static ContinuousDistribution distribution(Call call, String family) {
         return switch (family) {
-            case "normal" -> new NormalDistribution(null, call.number("mean", 0), positive(call, "sd", 1), ACCURACY);
-            case "t" -> new TDistribution(null, positive(call, "df", 0), ACCURACY);
-            case "chisq" -> new ChiSquaredDistribution(null, positive(call, "df", 0), ACCURACY);
-            case "f" -> new FDistribution(null, positive(call, "df1", 0), positive(call, "df2", 0), ACCURACY);
-            case "exp" -> new ExponentialDistribution(null, 1 / positive(call, "rate", 1), ACCURACY);
+            case "normal" -> NormalDistribution.of(call.number("mean", 0), positive(call, "sd", 1));
+            case "t" -> TDistribution.of(positive(call, "df", 0));
+            case "chisq" -> ChiSquaredDistribution.of(positive(call, "df", 0));
+            case "f" -> FDistribution.of(positive(call, "df1", 0), positive(call, "df2", 0));
+            case "exp" -> ExponentialDistribution.of(1 / positive(call, "rate", 1));
             default -> throw Errors.script("dist is not a distribution", "Use normal, t, chisq, f or exp.");
         };
     }

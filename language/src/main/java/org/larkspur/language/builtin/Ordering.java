@@ -1,12 +1,12 @@
 package org.larkspur.language.builtin;
 
-import org.larkspur.language.operator.Discontinuities;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.operator.Discontinuities;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Value;
@@ -43,7 +43,8 @@ final class Ordering {
             // A single column comes out the same whichever of two tied cells goes first.
             for (int key = 0; key < keys.length && (positions || cells.cols() > 1); key++) {
                 int by = (int) keys[key] - 1;
-                jumps.ofSorting(Cellwise.tabulate(cells.rows(), 1, (row, _) -> cells.get(row, by)).values());
+                jumps.ofSorting(Cellwise.tabulate(cells.rows(), 1, (row, _) -> cells.get(row, by))
+                        .values());
             }
             int[] sorted = IntStream.range(0, target.rows())
                     .boxed()
@@ -54,7 +55,9 @@ final class Ordering {
                     ? Cellwise.tabulate(target.rows(), 1, (row, _) -> sorted[row] + 1)
                     : Cellwise.tabulate(target.rows(), target.cols(), (row, col) -> cells.get(sorted[row], col));
         };
-        return call.graph().matrix("order", target.rows(), positions ? 1 : target.cols(), recipe, target).discreteIf(positions);
+        return call.graph()
+                .matrix("order", target.rows(), positions ? 1 : target.cols(), recipe, target)
+                .discreteIf(positions);
     }
 
     /** Adding zero makes the two zeros equal. */
@@ -95,7 +98,9 @@ final class Ordering {
         Discontinuities jumps = Discontinuities.at(call.graph(), shares);
         Supplier<Matrix> recipe = () -> {
             call.graph().meter().work((double) WORK_OF_SORTING_A_CELL * input.rows());
-            jumps.atWholes(Arrays.stream(shares.matrix().values()).map(share -> share * input.rows()).toArray());
+            jumps.atWholes(Arrays.stream(shares.matrix().values())
+                    .map(share -> share * input.rows())
+                    .toArray());
             double[] sorted = Arrays.stream(input.matrix().values()).sorted().toArray();
             int last = sorted.length - 1;
             return Cellwise.tabulate(shares.rows(), shares.cols(), (row, col) -> {

@@ -1,14 +1,14 @@
 package org.larkspur.language.operator;
 
-import org.larkspur.language.value.Central;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.Rounding;
+import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Graph;
 
 /**

@@ -107,7 +107,8 @@ public final class Disturbance {
         return Cellwise.tabulate(
                 gaps.rows(),
                 gaps.cols(),
-                (row, col) -> (isWithinRounding(gaps.get(row, col), lefts.get(row, col)) ? lefts : rights).get(row, col));
+                (row, col) ->
+                        (isWithinRounding(gaps.get(row, col), lefts.get(row, col)) ? lefts : rights).get(row, col));
     }
 
     /** The outcome of comparing two numbers. Counters are exact. */

@@ -157,7 +157,8 @@ public final class Elementwise {
             Matrix result = Cellwise.map(function, input.matrix());
             return function.isTranscendental() ? transcendental(graph, result) : result;
         };
-        return graph.compute(name, type, input.rows(), input.cols(), recipe, input).discreteIf(function.jumps() && function != UnaryOp.SQRT);
+        return graph.compute(name, type, input.rows(), input.cols(), recipe, input)
+                .discreteIf(function.jumps() && function != UnaryOp.SQRT);
     }
 
     public static Central central(Graph graph, BinaryOp function, Central left, Central right) {
@@ -173,7 +174,8 @@ public final class Elementwise {
         Supplier<Matrix> recipe = isCount(left) && isCount(right) && function.jumps()
                 ? () -> Cellwise.zip(function, left.matrix(), right.matrix())
                 : () -> rounded(graph, jumps, function, left.matrix(), right.matrix());
-        return graph.compute(function.symbol(), typeOf(function, left, right), rows, cols, recipe, left, right).discreteIf(function.jumps() && function != BinaryOp.MODULO);
+        return graph.compute(function.symbol(), typeOf(function, left, right), rows, cols, recipe, left, right)
+                .discreteIf(function.jumps() && function != BinaryOp.MODULO);
     }
 
     private static boolean isCount(Central value) {
@@ -193,8 +195,12 @@ public final class Elementwise {
         jumps.of(function, left, right);
         if (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT) {
             rounding.passes(jumps.line(), function.symbol(), result);
-            boolean absorbs = result.values().length == 1 && jumps.hasRoundedOperand() && Disturbance.absorbs(left, right, result);
-            return absorbs ? Disturbance.results(rounding, result) : Disturbance.difference(rounding, left, result, jumps.hasRoundedOperand());
+            boolean absorbs = result.values().length == 1
+                    && jumps.hasRoundedOperand()
+                    && Disturbance.absorbs(left, right, result);
+            return absorbs
+                    ? Disturbance.results(rounding, result)
+                    : Disturbance.difference(rounding, left, result, jumps.hasRoundedOperand());
         }
         boolean power = function == BinaryOp.POWER && !(right.values().length == 1 && right.get(0, 0) == 2);
         return power ? transcendental(graph, result) : result;
@@ -234,9 +240,9 @@ public final class Elementwise {
         Supplier<Matrix> recipe = () -> {
             jumps.atZero(test.matrix().values());
             return Cellwise.choose(
-                Cellwise.repeat(test.matrix(), rows, cols),
-                Cellwise.repeat(ifTrue.matrix(), rows, cols),
-                Cellwise.repeat(ifFalse.matrix(), rows, cols));
+                    Cellwise.repeat(test.matrix(), rows, cols),
+                    Cellwise.repeat(ifTrue.matrix(), rows, cols),
+                    Cellwise.repeat(ifFalse.matrix(), rows, cols));
         };
         return graph.compute("ifelse", type, rows, cols, recipe, test, ifTrue, ifFalse);
     }

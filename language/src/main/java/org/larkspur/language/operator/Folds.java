@@ -129,7 +129,8 @@ public final class Folds {
             return new Matrix(rows, cols, results);
         };
         Central.Type type = axis == Axis.ALL ? Central.Type.DOUBLE : Central.Type.MATRIX;
-        return graph.compute(nameOf(function, axis), type, rows, cols, recipe, input).discreteIf(function == RowFold.INDEX_OF_MIN || function == RowFold.INDEX_OF_MAX);
+        return graph.compute(nameOf(function, axis), type, rows, cols, recipe, input)
+                .discreteIf(function == RowFold.INDEX_OF_MIN || function == RowFold.INDEX_OF_MAX);
     }
 
     private static double fold(Discontinuities jumps, RowFold function, double[] cells, int from, int to) {
