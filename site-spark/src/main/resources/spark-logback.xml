@@ -7,7 +7,7 @@
   <logger name="org.larkspur" level="INFO"/>
   <logger name="org.apache.spark.deploy.master.Master" level="INFO"/>
   <logger name="org.apache.spark.deploy.worker.Worker" level="INFO"/>
-  <!-- It would warn of every lap's size, and of every copy of a task that lost its race. -->
+  <!-- It would warn of every pass's size, and of every copy of a task that lost its race. -->
   <logger name="org.apache.spark.scheduler.TaskSetManager" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="out"/>

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.approval.Spelling;
+import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.rows.Perturbation;
@@ -106,7 +106,7 @@ final class RowProbe {
                         .flatMap(question -> question.fragment().roots().stream())
                         .toList())
                 .stream()
-                .flatMap(node -> Spelling.broadcastOf(node.op()).stream())
+                .flatMap(node -> CanonicalText.broadcastOf(node.op()).stream())
                 .toList();
     }
 

@@ -197,7 +197,7 @@ final class OperatorListing {
                 .toList();
     }
 
-    /** A table is built once, unless the bill shows otherwise. */
+    /** A table is built once, unless its cost shows otherwise. */
     private long timesOf(Fragment fragment, Aggregate aggregate) {
         return fragment instanceof Fragment.Moments
                 ? 1

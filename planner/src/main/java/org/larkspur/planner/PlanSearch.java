@@ -19,9 +19,9 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.language.Rehearsal;
-import org.larkspur.planner.cost.Bill;
 import org.larkspur.planner.cost.Conditions;
 import org.larkspur.planner.cost.CostModel;
+import org.larkspur.planner.cost.CostTally;
 import org.larkspur.planner.cost.Estimate;
 import org.larkspur.planner.cost.Forecast;
 import org.larkspur.planner.cost.GramFamily;
@@ -202,20 +202,20 @@ final class PlanSearch {
         List<PlanNode.Result> nodes = IntStream.range(0, forecast.specimens().size())
                 .mapToObj(this::route)
                 .toList();
-        Bill bill = new Bill(costs, passes.columnsKept(), itemize);
+        CostTally tally = new CostTally(costs, passes.columnsKept(), itemize);
         for (List<Forecast.Ask> round : forecast.rounds()) {
             for (Forecast.Ask ask : round) {
                 PlanNode.Result node = nodes.get(ask.specimen());
                 if (strategyAt(node.aggregate().origin()) == LoopStrategy.STEP) {
-                    bill.charge(node, passes.loads().get(ask.number()).iterator());
+                    tally.charge(node, passes.loads().get(ask.number()).iterator());
                 }
                 if (forcing.naive()) {
-                    bill.endRound();
+                    tally.endRound();
                 }
             }
-            bill.endRound();
+            tally.endRound();
         }
-        return predicted.values().stream().reduce(bill.total(), Estimate::plus);
+        return predicted.values().stream().reduce(tally.total(), Estimate::plus);
     }
 
     private PlanNode.Result route(int specimen) {

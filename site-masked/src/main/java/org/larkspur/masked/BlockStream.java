@@ -56,7 +56,7 @@ final class BlockStream {
     }
 
     /**
-     * This site's term of the sum. No thread reads a row once this has returned or thrown. A pass that fails hangs up,
+     * This site's term of the sum. No thread reads a row once this has returned or thrown. A pass that fails disconnects,
      * which ends the other.
      */
     RingMatrix run() throws IOException, InterruptedException {
@@ -67,7 +67,7 @@ final class BlockStream {
                 sent.complete(null);
             } catch (IOException | InterruptedException | RuntimeException | Error e) {
                 sent.completeExceptionally(e);
-                peer.hangUp();
+                peer.disconnect();
             }
         });
         try {
@@ -81,7 +81,7 @@ final class BlockStream {
             throw new IOException("the stream broke: " + e.getMessage(), e);
         } finally {
             if (sent.state() != Future.State.SUCCESS) {
-                peer.hangUp();
+                peer.disconnect();
                 sender.interrupt();
                 sent.exceptionally(_ -> null).join();
             }

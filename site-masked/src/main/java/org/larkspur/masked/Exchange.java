@@ -73,7 +73,7 @@ final class Exchange {
         try {
             return assignment.calls() ? call(gate) : host(gate);
         } finally {
-            hangUp();
+            disconnect();
         }
     }
 
@@ -81,7 +81,7 @@ final class Exchange {
         return line.filter(open -> open.silence().compareTo(patience) > 0).isPresent();
     }
 
-    void hangUp() {
+    void disconnect() {
         line.ifPresent(PeerConnection::close);
     }
 
@@ -102,7 +102,7 @@ final class Exchange {
     /** Equal digests mean equal sets of keys. Both sites hold their rows in key order, so row meets row. */
     private Share host(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
         PeerConnector.Call call = here.connector().await(assignment.peer(), optIn().getStamp());
-        PeerSession peer = converse(call.line());
+        PeerSession peer = converse(call.connection());
         long first = assignment.deal().getFirstRow();
         KeyDigest theirs =
                 new KeyDigest(call.optIn().getKeysHigh(), call.optIn().getKeysLow());

@@ -186,7 +186,7 @@ public final class MaskedJoins implements MaskedExchange {
             while (true) {
                 Thread.sleep(ROUNDS);
                 if (closed || !wanted.getAsBoolean() || !here.store().intact() || exchange.stalled()) {
-                    exchange.hangUp();
+                    exchange.disconnect();
                     worker.interrupt();
                 }
             }

@@ -88,6 +88,6 @@ final class PeerConnection implements AutoCloseable {
     /** Closes beneath TLS, which would wait for a writer that is stuck. Any thread may call it. */
     @Override
     public void close() {
-        PeerConnector.hangUp(socket);
+        PeerConnector.closeQuietly(socket);
     }
 }

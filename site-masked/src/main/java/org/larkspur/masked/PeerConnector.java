@@ -22,35 +22,35 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Connects this site to its peers. Addresses come from the site's own configuration, never from a coordinator. A call is
- * put through only to the exchange that a coordinator has assigned for that very site and stamp.
+ * handed only to the exchange that a coordinator has assigned for that very site and stamp.
  */
 final class PeerConnector implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerConnector.class);
-    private static final int RINGING_MILLIS = 15_000;
-    private static final int MOST_RINGING = 128;
+    private static final int CONNECT_TIMEOUT_MILLIS = 15_000;
+    private static final int MOST_HANDSHAKES = 128;
 
-    /** A line, and what the caller said first. */
-    record Call(PeerConnection line, PeerWire.OptIn optIn) {}
+    /** A connection, and what the caller said first. */
+    record Call(PeerConnection connection, PeerWire.OptIn optIn) {}
 
-    private record Extension(SiteId caller, Wire.Stamp stamp) {}
+    private record CallKey(SiteId caller, Wire.Stamp stamp) {}
 
     private final SSLContext tls;
     private final Map<SiteId, InetSocketAddress> partners;
-    private final Predicate<SiteId> welcome;
+    private final Predicate<SiteId> isAllowed;
     private final Optional<ServerSocket> port;
-    private final PendingHandshakes lobby = new PendingHandshakes(MOST_RINGING);
-    private final Semaphore ringing = new Semaphore(MOST_RINGING);
-    private final Map<Extension, Call> onHold = new HashMap<>();
+    private final PendingHandshakes pending = new PendingHandshakes(MOST_HANDSHAKES);
+    private final Semaphore handshakes = new Semaphore(MOST_HANDSHAKES);
+    private final Map<CallKey, Call> unclaimed = new HashMap<>();
 
     /** @param partners it listens if {@code self} is one of them */
-    PeerConnector(SiteId self, SSLContext tls, Map<SiteId, InetSocketAddress> partners, Predicate<SiteId> welcome)
+    PeerConnector(SiteId self, SSLContext tls, Map<SiteId, InetSocketAddress> partners, Predicate<SiteId> isAllowed)
             throws IOException {
         this.tls = tls;
         this.partners = partners;
-        this.welcome = welcome;
+        this.isAllowed = isAllowed;
         this.port = partners.containsKey(self) ? Optional.of(new ServerSocket()) : Optional.empty();
         if (port.isPresent()) {
-            port.get().bind(resolved(partners.get(self)), MOST_RINGING);
+            port.get().bind(resolved(partners.get(self)), MOST_HANDSHAKES);
             FatalErrors.essential("masked-port").start(() -> answerUntilClosed(port.get()));
         }
     }
@@ -65,35 +65,35 @@ final class PeerConnector implements AutoCloseable {
         }
         Socket socket = new Socket();
         try {
-            socket.connect(resolved(partners.get(partner)), RINGING_MILLIS);
-            socket.setSoTimeout(RINGING_MILLIS);
-            PeerConnection line = new PeerConnection(socket, tls, true);
-            if (!line.peer().equals(partner)) {
-                throw new IOException(line.peer() + " answers for " + partner);
+            socket.connect(resolved(partners.get(partner)), CONNECT_TIMEOUT_MILLIS);
+            socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
+            PeerConnection connection = new PeerConnection(socket, tls, true);
+            if (!connection.peer().equals(partner)) {
+                throw new IOException(connection.peer() + " answers for " + partner);
             }
             socket.setSoTimeout(0);
-            return line;
+            return connection;
         } catch (IOException | RuntimeException e) {
-            hangUp(socket);
+            closeQuietly(socket);
             throw e;
         }
     }
 
     synchronized Call await(SiteId caller, Wire.Stamp stamp) throws IOException, InterruptedException {
-        Extension extension = new Extension(caller, stamp);
-        if (!ringUntil(() -> onHold.containsKey(extension))) {
+        CallKey key = new CallKey(caller, stamp);
+        if (!awaitPeer(() -> unclaimed.containsKey(key))) {
             throw new IOException(caller + " did not call");
         }
         notifyAll();
-        return onHold.remove(extension);
+        return unclaimed.remove(key);
     }
 
     @Override
     public void close() {
-        port.ifPresent(PeerConnector::hangUp);
+        port.ifPresent(PeerConnector::closeQuietly);
     }
 
-    static void hangUp(Closeable socket) {
+    static void closeQuietly(Closeable socket) {
         try {
             socket.close();
         } catch (IOException e) {
@@ -105,7 +105,7 @@ final class PeerConnector implements AutoCloseable {
         while (!server.isClosed()) {
             try {
                 Socket socket = server.accept();
-                lobby.enter(socket);
+                pending.enter(socket);
                 Thread.ofVirtual().name("masked-call").start(() -> answer(socket));
             } catch (IOException e) {
                 LOG.debug("A call was not accepted", e);
@@ -114,17 +114,17 @@ final class PeerConnector implements AutoCloseable {
     }
 
     private void answer(Socket socket) {
-        boolean putThrough = false;
+        boolean handedOver = false;
         try {
-            Optional<PeerConnection> line = identify(socket);
-            putThrough = line.isPresent() && putThrough(line.get(), socket);
+            Optional<PeerConnection> connection = identify(socket);
+            handedOver = connection.isPresent() && handOver(connection.get(), socket);
         } catch (IOException | IllegalArgumentException e) {
             LOG.info("Turned a caller away: {}", e.getMessage());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {
-            if (!putThrough) {
-                hangUp(socket);
+            if (!handedOver) {
+                closeQuietly(socket);
             }
         }
     }
@@ -132,47 +132,47 @@ final class PeerConnector implements AutoCloseable {
     /** A stranger gets no line in the site's log, or anyone could fill the disk on which the boundary log depends. */
     private Optional<PeerConnection> identify(Socket socket) {
         try {
-            socket.setSoTimeout(RINGING_MILLIS);
+            socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
             return Optional.of(new PeerConnection(socket, tls, false));
         } catch (IOException | IllegalArgumentException e) {
             LOG.debug("A caller did not prove to be a site", e);
             return Optional.empty();
         } finally {
-            lobby.leave(socket);
+            pending.leave(socket);
         }
     }
 
-    private boolean putThrough(PeerConnection line, Socket socket) throws IOException, InterruptedException {
-        if (!welcome.test(line.peer())) {
-            throw new IOException("the policy does not allow masked exchange with " + line.peer());
+    private boolean handOver(PeerConnection connection, Socket socket) throws IOException, InterruptedException {
+        if (!isAllowed.test(connection.peer())) {
+            throw new IOException("the policy does not allow masked exchange with " + connection.peer());
         }
-        if (!ringing.tryAcquire()) {
+        if (!handshakes.tryAcquire()) {
             return false;
         }
         try {
-            Call call = new Call(line, line.readFrame(PeerWire.OptIn.getDefaultInstance()));
+            Call call = new Call(connection, connection.readFrame(PeerWire.OptIn.getDefaultInstance()));
             socket.setSoTimeout(0);
-            return hold(new Extension(line.peer(), call.optIn().getStamp()), call);
+            return hold(new CallKey(connection.peer(), call.optIn().getStamp()), call);
         } finally {
-            ringing.release();
+            handshakes.release();
         }
     }
 
     /** The call may come before the coordinator's step does. Returns whether an exchange took it. */
-    private synchronized boolean hold(Extension extension, Call call) throws InterruptedException {
-        if (onHold.putIfAbsent(extension, call) != null) {
+    private synchronized boolean hold(CallKey key, Call call) throws InterruptedException {
+        if (unclaimed.putIfAbsent(key, call) != null) {
             return false;
         }
         notifyAll();
         try {
-            return ringUntil(() -> !call.equals(onHold.get(extension)));
+            return awaitPeer(() -> !call.equals(unclaimed.get(key)));
         } finally {
-            onHold.remove(extension, call);
+            unclaimed.remove(key, call);
         }
     }
 
-    private synchronized boolean ringUntil(BooleanSupplier done) throws InterruptedException {
-        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RINGING_MILLIS);
+    private synchronized boolean awaitPeer(BooleanSupplier done) throws InterruptedException {
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CONNECT_TIMEOUT_MILLIS);
         while (!done.getAsBoolean() && deadline - System.nanoTime() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
         }

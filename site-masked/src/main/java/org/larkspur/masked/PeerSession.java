@@ -52,7 +52,7 @@ final class PeerSession implements JointGate.Peer {
         return calls;
     }
 
-    void hangUp() {
+    void disconnect() {
         line.close();
     }
 

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * The callers who have not yet proved who they are. Anyone who can reach the port can be one, so a full lobby turns no
- * newcomer away. It drops the oldest caller from the address that has the most, and a flood drowns only itself.
+ * The callers who have not yet proved who they are. Anyone who can reach the port can be one, so a full list turns no
+ * newcomer away. It drops the oldest caller from the address that has the most, so a flood displaces only itself.
  */
 final class PendingHandshakes {
     private static final int IPV6_NETWORK_BYTES = 8;
@@ -33,7 +33,7 @@ final class PendingHandshakes {
                     .findFirst()
                     .orElseThrow();
             callers.remove(dropped);
-            PeerConnector.hangUp(dropped);
+            PeerConnector.closeQuietly(dropped);
         }
     }
 

@@ -211,7 +211,7 @@ class ExchangeTest {
             }
             assertThat(begin(FIRST_ROW, seed(1), seed(2)).lenders).succeedsWithin(Duration.ofMinutes(1));
         } finally {
-            strangers.forEach(PeerConnector::hangUp);
+            strangers.forEach(PeerConnector::closeQuietly);
         }
     }
 

@@ -49,7 +49,7 @@ final class Tap implements AutoCloseable {
                 Thread.ofPlatform().daemon().start(() -> copy(far, near, toCaller));
             }
         } catch (IOException closed) {
-            PeerConnector.hangUp(port);
+            PeerConnector.closeQuietly(port);
         }
     }
 
@@ -62,7 +62,7 @@ final class Tap implements AutoCloseable {
                 out.write(buffer, 0, count);
             }
         } catch (IOException ended) {
-            PeerConnector.hangUp(from);
+            PeerConnector.closeQuietly(from);
         }
     }
 }

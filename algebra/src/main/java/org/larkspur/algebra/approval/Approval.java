@@ -12,7 +12,7 @@ public record Approval(Subject subject, List<Step> steps, List<Aggregate> aggreg
         aggregates = List.copyOf(aggregates);
     }
 
-    /** @param operator in the words of {@link Spelling} */
+    /** @param operator in the words of {@link CanonicalText} */
     public record Step(int value, String operator, List<Integer> inputs) {
         public Step {
             inputs = List.copyOf(inputs);
@@ -20,7 +20,7 @@ public record Approval(Subject subject, List<Step> steps, List<Aggregate> aggreg
     }
 
     /**
-     * @param kind in the words of {@link Spelling}
+     * @param kind in the words of {@link CanonicalText}
      * @param filters in any order
      */
     public record Aggregate(String kind, List<Integer> filters, List<Integer> operands) {

@@ -34,7 +34,7 @@ final class GramKernel {
         }
     }
 
-    /** The scalar twin. It adds in the same order, so the two agree to the last bit. */
+    /** The scalar counterpart. It adds in the same order, so the two agree to the last bit. */
     static void addPlainly(GramShape shape, Panel left, Panel right, double[] sums) {
         Panel narrow = shape.turned() ? right : left;
         Panel wide = shape.turned() ? left : right;

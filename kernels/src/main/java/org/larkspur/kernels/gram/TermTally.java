@@ -1,7 +1,7 @@
 package org.larkspur.kernels.gram;
 
 /**
- * Counts finite terms one at a time: the scalar twin of {@link StripTally}. Unequal pairs are found as in Boyer and
+ * Counts finite terms one at a time: the scalar counterpart of {@link StripTally}. Unequal pairs are found as in Boyer and
  * Moore's majority vote, where each term either joins the leaders or pairs off with one of them.
  */
 public final class TermTally {

@@ -11,7 +11,7 @@ import org.larkspur.language.operator.Elementwise;
 import org.larkspur.language.operator.Folds;
 import org.larkspur.language.operator.MatrixProduct;
 import org.larkspur.language.operator.Shapes;
-import org.larkspur.language.operator.Wording;
+import org.larkspur.language.operator.ValueText;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Rows;
@@ -75,7 +75,7 @@ final class Arithmetic {
             return Naming.compare(call, function, right, call.text("x"));
         } else if (left instanceof Text || right instanceof Text) {
             if (function == BinaryOp.ADD) {
-                return Wording.join(call.graph(), call.wording(left), call.wording(right));
+                return ValueText.join(call.graph(), call.wording(left), call.wording(right));
             }
             if (function == BinaryOp.EQUAL || function == BinaryOp.NOT_EQUAL) {
                 return Central.truth(call.text("x").equals(call.text("y")) == (function == BinaryOp.EQUAL));

@@ -10,7 +10,7 @@ import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.operator.Elementwise;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.Span;
-import org.larkspur.language.operator.Wording;
+import org.larkspur.language.operator.ValueText;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
@@ -109,7 +109,7 @@ public final class Call {
     }
 
     Text wording(Value value) {
-        return Wording.of(graph, value, Wording.Layout.USUAL, name());
+        return ValueText.of(graph, value, ValueText.Layout.USUAL, name());
     }
 
     Value apply(BinaryOp function, Value left, Value right) {

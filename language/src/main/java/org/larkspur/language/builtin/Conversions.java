@@ -8,7 +8,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.language.operator.Discontinuities;
 import org.larkspur.language.operator.Joins;
 import org.larkspur.language.operator.Shapes;
-import org.larkspur.language.operator.Wording;
+import org.larkspur.language.operator.ValueText;
 import org.larkspur.language.syntax.Definition;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
@@ -62,7 +62,7 @@ public final class Conversions {
             case INTEGER -> cast(graph, (Central) value, Central.Type.INTEGER);
             case DOUBLE -> cast(graph, (Central) value, Central.Type.DOUBLE);
             case BOOLEAN -> cast(graph, (Central) value, Central.Type.BOOLEAN);
-            case STRING -> Wording.of(graph, value, Wording.Layout.USUAL, declared.name());
+            case STRING -> ValueText.of(graph, value, ValueText.Layout.USUAL, declared.name());
             case MATRIX, ANY -> value;
         };
     }

@@ -1,7 +1,7 @@
 package org.larkspur.language.builtin;
 
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.language.operator.Wording;
+import org.larkspur.language.operator.ValueText;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Labels;
@@ -74,17 +74,17 @@ final class InputOutput {
         Text first = call.wording(call.optional("value").orElse(Text.of("")));
         call.graph()
                 .effects()
-                .print(call.further().isEmpty() ? first : Wording.format(call.graph(), first, call.further()));
+                .print(call.further().isEmpty() ? first : ValueText.format(call.graph(), first, call.further()));
     }
 
     private static Value toText(Call call) {
-        Wording.Layout usual = Wording.Layout.USUAL;
-        Wording.Layout layout = new Wording.Layout(
+        ValueText.Layout usual = ValueText.Layout.USUAL;
+        ValueText.Layout layout = new ValueText.Layout(
                 (int) call.number("rows", usual.rows()),
                 (int) call.number("cols", usual.cols()),
                 Math.clamp((long) call.number("decimal", usual.decimals()), 0, MAX_DECIMALS),
                 call.text("sep", usual.separator()),
                 call.text("linesep", usual.lineSeparator()));
-        return Wording.of(call.graph(), call.value("target"), layout, call.name());
+        return ValueText.of(call.graph(), call.value("target"), layout, call.name());
     }
 }

@@ -11,7 +11,7 @@ import org.larkspur.language.operator.Joins;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.Slices;
 import org.larkspur.language.operator.Span;
-import org.larkspur.language.operator.Wording;
+import org.larkspur.language.operator.ValueText;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
@@ -127,7 +127,7 @@ final class Rearranging {
         Graph graph = call.graph();
         return switch (call.value("x")) {
             case Text text ->
-                Wording.join(graph, Wording.join(graph, text, Text.of("\n")), call.wording(call.value("y")));
+                ValueText.join(graph, ValueText.join(graph, text, Text.of("\n")), call.wording(call.value("y")));
             case Items items -> {
                 graph.meter().allocate(items.total());
                 yield Items.of(

@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Approval;
-import org.larkspur.algebra.approval.Spelling;
+import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Holding;
@@ -116,10 +116,10 @@ public final class Approver {
     }
 
     private static void note(Fragment fragment, Set<Lineage> seen) {
-        Spelling.broadcastOf(fragment).ifPresent(value -> seen.add(value.lineage()));
+        CanonicalText.broadcastOf(fragment).ifPresent(value -> seen.add(value.lineage()));
         for (RowExpr node : RowExpr.inputsFirst(fragment.roots(), known -> seen.contains(known.lineage()))) {
             seen.add(node.lineage());
-            Spelling.broadcastOf(node.op()).ifPresent(value -> seen.add(value.lineage()));
+            CanonicalText.broadcastOf(node.op()).ifPresent(value -> seen.add(value.lineage()));
         }
     }
 

@@ -13,7 +13,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.approval.Approval;
-import org.larkspur.algebra.approval.Spelling;
+import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
@@ -45,7 +45,7 @@ final class ShapeGrammar {
         RowExpr.inputsFirst(fragment.roots(), node -> outlines.containsKey(node.lineage()))
                 .forEach(this::learn);
         aggregates.add(new Approval.Aggregate(
-                Spelling.of(fragment, isBound(Spelling.broadcastOf(fragment))),
+                CanonicalText.of(fragment, isBound(CanonicalText.broadcastOf(fragment))),
                 numbersOf(fragment.cohort().filters()).stream().sorted().toList(),
                 numbersOf(fragment.operands())));
     }
@@ -57,7 +57,7 @@ final class ShapeGrammar {
     }
 
     private void learn(RowExpr node) {
-        String operator = Spelling.of(node.op(), isBound(Spelling.broadcastOf(node.op())));
+        String operator = CanonicalText.of(node.op(), isBound(CanonicalText.broadcastOf(node.op())));
         Lineage[] outline = new Lineage[DEPTH + 1];
         for (int depth = 0; depth <= DEPTH; depth++) {
             outline[depth] = bound.contains(node.lineage()) ? node.lineage() : outline(node, operator, depth);

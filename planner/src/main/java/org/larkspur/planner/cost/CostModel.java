@@ -17,7 +17,7 @@ import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.physical.PlanNode;
 import org.larkspur.planner.rewrite.SiteGroups;
 
-/** The prices that a {@link Bill} is made with. It remembers the conditions as it first saw them, so that bills compare. */
+/** The prices that a {@link CostTally} is made with. It remembers the conditions as it first saw them, so that bills compare. */
 public final class CostModel {
     private static final int TABLES_REMEMBERED = 1 << 14;
 
@@ -33,10 +33,10 @@ public final class CostModel {
 
     /** The seconds of one round trip that runs this node alone. */
     public double seconds(PlanNode node, List<Load> passes) {
-        Bill bill = new Bill(this, 0, (_, _) -> {});
-        bill.charge(node, passes.iterator());
-        bill.endRound();
-        return bill.seconds();
+        CostTally tally = new CostTally(this, 0, (_, _) -> {});
+        tally.charge(node, passes.iterator());
+        tally.endRound();
+        return tally.seconds();
     }
 
     Load loadOf(Coverage table) {

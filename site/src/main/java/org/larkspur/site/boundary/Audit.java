@@ -78,8 +78,8 @@ public final class Audit {
         } else if (site.isEmpty()) {
             anchor.ifPresent(point -> await("the anchor", point));
         }
-        awaited.forEach((witness, point) ->
-                report(witness, "it vouches for line " + point.seq() + ", which the log has lost or changed"));
+        awaited.forEach((source, point) ->
+                report(source, "it vouches for line " + point.seq() + ", which the log has lost or changed"));
         return receipts.findings(site, head, anchor.map(LogHead::seq).orElse(0L), problemCount, problems);
     }
 
@@ -93,9 +93,9 @@ public final class Audit {
         }
     }
 
-    private void await(String witness, LogHead point) {
+    private void await(String source, LogHead point) {
         if (!point.equals(LogHead.START)) {
-            awaited.put(witness, point);
+            awaited.put(source, point);
         }
     }
 

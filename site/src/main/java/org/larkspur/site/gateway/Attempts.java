@@ -279,7 +279,7 @@ final class Attempts {
         Pin reading = store.pin(lease.snapshot().version()).orElseThrow();
         CompletableFuture<List<Verdict>> verdicts;
         try {
-            Screening screening = Screening.of(request.work(), policy.approvals(), lease.subject());
+            ScreenedWork screening = ScreenedWork.of(request.work(), policy.approvals(), lease.subject());
             verdicts = screening.completed(evaluator.evaluate(
                     attempt, lease.analyst(), reading.snapshot(), question.threshold(), screening.admitted()));
         } catch (RuntimeException e) {

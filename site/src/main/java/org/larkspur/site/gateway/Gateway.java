@@ -27,7 +27,7 @@ public final class Gateway implements AutoCloseable {
     private final Scheduler scheduler;
     private final AwakeClock clock;
     private final Attempts attempts;
-    private final Condition condition;
+    private final SiteStatus status;
     private final Optional<MaskedExchange> joins;
     private final Quota unsent;
     private final Map<Endpoint, Call> calls = new ConcurrentHashMap<>();
@@ -51,7 +51,7 @@ public final class Gateway implements AutoCloseable {
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
         this.attempts = new Attempts(new Fence(markFolder), store, policy, evaluator, clock);
-        this.condition = new Condition(store, log, evaluator);
+        this.status = new SiteStatus(store, log, evaluator);
         store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
     }
 
@@ -88,7 +88,7 @@ public final class Gateway implements AutoCloseable {
         calls.forEach((coordinator, call) -> {
             if (call.session().isOver()) {
                 call.session().close();
-                if (clock.hasPassed(BETWEEN_CALLS, call.dialledAt()) && condition.mayServe()) {
+                if (clock.hasPassed(BETWEEN_CALLS, call.dialledAt()) && status.mayServe()) {
                     call(dialer, coordinator);
                 }
             }
@@ -97,7 +97,7 @@ public final class Gateway implements AutoCloseable {
 
     private void call(Dialer dialer, Endpoint coordinator) {
         Outbox outbox = new Outbox(log, unsent);
-        Session session = new Session(coordinator.name(), attempts, condition, joins, outbox, clock);
+        Session session = new Session(coordinator.name(), attempts, status, joins, outbox, clock);
         calls.put(coordinator, new Call(session, clock.nanos()));
         outbox.dial(dialer, coordinator, session::listen);
     }

@@ -16,11 +16,11 @@ final class Heartbeats {
     private record Status(long activity, Wire.Heartbeat figures) {}
 
     private final String coordinator;
-    private final Condition site;
+    private final SiteStatus site;
     private final Outbox outbox;
     private Status reported = new Status(-1, Wire.Heartbeat.getDefaultInstance());
 
-    Heartbeats(String coordinator, Condition site, Outbox outbox) {
+    Heartbeats(String coordinator, SiteStatus site, Outbox outbox) {
         this.coordinator = coordinator;
         this.site = site;
         this.outbox = outbox;

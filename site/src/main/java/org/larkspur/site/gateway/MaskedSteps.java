@@ -22,13 +22,13 @@ import org.larkspur.site.boundary.Purpose;
 final class MaskedSteps {
     private final String coordinator;
     private final Optional<MaskedExchange> joins;
-    private final Condition site;
+    private final SiteStatus site;
     private final Outbox outbox;
 
     /** For each attempt that is building a product, its newest try. An older one is of no use to anyone. */
     private final Map<AttemptId, Stamp> running = new ConcurrentHashMap<>();
 
-    MaskedSteps(String coordinator, Optional<MaskedExchange> joins, Condition site, Outbox outbox) {
+    MaskedSteps(String coordinator, Optional<MaskedExchange> joins, SiteStatus site, Outbox outbox) {
         this.coordinator = coordinator;
         this.joins = joins;
         this.site = site;
@@ -65,12 +65,12 @@ final class MaskedSteps {
                         outbox.post(
                                 failure == null
                                         ? Dispatch.share(coordinator, stamp, logged, side, share)
-                                        : excuse(purpose, logged, failure));
+                                        : refusal(purpose, logged, failure));
                     }
                 });
     }
 
-    private Dispatch excuse(Purpose purpose, Purpose logged, Throwable failure) {
+    private Dispatch refusal(Purpose purpose, Purpose logged, Throwable failure) {
         return failure instanceof CancellationException
                 ? Dispatch.busy(coordinator, purpose)
                 : Dispatch.refusal(coordinator, purpose.stamp(), logged, (Refusal)

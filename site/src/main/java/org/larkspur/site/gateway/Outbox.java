@@ -23,7 +23,7 @@ import org.larkspur.site.memory.Quota;
 final class Outbox {
 
     private final BoundaryLog log;
-    private final Unsent unsent;
+    private final UnsentReplies unsent;
     private final Map<Lane, Link> links = new ConcurrentHashMap<>();
     private final Queue<ByteString> spareHeartbeats = new ConcurrentLinkedQueue<>();
     private final AtomicLong activity = new AtomicLong();
@@ -31,7 +31,7 @@ final class Outbox {
 
     /** @param memory has a limit well short of the backlog at which a link closes itself */
     Outbox(BoundaryLog log, Quota memory) {
-        this.unsent = new Unsent(memory);
+        this.unsent = new UnsentReplies(memory);
         this.log = log;
     }
 

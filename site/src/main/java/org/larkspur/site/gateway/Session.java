@@ -31,26 +31,26 @@ import org.slf4j.LoggerFactory;
 final class Session {
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
     /** Short, because a call made during an outage may never be answered even after it. */
-    private static final Duration RINGING = Duration.ofSeconds(4);
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(4);
     /** Four beats. A link that is cut does not close. */
     private static final Duration SILENCE = Duration.ofSeconds(8);
 
     private final String coordinator;
     private final Attempts attempts;
-    private final Condition site;
+    private final SiteStatus site;
     private final AwakeClock clock;
     private final Outbox outbox;
     private final MaskedSteps masked;
     private final Steps steps;
     private final Refusals refusals;
     private final Heartbeats heartbeats;
-    private final List<Ear> ears = new ArrayList<>();
+    private final List<LinkListener> listeners = new ArrayList<>();
     private Optional<CatalogAnnouncement> announced = Optional.empty();
 
     Session(
             String coordinator,
             Attempts attempts,
-            Condition site,
+            SiteStatus site,
             Optional<MaskedExchange> joins,
             Outbox outbox,
             AwakeClock clock) {
@@ -66,13 +66,13 @@ final class Session {
     }
 
     Link.Listener listen(Lane lane) {
-        Ear ear = new Ear(lane);
-        ears.add(ear);
-        return ear;
+        LinkListener listener = new LinkListener(lane);
+        listeners.add(listener);
+        return listener;
     }
 
     boolean isOver() {
-        return outbox.isClosed() || ears.stream().anyMatch(Ear::hasWaitedTooLong);
+        return outbox.isClosed() || listeners.stream().anyMatch(LinkListener::hasWaitedTooLong);
     }
 
     void close() {
@@ -177,12 +177,12 @@ final class Session {
     }
 
     /** Listens to one link. All that comes on the bulk link is a sign of life. */
-    private final class Ear implements Link.Listener {
+    private final class LinkListener implements Link.Listener {
         private final Lane lane;
         private volatile long heardAt = clock.nanos();
-        private volatile Duration patience = RINGING;
+        private volatile Duration patience = CONNECT_TIMEOUT;
 
-        Ear(Lane lane) {
+        LinkListener(Lane lane) {
             this.lane = lane;
         }
 

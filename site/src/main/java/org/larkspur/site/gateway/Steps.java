@@ -24,14 +24,14 @@ final class Steps {
 
     private final String coordinator;
     private final Attempts attempts;
-    private final Condition site;
+    private final SiteStatus site;
     private final MaskedSteps masked;
     private final Outbox outbox;
     private final Refusals refusals;
     private final WorkDecoder decoder = new WorkDecoder();
     private final SentTables sentTables = new SentTables();
 
-    Steps(String coordinator, Attempts attempts, Condition site, MaskedSteps masked, Outbox outbox) {
+    Steps(String coordinator, Attempts attempts, SiteStatus site, MaskedSteps masked, Outbox outbox) {
         this.coordinator = coordinator;
         this.attempts = attempts;
         this.site = site;

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.approval.Approval;
-import org.larkspur.algebra.approval.Spelling;
+import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -65,7 +65,7 @@ final class ApprovedShapes {
                 fragment.cohort().filters().stream().map(values::get).toList();
         List<Set<Integer>> operands =
                 fragment.operands().stream().map(values::get).toList();
-        boolean approved = Stream.of(Spelling.of(fragment, true), Spelling.of(fragment, false))
+        boolean approved = Stream.of(CanonicalText.of(fragment, true), CanonicalText.of(fragment, false))
                 .flatMap(kind -> aggregates.getOrDefault(kind, List.of()).stream())
                 .anyMatch(shape -> inOrder(shape.operands(), operands) && inAnyOrder(shape.filters(), filters));
         return approved ? Fit.APPROVED : Fit.NONE;
@@ -73,9 +73,9 @@ final class ApprovedShapes {
 
     /** Every value of the approval that this node could be. */
     private Set<Integer> valuesMadeBy(RowOp op, List<Set<Integer>> inputs) {
-        List<String> operators = Spelling.broadcastOf(op).isPresent()
-                ? List.of(Spelling.of(op, true), Spelling.of(op, false))
-                : List.of(Spelling.of(op, true));
+        List<String> operators = CanonicalText.broadcastOf(op).isPresent()
+                ? List.of(CanonicalText.of(op, true), CanonicalText.of(op, false))
+                : List.of(CanonicalText.of(op, true));
         Set<Integer> values = new HashSet<>();
         for (String operator : operators) {
             for (int first : inputs.isEmpty() ? Set.of(NO_INPUT) : inputs.getFirst()) {

@@ -11,7 +11,7 @@ import org.larkspur.site.store.Table;
 /** A cohort's rows within a stretch of one block that fits the processor's cache. */
 public final class Tile {
     /** The most rows in a tile: 64, 128 or 256, so that some hundreds of columns fill less than half of the cache. */
-    public static final int ROWS = Math.clamp(Long.highestOneBit(SecondCache.bytes() / 8192), Long.SIZE, 256);
+    public static final int ROWS = Math.clamp(Long.highestOneBit(L2Cache.bytes() / 8192), Long.SIZE, 256);
 
     static final int WORDS = ROWS / Long.SIZE;
 

@@ -17,8 +17,8 @@ import org.larkspur.site.policy.Approvals;
  *
  * @param objections one for each fragment of the whole work
  */
-record Screening(Work admitted, List<Optional<Verdict>> objections) {
-    static Screening of(Work work, Approvals approvals, Optional<Lineage> subject) {
+record ScreenedWork(Work admitted, List<Optional<Verdict>> objections) {
+    static ScreenedWork of(Work work, Approvals approvals, Optional<Lineage> subject) {
         List<Fragment> admitted = new ArrayList<>();
         List<Optional<Verdict>> objections = new ArrayList<>();
         for (Fragment fragment : work.fragments()) {
@@ -27,7 +27,7 @@ record Screening(Work admitted, List<Optional<Verdict>> objections) {
                 admitted.add(fragment);
             }
         }
-        return new Screening(new Work(admitted, work.retained()), objections);
+        return new ScreenedWork(new Work(admitted, work.retained()), objections);
     }
 
     /** The verdicts on the whole work, given those on what was admitted. */

@@ -5,11 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The size of a core's second-level cache, in which a tile must stay while every consumer goes over it. */
-final class SecondCache {
+final class L2Cache {
     private static final Path DESCRIPTION = Path.of("/sys/devices/system/cpu/cpu0/cache/index2");
     private static final long ASSUMED_BYTES = 1 << 20;
 
-    private SecondCache() {}
+    private L2Cache() {}
 
     /** What Linux says, and a middling size elsewhere. */
     static long bytes() {

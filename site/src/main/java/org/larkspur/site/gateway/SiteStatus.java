@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a site may say of itself, and whether it is fit to say anything. */
-final class Condition {
-    private static final Logger LOG = LoggerFactory.getLogger(Condition.class);
+final class SiteStatus {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteStatus.class);
 
     private final SiteStore store;
     private final BoundaryLog log;
@@ -19,7 +19,7 @@ final class Condition {
 
     private volatile boolean rolledBack;
 
-    Condition(SiteStore store, BoundaryLog log, Evaluator evaluator) {
+    SiteStatus(SiteStore store, BoundaryLog log, Evaluator evaluator) {
         this.store = store;
         this.log = log;
         this.evaluator = evaluator;

@@ -14,7 +14,7 @@ import org.larkspur.planner.masked.MaskedTraffic;
 import org.larkspur.planner.physical.PlanNode;
 
 /** Adds up what a plan's nodes cost, one round trip at a time. */
-public final class Bill {
+public final class CostTally {
     private static final double CENTRAL_FLOPS_PER_SECOND = 3e9;
     private static final int FRAMING_BYTES = 120;
 
@@ -39,7 +39,7 @@ public final class Bill {
      * @param columnsKept the most row-length columns that the plan holds at once
      * @param itemize hears of each time that a node runs. Nodes that share a pass or a round trip share its seconds
      */
-    public Bill(CostModel costs, int columnsKept, BiConsumer<PlanNode, Estimate> itemize) {
+    public CostTally(CostModel costs, int columnsKept, BiConsumer<PlanNode, Estimate> itemize) {
         this.costs = costs;
         this.columnsKept = columnsKept;
         this.itemize = itemize;

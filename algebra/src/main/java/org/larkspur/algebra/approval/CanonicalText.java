@@ -16,8 +16,8 @@ import org.larkspur.algebra.rows.RowOp;
  * How an approval spells operators and aggregates. A broadcast value is either bound, and spelt out or hashed, or left
  * open as a question mark and a shape.
  */
-public final class Spelling {
-    private Spelling() {}
+public final class CanonicalText {
+    private CanonicalText() {}
 
     /** The one broadcast value that the operator carries, if it carries any. */
     public static Optional<Matrix> broadcastOf(RowOp op) {

@@ -3,13 +3,13 @@ package org.larkspur.site.gateway;
 import org.larkspur.site.memory.Quota;
 
 /** Counts one session's replies against a quota, from the time they are posted until the link has taken them. */
-final class Unsent {
+final class UnsentReplies {
     private final Quota quota;
     private long inLog;
     private long counted;
     private boolean closed;
 
-    Unsent(Quota quota) {
+    UnsentReplies(Quota quota) {
         this.quota = quota;
     }
 

@@ -20,7 +20,7 @@ import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
 
 /** Values as text, spelt as SystemDS spells them. */
-public final class Wording {
+public final class ValueText {
     private static final int MAX_CHARACTERS = 1 << 20;
     private static final int WORK_OF_A_NUMBER = 300;
     private static final Pattern HUGE_FIELD = Pattern.compile("%[-#+ 0,(<$.\\d]{0,32}\\d{4}");
@@ -30,7 +30,7 @@ public final class Wording {
         public static final Layout USUAL = new Layout(100, 100, 3, " ", "\n");
     }
 
-    private Wording() {}
+    private ValueText() {}
 
     public static Text of(Graph graph, Value value, Layout layout, String operation) {
         if (value instanceof Text text) {
@@ -62,7 +62,8 @@ public final class Wording {
         List<Lazy<?>> inputs = new ArrayList<>(List.of(pattern.characters()));
         fields.forEach(field -> field.visit(inputs::add));
         Supplier<String> recipe = () -> fill(
-                pattern.characters().get(), fields.stream().map(Wording::field).toArray());
+                pattern.characters().get(),
+                fields.stream().map(ValueText::field).toArray());
         return new Text(graph.derive(recipe, inputs.toArray(Lazy<?>[]::new)));
     }
 
