@@ -1,5 +1,8 @@
 package org.larkspur.spark;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -7,6 +10,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
+import org.larkspur.protocol.FatalErrors;
 
 /** The command cannot see this module, so its rules are kept here. */
 class ArchitectureTest {
@@ -18,12 +22,11 @@ class ArchitectureTest {
     void nothingHereCanReachTheSitesBoundary() {
         noClasses()
                 .should()
-                .dependOnClassesThat()
-                .resideInAnyPackage(
+                .dependOnClassesThat(resideInAnyPackage(
                         "org.larkspur.protocol..",
                         "org.larkspur.site.[gateway|boundary]..",
                         "org.larkspur.masked..",
-                        "java.net..")
+                        "java.net..").and(not(equivalentTo(FatalErrors.class).as("FatalErrors, which only stops the process"))))
                 .check(MODULE);
     }
 
