@@ -28,8 +28,8 @@ public final class AccuracyCheck {
     }
 
     /** Runs the script beside at least so many perturbed runs. A failure that is not rounding's is thrown. */
-    public Verdict run(double tolerance, int perturbedRuns) throws InterruptedException {
-        Optional<Verdict> verdict = new CheckedRun(start, source, perturbedRuns, false).verdict(tolerance);
+    public AccuracyVerdict run(double tolerance, int perturbedRuns) throws InterruptedException {
+        Optional<AccuracyVerdict> verdict = new CheckedRun(start, source, perturbedRuns, false).verdict(tolerance);
         return verdict.isPresent()
                 ? verdict.get()
                 : new CheckedRun(start, source, perturbedRuns, true)

@@ -63,10 +63,10 @@ final class CheckedRun {
     }
 
     /** Empty if only the thorough check can tell. */
-    Optional<Verdict> verdict(double tolerance) throws InterruptedException {
+    Optional<AccuracyVerdict> verdict(double tolerance) throws InterruptedException {
         try {
-            Optional<Verdict> first = finish(tolerance, ROUNDS_OF_GRACE);
-            return first.orElse(null) instanceof Verdict.Vouched vouched
+            Optional<AccuracyVerdict> first = finish(tolerance, ROUNDS_OF_GRACE);
+            return first.orElse(null) instanceof AccuracyVerdict.Vouched vouched
                             && addLateRuns(vouched.largestError() / tolerance)
                     ? finish(tolerance, roundsOfOwn + ROUNDS_OF_GRACE)
                     : first;
@@ -74,7 +74,7 @@ final class CheckedRun {
             if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE) {
                 throw failure;
             }
-            return Optional.of(new Verdict.Unstable(failure, own.reordered()));
+            return Optional.of(new AccuracyVerdict.Unstable(failure, own.reordered()));
         }
     }
 
@@ -103,14 +103,14 @@ final class CheckedRun {
     }
 
     /** @param grace for how many rounds after the script's end a run that doubted a zero may go on */
-    private Optional<Verdict> finish(double tolerance, int grace) throws InterruptedException {
+    private Optional<AccuracyVerdict> finish(double tolerance, int grace) throws InterruptedException {
         int roundsAlone = 0;
         for (int rounds = 1; ; rounds++) {
             requireFewRounds(rounds);
             List<Question> questions = own.questions();
             // Whether a tie is exact can be told only from the terms that the script wrote.
             if (thorough && own.withoutFusion().isPresent()) {
-                return own.withoutFusion().map(Verdict.Replan::new);
+                return own.withoutFusion().map(AccuracyVerdict.Replan::new);
             }
             if (questions.isEmpty()) {
                 Drift.requireFinite(own.result());
@@ -132,7 +132,7 @@ final class CheckedRun {
             Optional<Forcing> restart = own.answer(
                     questions.stream().map(replies::get).map(Combined::reply).toList());
             if (restart.isPresent()) {
-                return Optional.of(new Verdict.Replan(restart.get()));
+                return Optional.of(new AccuracyVerdict.Replan(restart.get()));
             }
             perturbed.forEach(run -> run.answer(replies::get));
         }
@@ -166,9 +166,9 @@ final class CheckedRun {
         return replies;
     }
 
-    private Optional<Verdict> compareResults(double tolerance) {
+    private Optional<AccuracyVerdict> compareResults(double tolerance) {
         try {
-            Verdict.Vouched vouched = Drift.vouchFor(
+            AccuracyVerdict.Vouched vouched = Drift.vouchFor(
                     own.result(), perturbed.stream().map(PerturbedRun::result).toList(), tolerance);
             boolean byChance = !thorough
                     && centre.trajectory()

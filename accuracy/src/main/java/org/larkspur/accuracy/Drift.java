@@ -34,7 +34,7 @@ final class Drift {
     }
 
     /** @throws LarkspurException if an output's estimated error is over the tolerance */
-    static Verdict.Vouched vouchFor(Progress.Finished result, List<PerturbedResult> others, double tolerance) {
+    static AccuracyVerdict.Vouched vouchFor(Progress.Finished result, List<PerturbedResult> others, double tolerance) {
         List<Double> errors = new ArrayList<>();
         for (Progress.Output output : result.outputs()) {
             double drift = others.stream()
@@ -51,7 +51,7 @@ final class Drift {
             throw new LarkspurException(
                     ErrorCode.NUMERICALLY_UNSTABLE, "rounding alone decides which outputs the script writes", HINT);
         }
-        return new Verdict.Vouched(result, errors);
+        return new AccuracyVerdict.Vouched(result, errors);
     }
 
     /** A perturbed run failed where the script's own did not. */

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.language.value.Space;
+import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Question;
 
 /**
@@ -49,7 +49,7 @@ public final class ReplyLog implements ReplySource {
             }
         }
         if (!fresh.isEmpty()) {
-            Space.current().hold(this, bytes / Double.BYTES);
+            MemoryAccount.current().hold(this, bytes / Double.BYTES);
         }
         return round.requests().stream()
                 .map(request -> Key.of(request.question()))

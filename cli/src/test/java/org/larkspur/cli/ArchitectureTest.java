@@ -95,6 +95,15 @@ class ArchitectureTest {
     }
 
     @Test
+    void noTwoTopLevelClassesShareAName() {
+        assertThat(LARKSPUR.stream()
+                        .filter(JavaClass::isTopLevelClass)
+                        .map(JavaClass::getSimpleName)
+                        .filter(name -> !name.equals("package-info")))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void everyPackageSaysWhatItIsFor() {
         Set<String> packages = LARKSPUR.stream().map(JavaClass::getPackageName).collect(Collectors.toSet());
         assertThat(packages).isNotEmpty().allSatisfy(name -> {

@@ -23,10 +23,11 @@ class ArchitectureTest {
         noClasses()
                 .should()
                 .dependOnClassesThat(resideInAnyPackage(
-                        "org.larkspur.protocol..",
-                        "org.larkspur.site.[gateway|boundary]..",
-                        "org.larkspur.masked..",
-                        "java.net..").and(not(equivalentTo(FatalErrors.class).as("FatalErrors, which only stops the process"))))
+                                "org.larkspur.protocol..",
+                                "org.larkspur.site.[gateway|boundary]..",
+                                "org.larkspur.masked..",
+                                "java.net..")
+                        .and(not(equivalentTo(FatalErrors.class).as("FatalErrors, which only stops the process"))))
                 .check(MODULE);
     }
 

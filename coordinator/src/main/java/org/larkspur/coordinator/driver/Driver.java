@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.larkspur.accuracy.AccuracyVerdict;
 import org.larkspur.accuracy.ReplyLog;
-import org.larkspur.accuracy.Verdict;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
@@ -84,22 +84,22 @@ public final class Driver implements Engine {
     /** Each new start gives up a shortcut for good, so there are few, and the log replays what they have in common. */
     private JobResult checked(Planner planner, Forcing forcing, ShortcutRunner runner, double tolerance)
             throws InterruptedException {
-        Verdict verdict = runner.run(planner, planner.plan(forcing), tolerance);
+        AccuracyVerdict verdict = runner.run(planner, planner.plan(forcing), tolerance);
         return switch (verdict) {
-            case Verdict.Vouched vouched -> resultOf(vouched);
+            case AccuracyVerdict.Vouched vouched -> resultOf(vouched);
             // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
-            case Verdict.Unstable unstable
+            case AccuracyVerdict.Unstable unstable
             when unstable.reordered() && forcing.leavesThePlanOpen() ->
                 checked(planner, forcing.asWritten(), runner, tolerance);
-            case Verdict.Replan(Forcing safer) -> {
+            case AccuracyVerdict.Replan(Forcing safer) -> {
                 LOG.info("a premise failed; starting again with the rewrites of {}", safer.stages());
                 yield checked(planner, safer, runner, tolerance);
             }
-            case Verdict.Unstable unstable -> throw unstable.reason();
+            case AccuracyVerdict.Unstable unstable -> throw unstable.reason();
         };
     }
 
-    private static JobResult resultOf(Verdict.Vouched vouched) {
+    private static JobResult resultOf(AccuracyVerdict.Vouched vouched) {
         List<Progress.Output> outputs = vouched.result().outputs();
         return new JobResult(
                 IntStream.range(0, outputs.size())

@@ -19,7 +19,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.language.value.Space;
+import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.EncodedWork;
@@ -35,7 +35,7 @@ final class PinnedSites implements Federation {
     private final AnalystId analyst;
     private final Map<SiteId, DataVersion> versions;
     private final Catalog catalog;
-    private final Space space = Space.current();
+    private final MemoryAccount memory = MemoryAccount.current();
     private final WorkEncoder encoder = new WorkEncoder();
 
     /** @param datasets the catalog has no others, since their maps might need sites that are not pinned */
@@ -81,7 +81,7 @@ final class PinnedSites implements Federation {
             return Map.of();
         }
         Map<SiteId, EncodedWork> encoded = encoder.encode(work);
-        space.hold(this, cellsOfAnswersTo(work));
+        memory.hold(this, cellsOfAnswersTo(work));
         work.forEach(this::noteMoments);
         ReplyCollector.Complete complete = trips.make(work.keySet(), (site, stamp, inFull, mirror) -> {
             Wire.Step.Builder head = Wire.Step.newBuilder()

@@ -14,7 +14,7 @@ import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.NotLeading;
 import org.larkspur.coordinator.recovery.RecoveryLog;
-import org.larkspur.language.value.Space;
+import org.larkspur.language.value.MemoryAccount;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +59,7 @@ final class Attempt {
                 .daemon()
                 .start(() -> {
                     try (account) {
-                        ScopedValue.where(Space.OF_JOB, account).run(this::run);
+                        ScopedValue.where(MemoryAccount.OF_JOB, account).run(this::run);
                     } catch (NotLeading _) {
                         LOG.info("job {}: left to the next leader", id);
                     } finally {

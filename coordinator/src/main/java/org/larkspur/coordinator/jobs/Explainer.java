@@ -14,7 +14,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.coordinator.driver.Engine;
-import org.larkspur.language.value.Space;
+import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Explanation;
 
 /** Runs {@link Engine#explain}, which is all arithmetic, on a few threads with room for deep scripts. */
@@ -59,7 +59,7 @@ final class Explainer implements AutoCloseable {
     private Explanation run(JobRequest request) throws InterruptedException {
         Future<Explanation> plan = workers.submit(() -> {
             try (JobMemory.Account account = memory.open()) {
-                return ScopedValue.where(Space.OF_JOB, account)
+                return ScopedValue.where(MemoryAccount.OF_JOB, account)
                         .call(() -> engine.explain(request.submission(), request.options()));
             }
         });

@@ -4,7 +4,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
-import org.larkspur.language.value.Space;
+import org.larkspur.language.value.MemoryAccount;
 
 /**
  * The heap that jobs share for their matrices and their sites' answers. A job that needs more than is left waits. Since
@@ -25,7 +25,7 @@ final class JobMemory {
     }
 
     /** What one job holds. */
-    final class Account implements Space, AutoCloseable {
+    final class Account implements MemoryAccount, AutoCloseable {
         private final Map<Object, Long> parts = new IdentityHashMap<>();
         private long held;
 

@@ -20,7 +20,7 @@ import org.larkspur.coordinator.Coordinators;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.machine.Script;
-import org.larkspur.language.value.Space;
+import org.larkspur.language.value.MemoryAccount;
 
 @Timeout(60)
 class JobMemoryTest {
@@ -86,7 +86,7 @@ class JobMemoryTest {
         overdrawn.hold(this, CELLS);
 
         Script script = Script.compile("write(sum(cos(seq(1, 400000))), 'B')");
-        FutureTask<?> job = new FutureTask<>(() -> ScopedValue.where(Space.OF_JOB, third)
+        FutureTask<?> job = new FutureTask<>(() -> ScopedValue.where(MemoryAccount.OF_JOB, third)
                 .call(() -> script.start(Map.of(), new Catalog(List.of()), Rounding.NONE, Speculation.ON)
                         .advance()));
         Thread.ofPlatform().start(job);

@@ -13,7 +13,7 @@ public final class Meter {
 
     private final Limits limits;
     private final LongSupplier liveCells;
-    private final Space space = Space.current();
+    private final MemoryAccount memory = MemoryAccount.current();
 
     /** Stands for the run in its job's account, which must not keep the run's values alive. */
     private final Object part = new Object();
@@ -100,7 +100,7 @@ public final class Meter {
 
     private void hold(long cells) {
         try {
-            space.hold(part, cells);
+            memory.hold(part, cells);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             requireNotCancelled();

@@ -19,7 +19,7 @@ import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.Round;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.language.Rounding;
-import org.larkspur.language.value.Space;
+import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Plan;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
@@ -215,7 +215,7 @@ final class LoopShortcuts implements ReplySource {
     private void remember(List<AnsweredQuestion> round, boolean confirmed) throws InterruptedException {
         context.past().add(round);
         cells += 2 * round.stream().mapToLong(AnsweredQuestion::cells).sum();
-        Space.current().hold(this, cells);
+        MemoryAccount.current().hold(this, cells);
         if (stepped.isPresent() && confirmed && stepped.get().test.follow(round)) {
             for (AnsweredQuestion answered : round) {
                 stepped.get()

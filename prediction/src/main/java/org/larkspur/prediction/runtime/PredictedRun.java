@@ -10,7 +10,7 @@ import org.larkspur.accuracy.Combined;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Progress;
-import org.larkspur.language.value.Space;
+import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
@@ -96,7 +96,7 @@ record PredictedRun(
         }
         Optional<Progress.Finished> result = run.result();
         run.close();
-        Space.current().hold(answers, cells);
+        MemoryAccount.current().hold(answers, cells);
         return new PredictedRun(rounds, iterates, placeholders, result);
     }
 

@@ -14,7 +14,7 @@ import org.larkspur.accuracy.Combined;
 import org.larkspur.accuracy.Total;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.bounds.Bound;
-import org.larkspur.language.value.Space;
+import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Question;
 import org.larkspur.prediction.surrogate.Features;
 import org.larkspur.prediction.surrogate.Vectors;
@@ -106,7 +106,7 @@ final class Prediction implements PredictedRun.Answers {
             LOG.info("stepping a loop after {} passes of prediction: {}", excesses.size(), reason.getMessage());
             return Optional.empty();
         } finally {
-            Space.current().hold(this, 0);
+            MemoryAccount.current().hold(this, 0);
         }
     }
 

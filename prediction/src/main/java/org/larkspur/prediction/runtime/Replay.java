@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Progress;
-import org.larkspur.language.value.Space;
+import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
@@ -19,16 +19,16 @@ import org.larkspur.planner.Reply;
  */
 final class Replay {
     private final PlannedRun run;
-    private final Space account = Space.current();
+    private final MemoryAccount account = MemoryAccount.current();
     private final Set<Object> parts = new HashSet<>();
     private boolean broken;
 
     Replay(Supplier<PlannedRun> start) {
-        Space noting = (part, cells) -> {
+        MemoryAccount noting = (part, cells) -> {
             parts.add(part);
             account.hold(part, cells);
         };
-        this.run = ScopedValue.where(Space.OF_JOB, noting).call(start::get);
+        this.run = ScopedValue.where(MemoryAccount.OF_JOB, noting).call(start::get);
     }
 
     List<Question> questions() {

@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.larkspur.accuracy.AccuracyCheck;
+import org.larkspur.accuracy.AccuracyVerdict;
 import org.larkspur.accuracy.ReplySource;
-import org.larkspur.accuracy.Verdict;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Rounding;
-import org.larkspur.language.value.Space;
+import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Plan;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Planner;
@@ -31,7 +31,7 @@ public record ShortcutRunner(
     private static final Set<ErrorCode> FAILURES_BY_VALUE =
             Set.of(ErrorCode.SCRIPT_ERROR, ErrorCode.TOO_FEW_ROWS, ErrorCode.LIMIT_EXCEEDED);
 
-    public Verdict run(Planner planner, Plan plan, double tolerance) throws InterruptedException {
+    public AccuracyVerdict run(Planner planner, Plan plan, double tolerance) throws InterruptedException {
         Function<Rounding, PlannedRun> start = rounding -> planner.start(plan, rounding);
         // Stepping is what a failed prediction comes to, so its passes decide how many perturbed runs can be afforded.
         boolean predicts = plan.loops().stream().anyMatch(loop -> loop.strategy() == LoopStrategy.PREDICT);
@@ -40,8 +40,8 @@ public record ShortcutRunner(
         for (boolean mayPredict : List.of(true, false)) {
             LoopShortcuts shortcuts = new LoopShortcuts(start, this, tolerance, mayPredict);
             try {
-                Verdict verdict = new AccuracyCheck(shortcuts::start, shortcuts).run(tolerance, perturbedRuns);
-                if (!(verdict instanceof Verdict.Unstable)
+                AccuracyVerdict verdict = new AccuracyCheck(shortcuts::start, shortcuts).run(tolerance, perturbedRuns);
+                if (!(verdict instanceof AccuracyVerdict.Unstable)
                         || !(shortcuts.hasPredicted() || shortcuts.hasLinearized())) {
                     return verdict;
                 }
@@ -50,7 +50,7 @@ public record ShortcutRunner(
                     throw failure;
                 }
             } finally {
-                Space.current().hold(shortcuts, 0);
+                MemoryAccount.current().hold(shortcuts, 0);
             }
             LOG.info("running a script again with fewer shortcuts in its loops");
             progress.predicted(0);

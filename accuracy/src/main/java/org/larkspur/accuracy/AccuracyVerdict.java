@@ -6,17 +6,17 @@ import org.larkspur.language.Progress;
 import org.larkspur.planner.Forcing;
 
 /** Whether a script's result may be returned. */
-public sealed interface Verdict {
+public sealed interface AccuracyVerdict {
     /** @param estimatedErrors a {@link RelativeError} for each output, in order */
-    record Vouched(Progress.Finished result, List<Double> estimatedErrors) implements Verdict {
+    record Vouched(Progress.Finished result, List<Double> estimatedErrors) implements AccuracyVerdict {
         double largestError() {
             return estimatedErrors.stream().reduce(0.0, Math::max);
         }
     }
 
     /** @param reordered whether the plan changed the order of operations, so that the script as written may do better */
-    record Unstable(LarkspurException reason, boolean reordered) implements Verdict {}
+    record Unstable(LarkspurException reason, boolean reordered) implements AccuracyVerdict {}
 
     /** The data broke a premise of the plan's rewrites, so the script must be planned under this forcing and run again. */
-    record Replan(Forcing forcing) implements Verdict {}
+    record Replan(Forcing forcing) implements AccuracyVerdict {}
 }

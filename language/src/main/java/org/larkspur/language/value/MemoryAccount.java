@@ -2,8 +2,8 @@ package org.larkspur.language.value;
 
 /** The memory that a run shares with other jobs' runs. Whoever starts a job binds {@link #OF_JOB} on its thread. */
 @FunctionalInterface
-public interface Space {
-    ScopedValue<Space> OF_JOB = ScopedValue.newInstance();
+public interface MemoryAccount {
+    ScopedValue<MemoryAccount> OF_JOB = ScopedValue.newInstance();
 
     /**
      * Says how much one part of the job holds, or is about to, and waits if there is no room for that.
@@ -13,7 +13,7 @@ public interface Space {
     void hold(Object part, long cells) throws InterruptedException;
 
     /** Boundless outside a job. */
-    static Space current() {
+    static MemoryAccount current() {
         return OF_JOB.orElse((_, _) -> {});
     }
 }
