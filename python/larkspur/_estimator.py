@@ -119,6 +119,10 @@ class Estimator(Preparation):
         Pairs that span sites are left to the masked product, whose certificates look through the centring.
         """
         selection = survey.selection
+        if all(isinstance(encoder, Numeric) and encoder.changes_nothing for encoder in encoders):
+            return True
+        zeros = survey.answer([probe(f"({_fitting_dml(selection, e)}) == 0", len(e.features)) for e in encoders])
+        encoders = [encoder for encoder, found in zip(encoders, zeros) if (found != 0).any()]
         questions = []
         for sites in dict.fromkeys(selection.sites(encoder.variable) for encoder in encoders):
             questions += _pair_probes(selection, [e for e in encoders if selection.sites(e.variable) == sites])
@@ -191,8 +195,6 @@ def _names(encoders: list[Encoder]) -> str:
 
 
 def _pair_probes(selection: Selection, encoders: list[Encoder]) -> list[Question]:
-    if all(isinstance(encoder, Numeric) and encoder.changes_nothing for encoder in encoders):
-        return []
     blocks = [selection.define(f"({_fitting_dml(selection, encoder)}) != 0") for encoder in encoders]
     widths = [len(encoder.features) for encoder in encoders]
     questions = []

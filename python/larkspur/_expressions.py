@@ -57,8 +57,9 @@ COMPARISONS = ("Lt", "LtE", "Gt", "GtE", "Eq", "NotEq")
 LOGICAL = (*COMPARISONS, "And", "Or", "Not", "isna", "notna")
 FUNCTIONS = [name for name in OPERATORS if name.islower()]
 
-# A string, or a column's name between backticks, as in pandas.
-QUOTED = re.compile(r""""(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`(?P<name>[^`]*)`""")
+# As in pandas' `query`, a name may be between backticks, and & | ~ mean and, or, not. Strings stay as they are.
+WORDS = {"&": " and ", "|": " or ", "~": " not "}
+SPELLINGS = re.compile(r""""(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`(?P<name>[^`]*)`|[&|~]""")
 
 
 @dataclass(frozen=True)
@@ -107,7 +108,7 @@ class Term:
 def parse(text: str, find: Callable[[str], Column]) -> Term:
     """`find` gives the column of a name, or raises."""
     try:
-        tree = ast.parse(QUOTED.sub(_as_call, text.strip()), mode="eval").body
+        tree = ast.parse(SPELLINGS.sub(_as_python, text).strip(), mode="eval").body
     except SyntaxError:
         raise ValueError(
             f"""'{text}' is neither a column nor an expression such as '`age in years` <= 30 and home == "rent"'"""
@@ -118,8 +119,8 @@ def parse(text: str, find: Callable[[str], Column]) -> Term:
     return term
 
 
-def _as_call(quoted: re.Match[str]) -> str:
-    return quoted[0] if quoted["name"] is None else f"col({quoted['name']!r})"
+def _as_python(found: re.Match[str]) -> str:
+    return WORDS.get(found[0], found[0]) if found["name"] is None else f"col({found['name']!r})"
 
 
 def spelled(name: str) -> str:

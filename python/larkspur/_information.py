@@ -22,6 +22,7 @@ def approximate_errors(information: Matrix, withheld: Matrix, widths: Sequence[i
     scale = np.sqrt(scatter.diagonal())
     scatter = scatter / np.outer(scale, scale)
     blocks = np.split(np.arange(len(scatter)), np.cumsum(widths[:-2]))
+    blocks = [block for block in blocks if withheld[block[0]].any()]
     try:
         for block in blocks * SWEEPS:
             hidden = np.flatnonzero(withheld[block[0], :-1])

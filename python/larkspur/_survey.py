@@ -23,6 +23,7 @@ THRESHOLD = 50
 """The fewest rows that a site releases anything about. Its owner may ask for more."""
 
 JOB_CHARACTERS = 150_000
+JOB_CELLS = 8_000
 JOBS_AT_ONCE = 4
 
 REMEDIES = {
@@ -153,11 +154,11 @@ def in_own_terms(selection: Selection) -> Iterator[None]:
 
 def _batches(questions: Sequence[Question]) -> list[list[Question]]:
     batches: list[list[Question]] = [[]]
-    size = 0
+    size = cells = 0
     for question in questions:
-        if batches[-1] and size + len(question.dml) > JOB_CHARACTERS:
+        size, cells = size + len(question.dml), cells + question.width
+        if batches[-1] and (size > JOB_CHARACTERS or cells > JOB_CELLS):
             batches.append([])
-            size = 0
+            size, cells = len(question.dml), question.width
         batches[-1].append(question)
-        size += len(question.dml)
     return batches

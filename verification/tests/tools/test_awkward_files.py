@@ -26,7 +26,7 @@ def test_every_column_is_described(lenders, frame):
 
 
 def test_any_name_and_level_can_be_spelled_in_a_filter(lenders, frame):
-    where = r"""`annual inc. ($)` > 4e4 and `class` in ('the "D" grade', "é, è", "E\\F", "B | C") and loan.amount < 2e4"""
+    where = r"""`annual inc. ($)` > 4e4 and `class` in ('the "D" grade', "é, è", "E\\F", "B | C") & loan.amount < 2e4"""
     expected = (frame["annual inc. ($)"] > 4e4) & (frame["class"] != "A") & (frame["loan.amount"] < 2e4)
     assert lenders.count("awkward", where=where) == expected.sum()
     with pytest.raises(errors.ScriptError) as raised:

@@ -65,7 +65,7 @@ def test_a_completed_job_shows_its_plan_result_and_provenance(page, client):
 
     page.find(".step.combine", "2 × 1\n5 times")
     assert page.texts(".step.push-down .line-number") == ["2", "3", "6"]
-    assert page.texts(".step.central .line-number") == ["4", "7"]
+    assert page.texts(".step.central .line-number") == ["4", "5", "7"]
     assert [len(page.all(f".edge.{kind}")) for kind in ("aggregate", "broadcast")] == [2, 1]
 
     estimate = client.job(result.job_id).plan.estimate
