@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
@@ -128,15 +127,17 @@ public final class Slices {
                 && first.isKnown()
                 && last.isKnown()
                 && set.filters().isEmpty()
-                && graph.datasets() instanceof Datasets.Federated(Catalog catalog))) {
+                && graph.datasets() instanceof Datasets.Federated)) {
             return Optional.empty();
         }
         List<SiteId> sites = set.base().sitesSpanning(Span.whole(first.number()) - 1, Span.whole(last.number()));
         if (sites.isEmpty() || sites.equals(set.base().sites())) {
             return Optional.empty();
         }
-        // Datasets that lie together must get the same filter, or their slices could not be paired.
-        FederationMap map = catalog.datasets().stream()
+        // Datasets that lie together must get the same filter, or their slices could not be paired. It must
+        // name one that the script reads, since the job pins no other.
+        FederationMap map = graph.datasetsRead().stream()
+                .map(dataset -> ((Rows) dataset).set().base())
                 .filter(set.base()::liesWith)
                 .findFirst()
                 .orElseThrow();
