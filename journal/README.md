@@ -180,6 +180,9 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0251](0251-naming-a-refused-column.md) Naming a refused column by asking again
 - [0252](0252-random-folds.md) Random folds that address no rows
 - [0253](0253-a-label-across-sites.md) A label across sites
+- [0254](0254-bins-that-every-site-accepts.md) Bins that every site accepts
+- [0255](0255-auc-from-bins.md) AUC and KS from a few bins
+- [0256](0256-fitting-without-the-hessian.md) Fitting where the Hessian would rest on a few rows
 
 ## Tools, and the code itself
 

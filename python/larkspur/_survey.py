@@ -31,6 +31,10 @@ REMEDIES = {
     "DOMINATED_CELL": "One or two rows outweigh the rest at that lender. Try winsorize=0.01, or a logarithm.",
     "NEARLY_CONSTANT": "All but a few of that lender's rows have one value. Leave the column out, or widen `where`.",
 }
+UNSTABLE = (
+    "Some columns may depend on others, or a level may have only one class of the label. "
+    "Leave one out of `columns`, raise `min_frequency`, add a penalty, or loosen `tolerance`."
+)
 
 
 @dataclass(frozen=True)
@@ -149,6 +153,10 @@ def in_own_terms(selection: Selection) -> Iterator[None]:
             error.line = error.source = None
             if isinstance(error, errors.TooFewRows):
                 error.hint = REMEDIES.get(error.refusal.get("rule", ""), "Widen `where`, or leave that column out.")
+            elif isinstance(error, errors.NumericallyUnstable):
+                error.hint = UNSTABLE
+            elif isinstance(error, errors.ScriptError):
+                error.hint = None
         raise
 
 

@@ -48,21 +48,33 @@ def assert_validates(found, y, p):
 
 
 @pytest.mark.filterwarnings("ignore:left out of the model")
-@pytest.mark.parametrize(
-    "dataset, label, event",
-    [("credit_data", "Status", "good"), ("HMDA", "deny", "yes"), ("lending_club", "Class", "good")],
-)
+@pytest.mark.parametrize("dataset, label, event", [("credit_data", "Status", "good"), ("HMDA", "deny", "yes")])
 def test_every_raw_column_is_fitted_scored_and_validated(lenders, pooled, dataset, label, event):
     rows, y = pooled[dataset], (pooled[dataset][label] == event).to_numpy()
     model = LogisticRegression(penalty=None, client=lenders).fit(dataset, label)
     fit = reference(y, model.preprocess(rows), FAMILY.Binomial())
     summary = model.summary()
-    assert model.classes_[1] == event and set(model.predict(rows)) <= set(rows[label])
+    assert model.classes_[1] == event and set(model.predict(rows)) == set(rows[label])
     assert_allclose(summary.coefficient, fit.params, rtol=1e-9, atol=1e-12)
     assert_allclose(model.predict_proba(rows)[:, 1], fit.fittedvalues, rtol=1e-9)
     assert summary.std_error.isna().all(), "some pair of levels is rare at the smallest lender"
     assert_allclose(summary.approximate_std_error, fit.bse, rtol=0.1)
     assert_validates(model.validate(dataset, label), y, fit.fittedvalues)
+
+
+@pytest.mark.filterwarnings("ignore:left out of the model")
+def test_many_levels_and_few_defaults(lenders, pooled):
+    """Some states have no default at all, so only a penalized model exists."""
+    rows = pooled["lending_club"]
+    model = LogisticRegression(C=0.1, client=lenders).fit("lending_club", "Class")
+    features, y = model.preprocess(rows), (rows.Class == "good").to_numpy()
+    p = model.predict_proba(rows)[:, 1]
+    design = sm.add_constant(features.to_numpy(), prepend=False)
+    estimates, penalty = model.summary().coefficient.to_numpy(), np.append(np.full(features.shape[1], 10), 0)
+    hessian = design.T @ (design * (p * (1 - p))[:, None]) + np.diag(penalty)
+    newton_step = np.linalg.solve(hessian, design.T @ (y - p) - penalty * estimates)
+    assert np.linalg.norm(newton_step) < 1e-9 * np.linalg.norm(estimates)
+    assert_validates(model.validate("lending_club", "Class"), y, p)
 
 
 def test_one_hot_coding_is_that_of_pandas_where_no_level_is_rare(lenders, frame):
@@ -252,10 +264,11 @@ def test_only_a_saved_model_is_loaded(tmp_path):
             larkspur.load(tmp_path / "model.json")
 
 
-def test_the_recipes_in_the_reference_run(lenders, frame):
+def test_the_recipes_in_the_reference_run(lenders, pooled, frame):
     page = ROOT / "docs" / "python.md"
     recipes = doctest.DocTestParser().get_doctest(page.read_text(), {}, page.name, str(page), 0)
     recipes.globs |= {"larkspur": larkspur, "consortium": lenders}
     assert doctest.DocTestRunner().run(recipes, clear_globs=False).failed == 0
     approved = recipes.globs["model"].predict_proba(frame)[:, 1] <= 0.3
     assert recipes.globs["policy"]["bad_rate"].item() == pytest.approx(frame.late[approved].mean(), rel=1e-9)
+    assert recipes.globs["by_lender"]["lender-02"].item() == pytest.approx(frame.late[pooled.lender == 2].mean())
