@@ -1,0 +1,51 @@
+"""A part of the differential fuzzer, and checks of the fuzzer itself: of its oracle, its verdicts and its shrinker."""
+
+import pytest
+
+from ...differential import peer
+from ...differential.campaign import FINDINGS, Engine, Tally, script_of, trials
+from ...differential.shrink import shrink
+from ...differential.verdict import Kind, Reference, judge
+from ...harness import systemds
+from ...harness.api import Outcome
+from ...harness.error import TOLERANCE
+
+SCRIPTS_PER_LOOP = 40
+SCRIPTS_PER_PEER_RUN = 40
+
+
+@pytest.fixture(scope="module")
+def seeds(request, seed) -> range:
+    count = request.config.getoption("--differential")
+    return range(seed * count, (seed + 1) * count)
+
+
+def campaign(family: str, seeds: range, **force: str) -> Tally:
+    tally, failures = Tally(), []
+    for trial in trials(Engine(force=force, at_once=4), family, seeds):
+        tally.add(trial.verdict)
+        if trial.verdict.kind in (Kind.WRONG, Kind.BROKEN):
+            failures.append(f"# {trial.name}: {trial.verdict.detail}\n{trial.script}")
+    print(tally)
+    assert not failures, "\n".join(failures)
+    return tally
+
+
+def test_no_script_gets_a_wrong_answer_and_few_are_refused(seeds):
+    tally = campaign("scripts", seeds)
+    assert tally.returned > 0.7 * len(seeds)
+    assert tally.needless_share < 0.02
+
+
+def test_no_loop_gets_a_wrong_answer(seeds):
+    few = seeds[: len(seeds) // SCRIPTS_PER_LOOP]
+    assert campaign("loops", few).returned > 0.4 * len(few)
+
+
+@pytest.mark.skipif(not systemds.java_17(), reason="SystemDS needs Java 17: set JAVA_17_HOME")
+def test_systemds_agrees_with_the_oracle(seeds):
+    count = len(seeds) // SCRIPTS_PER_PEER_RUN
+    sample = peer.sample("scripts", seeds.start, count) | peer.sample("loops", seeds.start, count // 5)
+    answered = {name: error for name, error in peer.distances(sample, at_once=4).items() if error is not None}
+    assert len(answered) > 0.6 * len(sample)
+    assert {name: error for name, error in answered.items() if error > TOLERANCE} == {}
