@@ -24,6 +24,7 @@ _OPERATORS |= {"&": np.logical_and, "&&": np.logical_and, "|": np.logical_or, "|
 _OPERATORS |= {"%/%": lambda x, y: np.floor(x / y), "%%": lambda x, y: x - np.floor(x / y) * y}
 _ALIASES = {"avg": "mean", "pmin": "min", "pmax": "max", "append": "cbind", "ctable": "table", "inverse": "inv"}
 _ALIASES |= {"centralMoment": "moment", "lm": "lmDS", "as.double": "as_scalar"}
+_MOST_CELLS = 4_000_000
 
 
 def scalar(value):
@@ -60,8 +61,8 @@ class Functions:
 
     def operator(self, symbol: str, left, right):
         if symbol == "%*%":
-            if left.shape[1] != right.shape[0]:
-                raise Undefined("the shapes do not fit")
+            if left.shape[1] != right.shape[0] or len(left) * right.shape[1] > _MOST_CELLS:
+                raise Undefined("the shapes do not fit, or pair every row with every other")
             return self._arithmetic.product(left, right)
         _fit(left, right)
         return self._power(left, right) if symbol == "^" else self._cast(_OPERATORS[symbol](left, right))

@@ -91,7 +91,8 @@ def judge(reference: Reference, outcome: Outcome) -> Verdict:
         kind, detail = _judge_result(reference, outcome.outputs)
         claimed = max((outcome.job.get("estimated_error") or {}).values(), default=0)
         predicted = bool(outcome.stats.get("predicted_iterations"))
-        return Verdict(kind, reference.is_stable, predicted, f"{detail}; said to be within {claimed:.1e}")
+        detail += f"; said to be within {claimed:.1e}" + "; predicted" * predicted
+        return Verdict(kind, reference.is_stable, predicted, detail)
     detail = f"{outcome.code or outcome.job['state']}: {outcome.error.get('message')}"
     if outcome.code in PRIVACY_CODES:
         return Verdict(Kind.GATED, False, detail=detail)

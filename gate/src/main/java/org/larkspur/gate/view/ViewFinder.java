@@ -16,7 +16,6 @@ import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.kernels.dense.CompensatedSum;
 
 /** Recognises {@link ColumnView}s. Every iteration brings the same ones, so they are remembered by lineage. */
 public final class ViewFinder {
@@ -169,12 +168,12 @@ public final class ViewFinder {
         return SafeRange.cancels(shift + more, Math.abs(shift));
     }
 
-    /** The shift that also takes a constant off the scaled value. */
+    /** The shift that also takes a constant off the scaled value, which the script has rounded unless it is a cell. */
     private double shifted(double shift, double less, double scale) {
         double more = less / scale;
-        double sum = shift + more;
-        roundedShift |= Math.fma(more, scale, -less) != 0 || CompensatedSum.lost(shift, more, sum) != 0;
-        return sum;
+        boolean unrounded = shift == 0 && Math.abs(scale) == Math.scalb(1.0, Math.getExponent(scale));
+        roundedShift |= less != 0 && !(unrounded && more * scale == less);
+        return shift + more;
     }
 
     private static boolean copy(ColumnView view, int col, ColumnView input, int from) {

@@ -26,6 +26,9 @@ public final class Bilinear {
     /** A sum of squares that has lost more than five digits to cancellation is taken from the rows instead. */
     private static final double WORST_CANCELLATION = 1e5;
 
+    /** The terms of a smaller sum may have been subnormal, and so have lost digits in the rows. */
+    private static final double SMALLEST_RESULT = 0x1p-900;
+
     /** A site multiplies its X'X with at most this many columns, and a table with no more on one side is small. */
     private static final int NARROW = 16;
 
@@ -133,33 +136,34 @@ public final class Bilinear {
     /**
      * @param tables one for each block that is not patched, in order
      * @param patched the value of each patch's fragment
+     * @param hasFallback whether a pass could compute it as written
      */
-    public Optional<Matrix> evaluate(List<GramTable> tables, Map<Patch, Matrix> patched) {
+    public Optional<Matrix> evaluate(List<GramTable> tables, Map<Patch, Matrix> patched, boolean hasFallback) {
         double[] squares = new double[leftCols];
-        double[] cells = contract(tables, patched, squares);
+        double[] cells = contract(tables, patched, squares, hasFallback);
         for (int i = 0; i < cells.length; i++) {
-            if (!Double.isFinite(cells[i]) || (sumOfSquares && Math.abs(cells[i]) * WORST_CANCELLATION < squares[i])) {
+            if (!Double.isFinite(cells[i])
+                    || (cells[i] != 0 && Math.abs(cells[i]) < SMALLEST_RESULT)
+                    || (sumOfSquares && Math.abs(cells[i]) * WORST_CANCELLATION < squares[i])) {
                 return Optional.empty();
             }
         }
         return Optional.of(
-                switch (part) {
-                    case WHOLE -> new Matrix(leftCols, rightCols, symmetric ? mirrored(cells) : cells);
-                    case DIAGONAL -> Matrix.row(cells);
-                    case TRACE -> Matrix.scalar(Arrays.stream(cells).sum());
-                });
+                part == Part.WHOLE
+                        ? new Matrix(leftCols, rightCols, symmetric ? mirrored(cells) : cells)
+                        : Matrix.row(cells));
     }
 
     /** The whole product, with NaN in the cells that rest on a withheld one. */
     Matrix cellsWithGaps(List<GramTable> tables) {
-        return new Matrix(leftCols, rightCols, contract(tables, Map.of(), new double[leftCols]));
+        return new Matrix(leftCols, rightCols, contract(tables, Map.of(), new double[leftCols], false));
     }
 
     /** @param squares receives what each sum of squares would be if its parts did not cancel */
-    private double[] contract(List<GramTable> tables, Map<Patch, Matrix> patched, double[] squares) {
+    private double[] contract(List<GramTable> tables, Map<Patch, Matrix> patched, double[] squares, boolean hasFallback) {
         Map<Integer, Matrix> fromRows = new HashMap<>();
         patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
-        double[] cells = new double[part == Part.WHOLE ? leftCols * rightCols : leftCols];
+        double[] cells = new double[part == Part.TRACE ? 1 : part == Part.WHOLE ? leftCols * rightCols : leftCols];
         double[] inexact = new double[cells.length];
         Iterator<GramTable> unpatched = tables.iterator();
         for (int b = 0; b < blocks.size(); b++) {
@@ -167,9 +171,9 @@ public final class Bilinear {
             LinearColumn[] first = block.first();
             GramTable.CellSink sink = (i, j, value, pivots) -> {
                 int whole = block.swapped ? j * rightCols + i : i * rightCols + j;
-                int at = part == Part.WHOLE ? whole : i;
+                int at = part == Part.WHOLE ? whole : i % cells.length;
                 cells[at] += value;
-                inexact[at] += pivots + (value == Math.rint(value) ? 0 : Math.abs(value));
+                inexact[at] += pivots + (value == Math.rint(value) && Math.abs(value) < 0x1p44 ? 0 : Math.abs(value));
             };
             if (fromRows.containsKey(b)) {
                 pour(fromRows.get(b), sink);
@@ -177,9 +181,14 @@ public final class Bilinear {
             }
             GramTable table = unpatched.next();
             table.contract(first, block.second(), part != Part.WHOLE, sink);
+            if (hasFallback && table.exposesRounding(first, block.second())) {
+                Arrays.fill(cells, Double.NaN);
+            }
             if (sumOfSquares
                     && block.needs.key().left().equals(block.needs.key().right())) {
-                Arrays.setAll(squares, col -> squares[col] + table.squaresWithoutCancellation(first[col]));
+                for (int col = 0; col < leftCols; col++) {
+                    squares[col % cells.length] += table.squaresWithoutCancellation(first[col]);
+                }
             }
         }
         for (int i = 0; i < cells.length; i++) {

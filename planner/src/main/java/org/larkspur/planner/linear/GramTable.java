@@ -3,6 +3,7 @@ package org.larkspur.planner.linear;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.fragment.MomentTable;
 
 /** The consortium's table of moments for two atoms, from which products of their linear forms are read. */
@@ -68,6 +69,11 @@ public final class GramTable {
         }
     }
 
+    /** Whether a line takes nearly all off a value that the script has rounded by then. No table knows those errors. */
+    boolean exposesRounding(LinearColumn[] first, LinearColumn[] second) {
+        return Arrays.stream(first).anyMatch(left::cancels) || Arrays.stream(second).anyMatch(right::cancels);
+    }
+
     /** What a line's sum of squares would be if its parts did not cancel each other. */
     double squaresWithoutCancellation(LinearColumn line) {
         double offset = left.offsetOf(line);
@@ -80,9 +86,10 @@ public final class GramTable {
     }
 
     private void addRow(int row, double factor, double[] sums) {
-        // Skipping a zero also skips any cell of its row that was withheld. But zero times a column with a gap is NaN.
+        // Skipping a zero also skips any cell of its row that was withheld. But zero times a column with a gap is NaN,
+        // on either side, and the columns' sums show the gaps.
         int first = row * width;
-        if (factor != 0 || !Double.isFinite(cells[first + right.ones()])) {
+        if (factor != 0 || row == left.ones() || !Double.isFinite(cells[first + right.ones()])) {
             for (int col = 0; col < sums.length; col++) {
                 sums[col] += factor * cells[first + col];
             }
@@ -94,7 +101,7 @@ public final class GramTable {
         for (int e = 0; e < line.index().length; e++) {
             sum += line.coef()[e] * sums[right.position[line.index()[e]]];
         }
-        return offset == 0 ? sum : sum + offset * sums[right.ones()];
+        return sum + offset * sums[right.ones()];
     }
 
     /** One side of the table: where each of the atom's columns is, and the pivot that was taken off it. */
@@ -110,6 +117,10 @@ public final class GramTable {
 
         int ones() {
             return pivot.length;
+        }
+
+        boolean cancels(LinearColumn line) {
+            return SafeRange.cancels(offsetOf(line), Math.abs(line.offset()));
         }
 
         /** The line's value in a row that equals the pivots. */

@@ -99,8 +99,12 @@ public final class FuseProducts implements Rule {
      * @param fused whether several products went into it; if not, it is left as the script wrote it
      */
     private record Sum(RowExpr expr, Product product, Rest rest, boolean fused) {
+        static Sum opaque(RowExpr expr) {
+            return new Sum(expr, null, new Rest(expr, 1, false), false);
+        }
+
         boolean isInSafeRange() {
-            return product.isInSafeRange() && (rest == null || SafeRange.contains(rest.scale));
+            return product == null || (product.isInSafeRange() && (rest == null || SafeRange.contains(rest.scale)));
         }
     }
 
@@ -113,8 +117,8 @@ public final class FuseProducts implements Rule {
             case RowOp.Unary(UnaryOp function) when function == UnaryOp.NEGATE -> scaled(plain, inputs.getFirst(), -1);
             case RowOp.Binary(BinaryOp function) ->
                 switch (function) {
-                    case ADD -> added(plain, inputs.get(0), inputs.get(1), 1);
-                    case SUBTRACT -> added(plain, inputs.get(0), inputs.get(1), -1);
+                    case ADD -> added(node, plain, inputs.get(0), inputs.get(1), 1);
+                    case SUBTRACT -> added(node, plain, inputs.get(0), inputs.get(1), -1);
                     case MULTIPLY ->
                         scalarOf(node.input(1))
                                 .flatMap(by -> scaled(plain, inputs.get(0), by))
@@ -125,7 +129,7 @@ public final class FuseProducts implements Rule {
             default -> Optional.empty();
         };
         return linear.filter(sum -> nodes.hasRoom() && sum.isInSafeRange())
-                .orElseGet(() -> new Sum(plain, null, new Rest(plain, 1, false), false));
+                .orElseGet(() -> Sum.opaque(plain));
     }
 
     private static Optional<Sum> scaled(RowExpr plain, Sum sum, double by) {
@@ -136,7 +140,7 @@ public final class FuseProducts implements Rule {
         return Optional.of(build(plain, plus(null, sum.product, by), rest, sum.fused));
     }
 
-    private static Optional<Sum> added(RowExpr plain, Sum left, Sum right, double sign) {
+    private static Optional<Sum> added(RowExpr written, RowExpr plain, Sum left, Sum right, double sign) {
         boolean both = left.product != null && right.product != null;
         boolean fits = Stream.of(left.product, right.product)
                 .allMatch(product -> product == null || product.factor.cols() == plain.cols());
@@ -154,7 +158,8 @@ public final class FuseProducts implements Rule {
         }
         Product product = right.product == null ? left.product : plus(left.product, right.product, sign);
         if (both && product.isRemnantOf(left.product, right.product)) {
-            return Optional.empty();
+            // All that is left is the rounding of the terms, so they are computed as the script wrote them.
+            return Optional.of(Sum.opaque(written));
         }
         return Optional.of(build(plain, product, rest, both || left.fused || right.fused));
     }
