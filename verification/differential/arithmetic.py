@@ -17,10 +17,12 @@ class Double:
         return np.ascontiguousarray(terms if axis else terms.T).sum(axis=1).reshape((-1, 1) if axis else (1, -1))
 
     def product(self, left: np.ndarray, right: np.ndarray) -> np.ndarray:
-        if np.isfinite(left).all() and np.isfinite(right).all():
-            return left @ right
-        # A BLAS may skip a term whose factor is zero, and zero times NaN is NaN.
-        return np.einsum("ik,kj->ij", left, right)
+        product = left @ right
+        if all(np.isfinite(each).all() for each in (left, right, product)):
+            return product
+        # A BLAS may skip a term whose factor is zero, though zero times NaN is NaN. And it fuses each multiplication
+        # with an addition, so that a term which overflows is never seen to. Here each term is a double, as in a script.
+        return np.hstack([Double.sum(self, left * column, 1) for column in right.T])
 
     def library(self, result):
         """The result of a function that IEEE 754 does not require to be correctly rounded."""
@@ -29,6 +31,10 @@ class Double:
     def factored(self, matrix: np.ndarray) -> np.ndarray:
         """The matrix that LAPACK is given."""
         return matrix.astype(float)
+
+    def column_order(self, count: int) -> np.ndarray:
+        """In which LAPACK is given the columns of a matrix whose spectrum is wanted."""
+        return np.arange(count)
 
     def solve(self, matrix: np.ndarray, sides: np.ndarray) -> np.ndarray:
         return np.linalg.solve(self.factored(matrix), sides.astype(float))
@@ -83,6 +89,9 @@ class Reordered(Double):
         if matrix.shape[0] == matrix.shape[1]:
             signs = np.triu(signs) + np.triu(signs, 1).T
         return matrix + signs * np.spacing(matrix)
+
+    def column_order(self, count):
+        return self._random.permutation(count)
 
     def _parts(self, length: int) -> list[np.ndarray]:
         """Shuffled, and cut in three, so that even equal terms are added otherwise."""

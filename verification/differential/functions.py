@@ -1,7 +1,6 @@
 """DML's operators and built-in functions on pooled data, as SystemDS and `docs/language.md` define them."""
 
 import math
-from functools import reduce
 
 import numpy as np
 
@@ -124,10 +123,12 @@ class Functions:
         return self._arithmetic.library(x.prod(axis, keepdims=True))
 
     def _mins(self, x, axis):
-        return x.min(axis, keepdims=True)
+        return -self._maxs(-x, axis)
 
     def _maxs(self, x, axis):
-        return x.max(axis, keepdims=True)
+        """IEEE 754 and Java put -0 below 0. NumPy gives either."""
+        most, has_zero = x.max(axis, keepdims=True), ((x == 0) & ~np.signbit(x)).any(axis, keepdims=True)
+        return np.where((most == 0) & has_zero, 0, most)
 
     def _indexmax(self, x, axis):
         """The last of equals."""
@@ -154,12 +155,12 @@ class Functions:
         return self._prods(x.reshape(1, -1), 1)[0, 0]
 
     def min(self, *operands):
-        _fit(*operands)
-        return reduce(np.minimum, operands) if operands[1:] else np.min(operands[0])
+        return -self.max(*(-operand for operand in operands))
 
     def max(self, *operands):
         _fit(*operands)
-        return reduce(np.maximum, operands) if operands[1:] else np.max(operands[0])
+        cells = np.stack(np.broadcast_arrays(*operands)) if operands[1:] else np.ravel(operands[0])
+        return self._maxs(cells, 0)[0]
 
     def contains(self, target, pattern):
         return self._cast((np.isnan(target) if np.isnan(pattern) else target == pattern).any())
@@ -312,11 +313,15 @@ class Functions:
     def eigen(self, matrix):
         if not np.allclose(matrix, matrix.T, rtol=1e-12, atol=0):
             raise Undefined("eigen takes a symmetric matrix")
-        values, vectors = np.linalg.eigh(self._arithmetic.factored(self._finite(matrix)))
+        order = self._arithmetic.column_order(len(matrix))
+        values, vectors = np.linalg.eigh(self._arithmetic.factored(self._finite(matrix[order][:, order])))
+        vectors = vectors[np.argsort(order)]
         return self._cast(values[:, None]), self._cast(vectors * self._signs(vectors))
 
     def svd(self, x):
-        left, values, right = np.linalg.svd(self._arithmetic.factored(self._finite(x)), full_matrices=False)
+        order = self._arithmetic.column_order(x.shape[1])
+        left, values, right = np.linalg.svd(self._arithmetic.factored(self._finite(x[:, order])), full_matrices=False)
+        right = right[:, np.argsort(order)]
         signs = self._signs(right.T)
         return self._cast(left * signs), self._cast(np.diag(values)), self._cast(right.T * signs)
 

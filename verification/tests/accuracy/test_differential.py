@@ -1,13 +1,11 @@
-"""A part of the differential fuzzer, and checks of the fuzzer itself: of its oracle, its verdicts and its shrinker."""
+"""A part of the differential fuzzer, and a check of its oracle."""
 
 import pytest
 
 from ...differential import peer
-from ...differential.campaign import FINDINGS, Engine, Tally, script_of, trials
-from ...differential.shrink import shrink
-from ...differential.verdict import Kind, Reference, judge
+from ...differential.campaign import Engine, Tally, trials
+from ...differential.verdict import Kind
 from ...harness import systemds
-from ...harness.api import Outcome
 from ...harness.error import TOLERANCE
 
 SCRIPTS_PER_LOOP = 40
@@ -40,6 +38,11 @@ def test_no_script_gets_a_wrong_answer_and_few_are_refused(seeds):
 def test_no_loop_gets_a_wrong_answer(seeds):
     few = seeds[: len(seeds) // SCRIPTS_PER_LOOP]
     assert campaign("loops", few).returned > 0.4 * len(few)
+
+
+def test_no_predicted_loop_gets_a_wrong_answer(seeds):
+    few = seeds[-(len(seeds) // SCRIPTS_PER_LOOP) :]
+    assert campaign("loops", few, loops="predict").predicted > 0
 
 
 @pytest.mark.skipif(not systemds.java_17(), reason="SystemDS needs Java 17: set JAVA_17_HOME")

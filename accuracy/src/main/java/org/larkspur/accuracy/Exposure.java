@@ -45,7 +45,7 @@ record Exposure(boolean inexact, boolean jumpsAfterInexact, long discontinuities
                         !(node.input(1).op() instanceof RowOp.Constant(Matrix exponents)
                                 && Arrays.stream(exponents.values()).allMatch(power -> power == 2 || power == -1));
                     case RowOp.Fold _ ->
-                        node.input(0).cols() > 2 && !isLogical(node.input(0).op());
+                        node.input(0).cols() > 1 && !isLogical(node.input(0).op());
                     case RowOp.Product(Matrix factor) ->
                         Arrays.stream(factor.values())
                                 .anyMatch(weight -> weight != 0 && (factor.rows() > 1 || weight != 1));

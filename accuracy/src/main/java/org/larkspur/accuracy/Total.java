@@ -8,7 +8,8 @@ import org.larkspur.language.Rounding;
 /**
  * The sites' cells added up, always in the same order and with the rounding errors carried along.
  *
- * @param magnitudes for each cell, the size of what was added; zero where the sum is exact, as a count is
+ * @param magnitudes for each cell, the size of what was added; zero where the sum is exact, as a count is, and
+ *     infinite where it may have overflowed
  */
 public record Total(Matrix sum, double[] magnitudes) {
     private static final double LARGEST_SURE_INTEGER = 0x1p44;
@@ -27,7 +28,7 @@ public record Total(Matrix sum, double[] magnitudes) {
                 double taken = next - sums[i];
                 errors[i] += (sums[i] - (next - taken)) + (cells[i] - taken);
                 sums[i] = next;
-                magnitudes[i] += Math.abs(cells[i]);
+                magnitudes[i] += Double.isFinite(cells[i]) ? Math.abs(cells[i]) : 0;
                 fractions[i] += Math.abs(cells[i] - Math.rint(cells[i]));
             }
         }
@@ -55,6 +56,12 @@ public record Total(Matrix sum, double[] magnitudes) {
         double[] cells = new double[magnitudes.length];
         Arrays.setAll(
                 cells, i -> rounding.ofCell(i / sum.cols(), i % sum.cols()).disturb(sum.values()[i], magnitudes[i]));
+        for (int i = 0; i < cells.length; i++) {
+            // Whether partial sums overflow one way or both depends on the order.
+            if (Double.isInfinite(magnitudes[i]) && !rounding.isExact()) {
+                cells[i] = Double.isNaN(cells[i]) ? Double.POSITIVE_INFINITY : Double.NaN;
+            }
+        }
         return new Matrix(sum.rows(), sum.cols(), cells);
     }
 }

@@ -44,7 +44,9 @@ public final class ReleaseGate {
     public void sum(int cell, CellEvidence evidence) {
         refuse(rules.judge(evidence));
         admit(cell, evidence.sum(), evidence.contributing());
-        noteCancellation(cell, evidence.likelySize());
+        if (evidence.finite()) {
+            noteCancellation(cell, evidence.likelySize());
+        }
     }
 
     /** Judges a cell that does not leave, but follows from one that does: the same sum without the operands' shifts. */
@@ -106,7 +108,7 @@ public final class ReleaseGate {
 
     /** The sum of the terms' magnitudes passes rules 3 and 4 whenever their sum does, and only its exponent is told. */
     private void noteCancellation(int cell, double likelySize) {
-        if (Math.abs(values[cell]) < CANCELLED * likelySize && Double.isFinite(likelySize)) {
+        if (Math.abs(values[cell]) < CANCELLED * likelySize || Double.isInfinite(likelySize)) {
             cancelled = cancelled == null ? new double[values.length] : cancelled;
             cancelled[cell] = Math.scalb(1.0, Math.getExponent(likelySize));
         }

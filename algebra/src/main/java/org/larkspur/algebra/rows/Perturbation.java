@@ -3,6 +3,7 @@ package org.larkspur.algebra.rows;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.bounds.SafeRange;
 
 /**
  * Another way to round the row operators that correct engines round differently: library functions, and sums and products
@@ -105,8 +106,10 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
         int terms = 0;
         int roundedTerms = 0;
         long key = 0;
+        boolean plain = true;
         for (int i = 0; i < weights.rows(); i++) {
             double weight = weights.get(i, col);
+            plain &= weight == 1;
             double term = cells[from + i] * weight;
             if (term != 0) {
                 sum += term;
@@ -118,7 +121,9 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
             }
         }
         // One term is rounded once, and so are two exact ones. With a rounded term, a fused multiply-add would differ.
-        boolean anyOrder = terms < 2 || (roundedTerms == 0 && (terms == 2 || size < 0x1p53 * finestBit));
+        // And a row's plain sum may be part of a total, where two terms that cancel need not meet each other first.
+        boolean pair = terms == 2 && !(plain && sum != 0 && SafeRange.cancels(sum, size));
+        boolean anyOrder = terms < 2 || (roundedTerms == 0 && (pair || size < 0x1p53 * finestBit));
         double partialSums = Math.max(Math.abs(sum), Math.min(size, Double.MAX_VALUE) / Math.sqrt(terms));
         return anyOrder || !Double.isFinite(sum) ? sum : sum + Math.ulp(partialSums) * units(key, MOST_UNITS_OF_A_SUM);
     }

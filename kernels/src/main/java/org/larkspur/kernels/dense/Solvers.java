@@ -30,7 +30,13 @@ public final class Solvers {
         }
         RawStore scaled = Stores.of(Cellwise.zip(BinaryOp.MULTIPLY, rightSides, Matrix.column(balanced.rowScales())));
         Matrix solution = Stores.toMatrix(factors.getSolution(scaled));
-        return Cellwise.zip(BinaryOp.MULTIPLY, solution, Matrix.column(balanced.colScales()));
+        Matrix unscaled = Cellwise.zip(BinaryOp.MULTIPLY, solution, Matrix.column(balanced.colScales()));
+        // Which cells of it are infinite, and which NaN, is each solver's own affair.
+        if (Arrays.stream(unscaled.values()).anyMatch(Double::isInfinite)) {
+            throw new LarkspurException(
+                    ErrorCode.NUMERICALLY_UNSTABLE, "the solution overflows", "Scale the columns to a moderate size.");
+        }
+        return unscaled;
     }
 
     public static Matrix inverse(Matrix square) {

@@ -67,8 +67,9 @@ final class FoldedProduct {
             VectorFunctions.shift(scores, offset, scores, tile.count());
         }
         boolean unsafe = derived != null && !tile.inSafeRange(derived);
-        for (int i = 0; i < tile.count() && (unsafe || leastAccurateScore > 0); i++) {
-            if (unsafe || Math.abs(scores[i]) < leastAccurateScore) {
+        for (int i = 0; i < tile.count(); i++) {
+            // Fused multiply-adds can make an infinity of terms that overflow both ways, where the script has NaN.
+            if (unsafe || Math.abs(scores[i]) < leastAccurateScore || Double.isInfinite(scores[i])) {
                 scores[i] = folded.asWritten().times(tile, i, coefficients);
             }
         }

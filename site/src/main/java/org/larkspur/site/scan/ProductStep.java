@@ -86,9 +86,13 @@ final class ProductStep implements Step {
                 RowProducts.multiply(tile.panel(view), alone);
             }
             case Register(double[] values, int cols)
-            when cols >= FEWEST_COLUMNS_FOR_PANEL ->
+            when cols >= FEWEST_COLUMNS_FOR_PANEL -> {
                 RowProducts.multiply(
                         tile.panel(values, cols), VectorStack.of(tile.firstRows(), factor.weights, columns, cols));
+                if (hasInfinity(tile.count())) {
+                    multiplyNarrow(values, cols, tile.count());
+                }
+            }
             case Register(double[] values, int cols) -> multiplyNarrow(values, cols, tile.count());
         }
         finish(tile);
@@ -113,6 +117,18 @@ final class ProductStep implements Step {
                 out[cell] = factor.adds ? columns[col][i] + out[cell] : columns[col][i];
             }
         }
+    }
+
+    /** Fused multiply-adds can make one of terms that overflow both ways, where the script has NaN. */
+    private boolean hasInfinity(int count) {
+        for (double[] column : columns) {
+            for (int i = 0; i < count; i++) {
+                if (Double.isInfinite(column[i])) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private void multiplyNarrow(double[] values, int cols, int count) {
