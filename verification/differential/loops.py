@@ -54,6 +54,11 @@ EDGE = (0.5, 60)
 STEPS = [(0.01, 0.1), (0.05, 0.5), (0.05, 0.5), (0.3, 1), (0.8, 3), (2, 30), EDGE, EDGE]
 BISECTIONS = 7
 
+# Half of the fits are of the usual kind, long and smooth, which the engine is likeliest to take a shortcut through.
+USUAL_STEPS = [(0.01, 0.1), (0.05, 0.5), (0.05, 0.5), (0.2, 0.8), (0.6, 1.5), (1.5, 12)]
+_KINKS = ("min(", "max(", "sign(", " > y")
+SMOOTH_MODELS = [model for model in MODELS if not any(kink in model.slopes[0] for kink in _KINKS)]
+
 
 def random_loop(seed: int, book: books.Book) -> str:
     random = Random(f"loop {seed}")
@@ -68,20 +73,23 @@ def random_loop(seed: int, book: books.Book) -> str:
 class Fit:
     def __init__(self, draft: Draft):
         self.draft, self.random, self.pick = draft, draft.random, draft.random.choice
-        self.model = self.pick(MODELS)
+        self.is_usual = self.chance(0.5)
+        self.model = self.pick(SMOOTH_MODELS if self.is_usual else MODELS)
         self.slope = self.pick(self.model.slopes)
         self.ridge = self.pick([0, 0.001, 0.001, 0.01, 0.1])
         self.is_weighted = self.chance(0.25)
         self.offset = " + offset" * self.chance(0.1)
-        self.iterations = self.pick([20, 50, 100, 100, 150, 200, 300])
+        self.iterations = self.pick([100, 150, 200, 300] + [20, 50, 100] * (not self.is_usual))
         self.setup, self.results = [], ["beta"]
 
     def script(self) -> str:
         self.design()
         optimizers = [self.descent] * 9 + [self.momentum, self.nesterov, self.carried_scores] * 2
-        optimizers += [self.adam, self.line_search, self.proximal, self.newton, self.secant, self.averaged]
-        optimizers += [self.conjugate, self.multinomial, self.alternating]
-        low, high = self.pick(STEPS)
+        optimizers += [self.proximal, self.averaged]
+        if not self.is_usual:
+            optimizers += 2 * [self.adam, self.line_search, self.newton, self.secant, self.conjugate]
+            optimizers += 2 * [self.multinomial, self.alternating]
+        low, high = self.pick(USUAL_STEPS if self.is_usual else STEPS)
         if high > 3:
             self.iterations = self.pick([150, 300, 300])  # for a rounding error to grow
         loop = self.repeated(self.pick(optimizers)())
@@ -171,6 +179,10 @@ class Fit:
         schedule = self.pick(
             [""] * 5 + [" / sqrt(i)", " / (1 + 0.02 * i)", " * min(i / 20, 1)", " / max(1, sqrt(sum(g ^ 2)) * 5)"]
         )
+        if self.chance(0.1):
+            # A spell of long steps, in which an error may grow and hide again.
+            first, length = self.random.randint(5, self.iterations), self.pick([3, 10, 30])
+            schedule = f" * ifelse(i >= {first} & i < {first + length}, {self.pick([3, 10, 40])}, 1)"
         return [*self.gradient("beta"), f"beta = beta - step{schedule} * g"]
 
     def momentum(self) -> list[str]:

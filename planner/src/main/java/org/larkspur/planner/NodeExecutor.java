@@ -149,7 +149,11 @@ final class NodeExecutor {
             IntStream.range(0, products.size())
                     .forEach(i -> patched.put(contract.patches().get(i), cellsOf(products.get(i))));
             return contract.bilinear()
-                    .evaluate(arrived, patched, guard.filter(next -> next.risk() != PlanNode.Risk.JOINED_TABLES).isPresent())
+                    .evaluate(
+                            arrived,
+                            patched,
+                            guard.filter(next -> next.risk() != PlanNode.Risk.JOINED_TABLES)
+                                    .isPresent())
                     .map(exact -> supply(rounded(exact)))
                     .orElseGet(() -> fail(Failure.lackOfDigits(arrived)));
         }

@@ -160,7 +160,8 @@ public final class Bilinear {
     }
 
     /** @param squares receives what each sum of squares would be if its parts did not cancel */
-    private double[] contract(List<GramTable> tables, Map<Patch, Matrix> patched, double[] squares, boolean hasFallback) {
+    private double[] contract(
+            List<GramTable> tables, Map<Patch, Matrix> patched, double[] squares, boolean hasFallback) {
         Map<Integer, Matrix> fromRows = new HashMap<>();
         patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
         double[] cells = new double[part == Part.TRACE ? 1 : part == Part.WHOLE ? leftCols * rightCols : leftCols];

@@ -71,7 +71,8 @@ public final class GramTable {
 
     /** Whether a line takes nearly all off a value that the script has rounded by then. No table knows those errors. */
     boolean exposesRounding(LinearColumn[] first, LinearColumn[] second) {
-        return Arrays.stream(first).anyMatch(left::cancels) || Arrays.stream(second).anyMatch(right::cancels);
+        return Arrays.stream(first).anyMatch(left::cancels)
+                || Arrays.stream(second).anyMatch(right::cancels);
     }
 
     /** What a line's sum of squares would be if its parts did not cancel each other. */

@@ -128,8 +128,7 @@ public final class FuseProducts implements Rule {
                 };
             default -> Optional.empty();
         };
-        return linear.filter(sum -> nodes.hasRoom() && sum.isInSafeRange())
-                .orElseGet(() -> Sum.opaque(plain));
+        return linear.filter(sum -> nodes.hasRoom() && sum.isInSafeRange()).orElseGet(() -> Sum.opaque(plain));
     }
 
     private static Optional<Sum> scaled(RowExpr plain, Sum sum, double by) {
