@@ -1,5 +1,7 @@
 # The local WAN is a proxy of our own
 
+*Superseded in part by [0300](0300-what-could-be-deleted.md): the proxy now uses blocking sockets, not a selector.*
+
 **Problem.** The stand-in needs 80 ms and 1 Gbps on every site's link, and one 1 Gbps cap on each coordinator. Fault tests
 need links that go silent. Byte counts must come from outside the sites. A burst sends about 700,000 small messages a
 minute on a machine whose cores are full, so whatever does this must be cheap.

@@ -195,3 +195,4 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0125](0125-lanes-for-the-tests.md) Lanes for the tests
 - [0176](0176-a-second-reading.md) A second reading
 - [0177](0177-designs-that-lost.md) Designs that lost, and where to find them
+- [0300](0300-what-could-be-deleted.md) What could be deleted, and what could not
