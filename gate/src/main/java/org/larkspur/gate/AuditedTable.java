@@ -1,23 +1,32 @@
 package org.larkspur.gate;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
 
-/** A table of moments with nothing withheld, for a {@link KeptProduct}. Its cells cannot be read outside the gate. */
+/** A table of moments, and what may leave of it. The whole table serves {@link KeptProduct}s, and never leaves the gate. */
 public final class AuditedTable {
     final MomentTable table;
     final WeightProfile weights;
     final BitSet faultyColumns;
     private final boolean inRange;
     private final MomentSide side;
+    private final Cleared release;
 
-    /** @param released an audit that {@link MomentGate#release} has concluded */
-    public AuditedTable(MomentAudit released) {
-        table = released.table();
-        side = released.sums().left();
-        weights = released.sums().weights();
-        faultyColumns = released.faultyColumns();
+    /**
+     * @param unshifted for operands that shift a dataset's columns, the release of the same table without the shifts.
+     *     Undoing a shift takes no skill, so what is withheld there is withheld here.
+     */
+    public AuditedTable(MomentAudit audit, Optional<MomentTable> unshifted) {
+        release = release(audit, unshifted);
+        table = audit.table();
+        side = audit.sums().left();
+        weights = audit.sums().weights();
+        faultyColumns = audit.faultyColumns();
         int cols = table.cells().cols();
         inRange = IntStream.range(0, table.cells().values().length)
                 .noneMatch(cell -> table.isOutOfRange(cell / cols, cell % cols));
@@ -28,16 +37,55 @@ public final class AuditedTable {
         return side;
     }
 
+    public Cleared release() {
+        return release;
+    }
+
     public boolean inRange() {
         return inRange;
     }
 
     /** The memory of this table and of its release, which share their cells if nothing was withheld. */
-    public int bytesWith(Verdict release) {
-        boolean shared = release instanceof Cleared cleared && !cleared.withholds();
-        return (shared ? 1 : 2)
+    public int bytes() {
+        return (release.withholds() ? 2 : 1)
                 * Double.BYTES
                 * table.cells().rows()
                 * (table.cells().cols() + 6);
+    }
+
+    private static Cleared release(MomentAudit audit, Optional<MomentTable> unshifted) {
+        Suppression suppression = audit.conclude();
+        MomentTable table = audit.table();
+        int rows = table.cells().rows();
+        int cols = table.cells().cols();
+        double[] cells = table.cells().values().clone();
+        double[] others = unshifted.orElse(table).cells().values();
+        boolean whole = true;
+        for (int i = 0; i < rows; i++) {
+            for (int j = 0; j < cols; j++) {
+                if (suppression.hides(i, j) || !Double.isFinite(others[i * cols + j])) {
+                    cells[i * cols + j] = Double.NaN;
+                    whole = false;
+                }
+            }
+        }
+        boolean anyRows = audit.sums().left().rows() > 0 && !Double.isNaN(cells[cells.length - 1]);
+        MomentTable released = whole ? table : withheld(table, new Matrix(rows, cols, cells));
+        return new Cleared(
+                new MomentTable(
+                        released.leftPivot(),
+                        released.rightPivot(),
+                        released.cells(),
+                        MomentSizes.of(audit.sums(), released)),
+                anyRows ? OptionalLong.of(audit.rules().threshold()) : OptionalLong.empty());
+    }
+
+    /** A pivot tells of its column's mean, so it goes with the column's sum. */
+    private static MomentTable withheld(MomentTable table, Matrix cells) {
+        double[] left = table.leftPivot().values().clone();
+        double[] right = table.rightPivot().values().clone();
+        Arrays.setAll(left, i -> Double.isNaN(cells.get(i, right.length)) ? 0 : left[i]);
+        Arrays.setAll(right, j -> Double.isNaN(cells.get(left.length, j)) ? 0 : right[j]);
+        return new MomentTable(Matrix.row(left), Matrix.row(right), cells);
     }
 }

@@ -59,7 +59,7 @@ final class Exchange {
         this.assignment = assignment;
         this.snapshot = snapshot;
         this.shape = assignment.shape();
-        this.ownRules = new Rules(here.policy().current().threshold());
+        this.ownRules = new Rules(here.site().policy().current().threshold());
         double cells = (double) shape.rows() * (shape.callerCols() + shape.hostCols());
         this.patience = PATIENCE.plusSeconds((long) (cells * SURVEY_SECONDS_PER_CELL));
     }
@@ -108,8 +108,9 @@ final class Exchange {
                 new KeyDigest(call.optIn().getKeysHigh(), call.optIn().getKeysLow());
         if (call.optIn().getRows() != shape.rows()
                 || shape.rows() > base().rows() - first
-                || !theirs.equals(
-                        here.store().keysOf(snapshot.version(), base().holding().dataset(), first, shape.rows()))) {
+                || !theirs.equals(here.site()
+                        .store()
+                        .keysOf(snapshot.version(), base().holding().dataset(), first, shape.rows()))) {
             throw Declined.because(Refusal.KEYS_INTERLEAVE);
         }
         if (!here.served().admit(snapshot.version(), base().holding(), first, shape.rows(), ownRules)) {
@@ -203,7 +204,7 @@ final class Exchange {
 
     private PeerSession converse(PeerConnection opened) {
         line = Optional.of(opened);
-        return new PeerSession(opened, here.log(), here.policy(), assignment);
+        return new PeerSession(opened, here.site().log(), here.site().policy(), assignment);
     }
 
     private PeerWire.OptIn.Builder optIn() {
@@ -218,20 +219,22 @@ final class Exchange {
     private Masks masks() {
         return Masks.dealt(
                 assignment.deal(),
-                here.site(),
+                here.site().id(),
                 snapshot.version(),
                 assignment.side().lineage());
     }
 
     private RowCursor range(List<RowExpr> roots) {
         Purpose purpose = assignment.purpose();
-        Request request = here.evaluator().request(purpose.stamp().attempt(), purpose.analyst(), snapshot, ownRules);
+        Request request =
+                here.site().evaluator().request(purpose.stamp().attempt(), purpose.analyst(), snapshot, ownRules);
         FoldLimit.check(
                 ownRules,
                 assignment.side().roots(),
                 shape.rows(),
                 request.kept().folds());
-        return here.evaluator()
+        return here.site()
+                .evaluator()
                 .cursor(
                         request,
                         base().holding().dataset(),

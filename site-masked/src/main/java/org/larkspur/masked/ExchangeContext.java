@@ -1,19 +1,11 @@
 package org.larkspur.masked;
 
-import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.masked.CpuThrottle;
-import org.larkspur.site.boundary.BoundaryLog;
-import org.larkspur.site.executor.Evaluator;
-import org.larkspur.site.policy.PolicyFile;
-import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.gateway.MaskedExchange;
 
-/** The parts of a site that its exchanges use. */
+/** What all of a site's exchanges share. */
 record ExchangeContext(
-        SiteId site,
-        SiteStore store,
-        Evaluator evaluator,
-        PolicyFile policy,
-        BoundaryLog log,
+        MaskedExchange.Site site,
         PeerConnector connector,
         CpuThrottle throttle,
         DealerOrders tickets,

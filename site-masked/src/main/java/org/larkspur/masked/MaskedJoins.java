@@ -1,10 +1,7 @@
 package org.larkspur.masked;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -20,20 +17,15 @@ import org.larkspur.gate.Verdict;
 import org.larkspur.gate.joint.Share;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.Wire;
-import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.Shape;
-import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.Purpose;
-import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.memory.WorkMemory;
-import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.scan.Tile;
 import org.larkspur.site.store.Pin;
-import org.larkspur.site.store.SiteStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,38 +48,23 @@ public final class MaskedJoins implements MaskedExchange {
 
     public static final class Provider implements MaskedExchange.Provider {
         @Override
-        public MaskedExchange open(
-                Credentials credentials,
-                Map<SiteId, InetSocketAddress> partners,
-                Path markFolder,
-                SiteStore store,
-                Evaluator evaluator,
-                PolicyFile policy,
-                BoundaryLog log,
-                int cores)
-                throws IOException {
-            SiteId site = new SiteId(credentials.identity().name());
-            ServedRanges served = new ServedRanges(markFolder);
-            PeerConnector connector = new PeerConnector(
-                    site,
-                    credentials.sslContext(),
-                    partners,
-                    peer -> policy.current().exchangesWith(peer));
-            CpuThrottle throttle =
-                    new CpuThrottle(cores, () -> evaluator.gauges().consumers() > 0);
-            return new MaskedJoins(new ExchangeContext(
-                    site, store, evaluator, policy, log, connector, throttle, new DealerOrders(), served));
+        public MaskedExchange open(Site site) throws IOException {
+            ServedRanges served = new ServedRanges(site.markFolder());
+            CpuThrottle throttle = new CpuThrottle(
+                    site.cores(), () -> site.evaluator().gauges().consumers() > 0);
+            return new MaskedJoins(
+                    new ExchangeContext(site, new PeerConnector(site), throttle, new DealerOrders(), served));
         }
     }
 
     private MaskedJoins(ExchangeContext here) {
         this.here = here;
-        this.buffers = here.evaluator().workMemory().maskedProducts;
+        this.buffers = here.site().evaluator().workMemory().maskedProducts;
     }
 
     @Override
     public Optional<MaskedTerms> terms() {
-        SitePolicy policy = here.policy().current();
+        SitePolicy policy = here.site().policy().current();
         return policy.maskedJoinsWith().isEmpty()
                 ? Optional.empty()
                 : Optional.of(new MaskedTerms(
@@ -110,7 +87,7 @@ public final class MaskedJoins implements MaskedExchange {
     }
 
     private boolean exchangesWith(SiteId peer) {
-        return !peer.equals(here.site()) && here.policy().current().exchangesWith(peer);
+        return !peer.equals(here.site().id()) && here.site().policy().current().exchangesWith(peer);
     }
 
     /** Why a product that was built earlier may not be used now, if it may not. */
@@ -118,7 +95,7 @@ public final class MaskedJoins implements MaskedExchange {
         if (!exchangesWith(new SiteId(reuse.getPeer()))) {
             return Optional.of(Refusal.NOT_OPTED_IN);
         }
-        SitePolicy policy = here.policy().current();
+        SitePolicy policy = here.site().policy().current();
         return reuse.getThreshold() >= policy.threshold()
                         && reuse.getDatasetsList().stream()
                                 .map(DatasetName::new)
@@ -166,7 +143,8 @@ public final class MaskedJoins implements MaskedExchange {
 
     private Share run(Assignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted)
             throws IOException, InterruptedException {
-        try (Pin pin = here.store()
+        try (Pin pin = here.site()
+                .store()
                 .pin(assignment.purpose().version())
                 .orElseThrow(() -> Declined.because(Refusal.VERSION_GONE))) {
             Exchange exchange = new Exchange(here, assignment, pin.snapshot());
@@ -185,7 +163,7 @@ public final class MaskedJoins implements MaskedExchange {
         try {
             while (true) {
                 Thread.sleep(ROUNDS);
-                if (closed || !wanted.getAsBoolean() || !here.store().intact() || exchange.stalled()) {
+                if (closed || !wanted.getAsBoolean() || !here.site().store().intact() || exchange.stalled()) {
                     exchange.disconnect();
                     worker.interrupt();
                 }

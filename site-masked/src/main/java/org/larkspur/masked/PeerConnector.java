@@ -11,12 +11,13 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
+import org.larkspur.site.gateway.MaskedExchange;
+import org.larkspur.site.policy.PolicyFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,18 +37,17 @@ final class PeerConnector implements AutoCloseable {
 
     private final SSLContext tls;
     private final Map<SiteId, InetSocketAddress> partners;
-    private final Predicate<SiteId> isAllowed;
+    private final PolicyFile policy;
     private final Optional<ServerSocket> port;
     private final PendingHandshakes pending = new PendingHandshakes(MOST_HANDSHAKES);
     private final Semaphore handshakes = new Semaphore(MOST_HANDSHAKES);
     private final Map<CallKey, Call> unclaimed = new HashMap<>();
 
-    /** @param partners it listens if {@code self} is one of them */
-    PeerConnector(SiteId self, SSLContext tls, Map<SiteId, InetSocketAddress> partners, Predicate<SiteId> isAllowed)
-            throws IOException {
-        this.tls = tls;
-        this.partners = partners;
-        this.isAllowed = isAllowed;
+    PeerConnector(MaskedExchange.Site site) throws IOException {
+        SiteId self = site.id();
+        this.tls = site.credentials().sslContext();
+        this.partners = site.partners();
+        this.policy = site.policy();
         this.port = partners.containsKey(self) ? Optional.of(new ServerSocket()) : Optional.empty();
         if (port.isPresent()) {
             port.get().bind(resolved(partners.get(self)), MOST_HANDSHAKES);
@@ -143,7 +143,7 @@ final class PeerConnector implements AutoCloseable {
     }
 
     private boolean handOver(PeerConnection connection, Socket socket) throws IOException, InterruptedException {
-        if (!isAllowed.test(connection.peer())) {
+        if (!policy.current().exchangesWith(connection.peer())) {
             throw new IOException("the policy does not allow masked exchange with " + connection.peer());
         }
         if (!handshakes.tryAcquire()) {

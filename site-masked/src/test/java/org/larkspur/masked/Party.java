@@ -69,7 +69,7 @@ final class Party implements AutoCloseable {
         log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
         evaluator = new Evaluator(1, 16 << 20, root.resolve("spill"));
         joins = new MaskedJoins.Provider()
-                .open(
+                .open(new MaskedExchange.Site(
                         credentials,
                         partners,
                         root.resolve("marks"),
@@ -77,7 +77,7 @@ final class Party implements AutoCloseable {
                         evaluator,
                         new PolicyFile(root.resolve("policy.json")),
                         log,
-                        2);
+                        2));
     }
 
     void exchangeWith(String... peers) throws IOException {

@@ -60,21 +60,15 @@ public record SiteNode(
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
         SiteStore store = SiteStore.open(storeSettings(config, policy), config.sourceDir());
         Evaluator evaluator = new Evaluator(config.scanThreads(), rowMemory(config), own -> workers.join(store, own));
-        Optional<MaskedExchange> joins = config.partners().isEmpty()
-                ? Optional.empty()
-                : Optional.of(maskedModule()
-                        .open(
-                                credentials,
-                                config.partners().stream()
-                                        .collect(Collectors.toMap(
-                                                at -> new SiteId(at.name()),
-                                                at -> InetSocketAddress.createUnresolved(at.host(), at.port()))),
-                                config.markDir(),
-                                store,
-                                evaluator,
-                                policy,
-                                log,
-                                Math.max(2, config.scanThreads())));
+        Optional<MaskedExchange> joins = load(new MaskedExchange.Site(
+                credentials,
+                partnersOf(config),
+                config.markDir(),
+                store,
+                evaluator,
+                policy,
+                log,
+                Math.max(2, config.scanThreads())));
         Gateway gateway = new Gateway(config.markDir(), store, policy, log, evaluator, joins, Scheduler.system());
         ProtocolVersion protocol = new ProtocolVersion();
         gateway.dial(
@@ -94,11 +88,20 @@ public record SiteNode(
                 .close();
     }
 
-    private static MaskedExchange.Provider maskedModule() throws IOException {
-        return ServiceLoader.load(MaskedExchange.Provider.class)
+    private static Optional<MaskedExchange> load(MaskedExchange.Site site) throws IOException {
+        if (site.partners().isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(ServiceLoader.load(MaskedExchange.Provider.class)
                 .findFirst()
-                .orElseThrow(() ->
-                        new IOException("the configuration lists partners, but larkspur-site-masked is not installed"));
+                .orElseThrow(() -> new IOException("partners are configured, but larkspur-site-masked is missing"))
+                .open(site));
+    }
+
+    private static Map<SiteId, InetSocketAddress> partnersOf(SiteConfig config) {
+        return config.partners().stream()
+                .collect(Collectors.toMap(
+                        at -> new SiteId(at.name()), at -> InetSocketAddress.createUnresolved(at.host(), at.port())));
     }
 
     private static RowMemory rowMemory(SiteConfig config) {

@@ -162,7 +162,7 @@ final class Piecewise {
 
     /** Where the two sides are equal, the case says which is to count as the greater. */
     private double outcome(RowExpr comparison, List<Folded> inputs, int k) {
-        int own = isConstant(comparison.input(0)) ? 1 : 0;
+        int own = inputs.size() == 2 && isConstant(comparison.input(0)) ? 1 : 0;
         double point = folded.get(subject).values[k];
         int side = k - at(k);
         double tie =

@@ -125,10 +125,7 @@ public final class Aspects {
                 for (int col : moved) {
                     unshifted[first + col] = next++;
                 }
-                extras.add(sourceOf(part)
-                        .select(Arrays.stream(moved)
-                                .map(col -> view.columns()[col])
-                                .toArray()));
+                extras.add(ColumnView.behindShifts(part).select(moved));
             }
             first += part.cols();
         }
@@ -151,12 +148,5 @@ public final class Aspects {
             }
         }
         return parts;
-    }
-
-    private static RowExpr sourceOf(RowExpr view) {
-        return RowExpr.inputsFirst(List.of(view)).stream()
-                .filter(node -> node.op() instanceof RowOp.Source)
-                .findFirst()
-                .orElseThrow();
     }
 }

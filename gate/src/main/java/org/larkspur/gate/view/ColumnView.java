@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.larkspur.algebra.bounds.SafeRange;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 
 /**
  * An expression whose every column is {@code scale * (a column of one dataset - shift)}, or a constant: any nest of
@@ -31,6 +32,22 @@ public record ColumnView(
     /** The view that an expression amounts to, if any. */
     public static Optional<ColumnView> of(RowExpr expr) {
         return ViewFinder.find(expr);
+    }
+
+    /** The dataset's own columns behind an expression that shifts them, or else the expression. Rules 3 and 4 bind both. */
+    public static RowExpr behindShifts(RowExpr expr) {
+        return of(expr).filter(ColumnView::shifted)
+                .map(view -> {
+                    RowExpr source = RowExpr.inputsFirst(List.of(expr)).stream()
+                            .filter(node -> node.op() instanceof RowOp.Source)
+                            .findFirst()
+                            .orElseThrow();
+                    return RowExpr.concat(List.of(source, RowExpr.ONE))
+                            .select(Arrays.stream(view.columns)
+                                    .map(col -> col == CONSTANT ? source.cols() : col)
+                                    .toArray());
+                })
+                .orElse(expr);
     }
 
     public int cols() {

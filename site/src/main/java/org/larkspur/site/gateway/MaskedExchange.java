@@ -27,23 +27,30 @@ import org.larkspur.site.store.SiteStore;
 
 /** What the module {@code site-masked} adds to a site that loads it. */
 public interface MaskedExchange extends AutoCloseable {
+    /**
+     * The parts of a site that its exchanges use.
+     *
+     * @param partners where peers listen; this site does too if it is among them
+     * @param markFolder outlives the state disk
+     * @param cores how many it may keep busy while no other job runs
+     */
+    record Site(
+            Credentials credentials,
+            Map<SiteId, InetSocketAddress> partners,
+            Path markFolder,
+            SiteStore store,
+            Evaluator evaluator,
+            PolicyFile policy,
+            BoundaryLog log,
+            int cores) {
+        public SiteId id() {
+            return new SiteId(credentials.identity().name());
+        }
+    }
+
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider {
-        /**
-         * @param partners where peers listen; this site does too if it is among them
-         * @param markFolder outlives the state disk
-         * @param cores how many it may keep busy while no other job runs
-         */
-        MaskedExchange open(
-                Credentials credentials,
-                Map<SiteId, InetSocketAddress> partners,
-                Path markFolder,
-                SiteStore store,
-                Evaluator evaluator,
-                PolicyFile policy,
-                BoundaryLog log,
-                int cores)
-                throws IOException;
+        MaskedExchange open(Site site) throws IOException;
     }
 
     /** A product is logged in the name of the job that asked for it, and not of the attempt that builds it. */

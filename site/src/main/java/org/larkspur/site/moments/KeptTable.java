@@ -19,6 +19,6 @@ record KeptTable(Verdict verdict, Optional<AuditedTable> whole) {
     }
 
     int bytes() {
-        return OVERHEAD_BYTES + whole.map(table -> table.bytesWith(verdict)).orElse(0);
+        return OVERHEAD_BYTES + whole.map(AuditedTable::bytes).orElse(0);
     }
 }

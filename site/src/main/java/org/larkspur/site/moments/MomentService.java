@@ -1,6 +1,5 @@
 package org.larkspur.site.moments;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -99,7 +98,7 @@ public final class MomentService {
             return Optional.empty();
         }
         DatasetName dataset = datasets.iterator().next();
-        RowExpr source = source(request, dataset);
+        RowExpr source = RowExpr.source(dataset, request.table(dataset).cols());
         var moments = new Fragment.Moments(product.cohort(), source, source, product.weight());
         if (!fits(moments)) {
             return Optional.empty();
@@ -123,7 +122,10 @@ public final class MomentService {
         return tables.get(key, request::cancelled, jobs -> {
             Fragment.Moments bare = moments.with(
                     moments.cohort(),
-                    List.of(unshifted(request, moments.left()), unshifted(request, moments.right()), moments.weight()));
+                    List.of(
+                            ColumnView.behindShifts(moments.left()),
+                            ColumnView.behindShifts(moments.right()),
+                            moments.weight()));
             Optional<Answer> unshifted = bare.equals(moments)
                     ? Optional.empty()
                     : Optional.of(table(request, bare).verdict().answer());
@@ -147,24 +149,6 @@ public final class MomentService {
             scan.submit(consumer, moments.cohort(), pass).join();
             return pass.auditSample();
         });
-    }
-
-    /** The dataset's columns behind a view that shifts them, or else the operand itself. */
-    private static RowExpr unshifted(Request request, RowExpr operand) {
-        return ColumnView.of(operand)
-                .filter(ColumnView::shifted)
-                .map(view -> {
-                    RowExpr source = source(request, view.dataset().orElseThrow());
-                    return RowExpr.concat(List.of(source, RowExpr.ONE))
-                            .select(Arrays.stream(view.columns())
-                                    .map(col -> col == ColumnView.CONSTANT ? source.cols() : col)
-                                    .toArray());
-                })
-                .orElse(operand);
-    }
-
-    private static RowExpr source(Request request, DatasetName dataset) {
-        return RowExpr.source(dataset, request.table(dataset).cols());
     }
 
     /** A build that other attempts may be waiting for must outlive the one that began it. */

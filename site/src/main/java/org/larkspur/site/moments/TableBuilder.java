@@ -5,9 +5,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.gate.AuditedTable;
-import org.larkspur.gate.Cleared;
 import org.larkspur.gate.MomentAudit;
-import org.larkspur.gate.MomentGate;
 import org.larkspur.gate.MomentSums;
 import org.larkspur.gate.Pivots;
 import org.larkspur.site.scan.PassResult;
@@ -28,7 +26,7 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
         return (long) Double.BYTES * DOUBLES_PER_CELL * moments.resultRows() * moments.resultCols();
     }
 
-    /** @param unshifted see {@link MomentGate#release} */
+    /** @param unshifted see {@link AuditedTable} */
     KeptTable build(Optional<MomentTable> unshifted) {
         MomentRows rows = new MomentRows(request, moments);
         TableConsumer first = new TableConsumer(rows, scan.isSharded() ? samplePivots() : Optional.empty());
@@ -44,8 +42,8 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
         if (!audit.settled()) {
             submit(new AuditConsumer(new MomentRows(request, moments), audit));
         }
-        Cleared release = MomentGate.release(audit, unshifted);
-        return new KeptTable(release, Optional.of(new AuditedTable(audit)));
+        AuditedTable table = new AuditedTable(audit, unshifted);
+        return new KeptTable(table.release(), Optional.of(table));
     }
 
     private Optional<TableConsumer.Origin> samplePivots() {

@@ -105,6 +105,11 @@ class PiecewiseTest {
     }
 
     @Test
+    void theSignOfAConstantExcusesNothing() {
+        assertFilters(above.choose(ONE.map(SIGN), income));
+    }
+
+    @Test
     void theShapeOfAnApproximationDoesNotExcuseAJump() {
         RowExpr dust = zip(z, MULTIPLY, 1e-300);
         assertFilters(above.choose(dust, ONE.zip(SUBTRACT, dust)));
