@@ -94,6 +94,9 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0103](0103-slices-and-products.md) A site's whole range, and a product over rows
 - [0104](0104-fuzzing-with-coverage.md) Fuzzing with coverage
 - [0162](0162-a-seam-is-not-a-filter.md) A seam is not a filter, and a label may have signs
+- [0280](0280-a-module-for-the-gate.md) A module for the gate, and one for masked exchange
+- [0281](0281-a-proof-in-place-of-probes.md) A proof in place of probes; supersedes the test of continuity in 0162 and 0182
+- [0282](0282-refusals-that-a-job-survives.md) Refusals that a job survives
 - [0155](0155-a-tiny-lenders-count.md) A tiny lender's row count
 - [0182](0182-seams-and-the-secret-count-reviewed.md) Seams, moved weights and the secret count, reviewed
 
