@@ -35,6 +35,10 @@ record Footer(
     private static final int FORMAT = 1;
     private static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
+    boolean hasKeys() {
+        return !Double.isNaN(meanKey);
+    }
+
     ByteBuffer encode() throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         DataOutputStream out = new DataOutputStream(bytes);

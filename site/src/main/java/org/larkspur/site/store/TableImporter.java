@@ -51,6 +51,11 @@ final class TableImporter {
             if (hasDuplicateKey(parts.get(i))) {
                 throw duplicateKey().in(origins.get(i).shownAs());
             }
+            if (losesKeys(parts.get(i))) {
+                throw new ImportException(
+                                "it has no column 'key', unlike the version being served, so its joins would fail. To do without keys, publish it under another name")
+                        .in(origins.get(i).shownAs());
+            }
         }
         return parts;
     }
@@ -99,19 +104,12 @@ final class TableImporter {
 
     /** It holds for the next version too, unless that brings its own. */
     private SchemaFile servedSchema(DatasetName dataset) throws IOException {
-        Optional<Part> served = archive.publications().reversed().stream()
-                .flatMap(version -> version.part(dataset).stream())
-                .findFirst();
+        Optional<Part> served = served(dataset);
         if (served.isEmpty()) {
             return SchemaFile.NONE;
         }
         SchemaFile schema = SchemaFile.read(archive.schema(served.get().source()), SchemaFile.NONE);
-        List<String> names = directory
-                .find(served.get().table())
-                .orElseThrow()
-                .footer()
-                .schema()
-                .names();
+        List<String> names = footerOf(served.get()).schema().names();
         return schema.columns().isEmpty() ? SchemaFile.keepingOrder(names) : schema;
     }
 
@@ -141,7 +139,26 @@ final class TableImporter {
     }
 
     private boolean hasDuplicateKey(Part part) {
-        return directory.find(part.table()).orElseThrow().footer().keys().equals(KeyDigest.AMBIGUOUS);
+        return footerOf(part).keys().equals(KeyDigest.AMBIGUOUS);
+    }
+
+    private boolean losesKeys(Part part) throws IOException {
+        return footerOf(part).rows() > 0
+                && !footerOf(part).hasKeys()
+                && served(part.dataset())
+                        .map(this::footerOf)
+                        .filter(before -> before.rows() > 0 && before.hasKeys())
+                        .isPresent();
+    }
+
+    private Optional<Part> served(DatasetName dataset) throws IOException {
+        return archive.publications().reversed().stream()
+                .flatMap(version -> version.part(dataset).stream())
+                .findFirst();
+    }
+
+    private Footer footerOf(Part part) {
+        return directory.find(part.table()).orElseThrow().footer();
     }
 
     private static ImportException duplicateKey() {

@@ -37,8 +37,7 @@ final class VersionRule {
                     next.part(before.dataset()).map(Publication.Part::table).orElse(before.table());
             if (!served.equals(Optional.of(after)) && !after.equals(before.table())) {
                 try {
-                    boolean keyed = !Double.isNaN(
-                            directory.find(after).orElseThrow().footer().meanKey());
+                    boolean keyed = directory.find(after).orElseThrow().footer().hasKeys();
                     compare(archive.fingerprints(before.table()), archive.fingerprints(after), keyed, "");
                     compareCommonColumns(before.table(), after, keyed);
                 } catch (FewChanges few) {
