@@ -73,42 +73,43 @@ public record CohortGram(Matrix estimate, Matrix bound) {
         return basis;
     }
 
-    /** The same for a subset of these rows, given the product of the subset's X'X with the {@link #leadingDirections}. */
+    /**
+     * The same for a subset of these rows, given the product of the subset's X'X with the {@link #leadingDirections}.
+     *
+     * <p>The estimate has its part along the directions replaced, as in a BFGS update, which keeps it positive
+     * semidefinite. The bound less the subset's X'X is positive semidefinite too, so taking off a part of that leaves a
+     * bound.
+     */
     public CohortGram ofSubset(Matrix directions, Matrix product) {
         int last = estimate.rows() - 1;
         double share = product.get(last, 0) / estimate.get(last, last);
-        Matrix scaled = Cellwise.zip(BinaryOp.MULTIPLY, estimate, Matrix.scalar(share));
-        Matrix miss = Cellwise.zip(BinaryOp.SUBTRACT, product, Products.times(scaled, directions));
-        Matrix oneSide = Products.times(miss, directions.transpose());
-        Matrix twice = Products.times(directions, Products.times(directions.transpose(), oneSide));
+        Matrix ofAllRows = partAlong(directions, Products.times(estimate, directions));
+        Matrix ofSubset = partAlong(directions, product);
+        Matrix ofOthers = partAlong(directions, Cellwise.zip(BinaryOp.SUBTRACT, Products.times(bound, directions), product));
         return new CohortGram(
                 Cellwise.tabulate(
                         last + 1,
                         last + 1,
-                        (i, j) -> scaled.get(i, j) + oneSide.get(i, j) + oneSide.get(j, i) - twice.get(i, j)),
-                boundOfSubset(directions, product));
+                        (i, j) -> share * (estimate.get(i, j) - ofAllRows.get(i, j)) + ofSubset.get(i, j)),
+                Cellwise.zip(BinaryOp.SUBTRACT, bound, ofOthers));
     }
 
-    /**
-     * The bound less the subset's X'X is positive semidefinite, and is known along the directions. Its Nyström
-     * approximation from them lies below it, so taking that off leaves a bound.
-     */
-    private Matrix boundOfSubset(Matrix directions, Matrix product) {
+    /** The Nyström approximation of a positive semidefinite matrix from its product with the directions. It lies below it. */
+    private Matrix partAlong(Matrix directions, Matrix product) {
         Matrix units = directions.transpose();
-        Matrix whole = Products.times(bound, directions).transpose();
-        Matrix others = Cellwise.zip(BinaryOp.SUBTRACT, whole, product.transpose());
+        Matrix images = product.transpose();
         List<double[]> factors = new ArrayList<>();
         for (int direction = 0; direction < units.rows(); direction++) {
             double[] unit = Vectors.row(units, direction);
-            double[] rest = Vectors.row(others, direction);
+            double[] rest = Vectors.row(images, direction);
             factors.forEach(factor -> Vectors.addTo(rest, -Vectors.dot(factor, unit), factor));
             double pivot = Vectors.dot(unit, rest);
-            if (pivot > LEAST_PIVOT * Vectors.dot(unit, Vectors.row(whole, direction))) {
+            if (pivot > LEAST_PIVOT * Vectors.dot(unit, Vectors.times(bound, unit))) {
                 factors.add(Vectors.scaled(1 / Math.sqrt(pivot), rest));
             }
         }
         Matrix root = Vectors.asRows(factors, bound.cols());
-        return Cellwise.zip(BinaryOp.SUBTRACT, bound, Products.times(root.transpose(), root));
+        return Products.times(root.transpose(), root);
     }
 
     /** Without the row and the column of the ones. */
