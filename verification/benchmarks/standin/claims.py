@@ -17,6 +17,7 @@ from ...tests.example_answers import EXAMPLES, LOGISTIC, PCA, RIDGE, dense
 
 RARE_CATEGORIES = {"first": 301, "last": 400}
 ITERATIONS = 60
+STEPPED = {"loops": "step"}  # where runs are compared, since how a loop is best run depends on the rows
 
 # Each row's memory is not linear in X, so no rewrite can do without it.
 CARRIED = f"""
@@ -67,19 +68,21 @@ def traffic(few: dict[str, int], many: dict[str, int]) -> Iterator[Figure]:
 
 
 def round_trips(cluster: Cluster) -> Iterator[Figure]:
-    short, long = (_trips(cluster, "logistic-descent", LOGISTIC | {"iterations": n}) for n in (10, 50))
+    short, long = (_trips(cluster, "logistic-descent", LOGISTIC | {"iterations": n}, force=STEPPED) for n in (10, 50))
     seen = f"{short} for 10 iterations, {long} for 50"
-    yield Figure("descent takes a round trip an iteration", seen, long - short <= 40)
+    yield Figure("a stepped descent takes a round trip an iteration", seen, long - short <= 40)
+    trips = _trips(cluster, "logistic-descent", LOGISTIC | {"iterations": 300})
+    yield Figure("a descent of 300 iterations takes at most 15 round trips", str(trips), trips <= 15)
     for name, args in (("ridge-cg", RIDGE | {"first": 2, "last": 350}), ("pca", PCA | {"first": 1, "last": 355})):
         trips = _trips(cluster, name, args)
         yield Figure(f"{name} takes at most 6 round trips", str(trips), trips <= 6)
 
 
 def estimates(cluster: Cluster, book: LoanData) -> Iterator[Figure]:
-    """For loops whose length is written out. The twins' share of the bytes depends on the sites, and is only a guess."""
+    """For stepped loops whose length is written out."""
     for name in ("logistic descent", "carried vector"):
         with cluster.analyst() as api:
-            said = api.explain(*TRAFFIC[name]).body["estimate"]
+            said = api.explain(*TRAFFIC[name], force=STEPPED).body["estimate"]
         outcome, passes = _counting_passes(cluster, book, *TRAFFIC[name])
         did = outcome.stats | {"passes": round(passes)}
         margins = {"round_trips": 0.05, "passes": 0.05, "bytes_from_sites": 0.3, "bytes_to_sites": 0.3}
@@ -146,8 +149,8 @@ def _against_numpy(name: str, outcome: Outcome, answer: dict) -> Figure:
     return Figure(claim, seen, error <= TOLERANCE)
 
 
-def _trips(cluster: Cluster, name: str, args: dict) -> int:
-    return _completed(cluster.run(example(name), args)).stats["round_trips"]
+def _trips(cluster: Cluster, name: str, args: dict, **options) -> int:
+    return _completed(cluster.run(example(name), args, **options)).stats["round_trips"]
 
 
 def _counting_bytes(cluster: Cluster, script: str, args: dict) -> tuple[Outcome, int]:
@@ -155,14 +158,14 @@ def _counting_bytes(cluster: Cluster, script: str, args: dict) -> tuple[Outcome,
         return sum(link["sent"] for link in cluster.links().values())
 
     before = sent()
-    outcome = _completed(cluster.run(script, args))
+    outcome = _completed(cluster.run(script, args, force=STEPPED))
     return outcome, sent() - before
 
 
 def _counting_passes(cluster: Cluster, book: LoanData, script: str, args: dict) -> tuple[Outcome, float]:
     """Over the largest lender."""
     before = cluster.metric("lender-01", "larkspur_site_scanned_bytes_total")
-    outcome = cluster.run(script, args)
+    outcome = cluster.run(script, args, force=STEPPED)
     scanned = cluster.metric("lender-01", "larkspur_site_scanned_bytes_total") - before
     return outcome, scanned / (np.count_nonzero(book["lender"] == 1) * book["loans"][0].nbytes)
 

@@ -22,11 +22,12 @@ def test_example_matches_numpy(consortium, book, name):
 
 
 @pytest.mark.parametrize("name, more", [("logistic-descent", {}), ("logistic-momentum", {"L": "losses"})])
-def test_descent_takes_one_round_trip_an_iteration(consortium, name, more):
-    short, long = (
-        expect.completes(consortium.run(example(name), LOGISTIC | more | {"iterations": n})).stats["round_trips"]
-        for n in (10, 50)
-    )
+def test_a_stepped_descent_takes_one_round_trip_an_iteration(consortium, name, more):
+    def round_trips(iterations):
+        outcome = consortium.run(example(name), LOGISTIC | more | {"iterations": iterations}, force={"loops": "step"})
+        return expect.completes(outcome).stats["round_trips"]
+
+    short, long = round_trips(10), round_trips(50)
     assert long - short <= 40
     assert short <= 10 + 3
 

@@ -58,8 +58,8 @@ def run_counting_bytes(cluster, script, dataset, **options):
 
 @pytest.mark.parametrize("script, answer", [(DESCENT, descent), (CARRIED, carried)], ids=["descent", "carried"])
 def test_bytes_leaving_the_sites_do_not_grow_when_the_rows_are_tripled(small, script, answer):
-    few, few_bytes = run_counting_bytes(small, script, "points")
-    many, many_bytes = run_counting_bytes(small, script, "tripled")
+    few, few_bytes = run_counting_bytes(small, script, "points", force={"loops": "step"})
+    many, many_bytes = run_counting_bytes(small, script, "tripled", force={"loops": "step"})
 
     expect.matches(few, w=answer(POINTS))
     expect.matches(many, w=answer(TRIPLED))

@@ -280,7 +280,9 @@ components:
                 exclusiveMinimum: 0
                 default: 1.0e-9
               force:
-                description: Alternatives that the planner must take, by the name of the choice.
+                description: >-
+                  Alternatives that the planner must take, by the name of the choice.
+                  `loops` takes `step` or `predict`.
                 type: [object, "null"]
                 maxProperties: 256
                 propertyNames: {maxLength: 256}
@@ -404,6 +406,16 @@ components:
           description: Of the current attempt, and live while it runs.
           type: object
           required: [round_trips, bytes_from_sites, bytes_to_sites]
+          properties:
+            predicted_iterations:
+              type: integer
+              description: The iterations that ran at the coordinator, on a prediction that the sites have checked.
+            prediction_passes:
+              type: integer
+              description: The round trips that corrected or checked a prediction, even one that was then given up.
+            prediction_evaluations:
+              type: integer
+              description: The aggregates that the sites computed in those.
           additionalProperties: {type: integer}
         error: {$ref: "#/components/schemas/Error"}
         script: {type: string}

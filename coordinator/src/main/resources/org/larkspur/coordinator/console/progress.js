@@ -1,7 +1,7 @@
 // What the list of jobs and a job's own page both say about it.
 
 import { badge, html, meter } from "./dom.js";
-import { count } from "./format.js";
+import { count, plural } from "./format.js";
 
 /** A script has no name, so the first sentence of its first line stands in. */
 export function title(job) {
@@ -31,10 +31,17 @@ export function secondsRun(job) {
 export function progress(job, plan) {
   const made = job.stats.round_trips;
   const expected = plan.estimate.round_trips;
-  const text = `round trip ${count(made)}${made <= expected ? ` of about ${count(expected)}` : ""}`;
+  const trip = `round trip ${count(made)}${made <= expected ? ` of about ${count(expected)}` : ""}`;
+  const text = job.stats.prediction_passes ? `${trip}; ${prediction(job.stats)}` : trip;
   return html(
     "div.progress",
     meter(Math.min(0.97, made / expected), text),
     job.waiting_for ? html("span.held", `Waiting for ${job.waiting_for}`) : html("span.note", text),
   );
+}
+
+function prediction({ predicted_iterations: iterations, prediction_passes: passes }) {
+  return iterations
+    ? `${plural(iterations, "iteration")} predicted and checked`
+    : `${count(passes)} of them spent on predicting its loop`;
 }

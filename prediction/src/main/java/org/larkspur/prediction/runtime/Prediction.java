@@ -240,7 +240,8 @@ final class Prediction implements PredictedRun.Answers {
                             iterate.reply().total().sum().values()));
         }
         excesses.add(excessOf(misses, pass));
-        LOG.debug("a pass of {} evaluations missed by {} times the tolerable error", iterates.size(), excesses.getLast());
+        LOG.debug(
+                "a pass of {} evaluations missed by {} times the tolerable error", iterates.size(), excesses.getLast());
         if (pass.isCheck() && excesses.getLast() <= 1) {
             require(isStable(run, List.copyOf(curvatures.values())), "its final path may amplify errors");
             return Optional.of(accept(run, misses, truths));

@@ -85,7 +85,8 @@ public record CohortGram(Matrix estimate, Matrix bound) {
         double share = product.get(last, 0) / estimate.get(last, last);
         Matrix ofAllRows = partAlong(directions, Products.times(estimate, directions));
         Matrix ofSubset = partAlong(directions, product);
-        Matrix ofOthers = partAlong(directions, Cellwise.zip(BinaryOp.SUBTRACT, Products.times(bound, directions), product));
+        Matrix ofOthers =
+                partAlong(directions, Cellwise.zip(BinaryOp.SUBTRACT, Products.times(bound, directions), product));
         return new CohortGram(
                 Cellwise.tabulate(
                         last + 1,
