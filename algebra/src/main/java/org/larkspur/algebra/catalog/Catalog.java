@@ -21,6 +21,7 @@ public final class Catalog {
     private final SortedMap<DatasetName, FederationMap> maps = new TreeMap<>();
 
     private final Map<SiteId, MaskedTerms> optIns;
+    private final Set<SiteId> needApprovals;
     private final Map<DatasetName, Withheld> withheld = new HashMap<>();
 
     public Catalog(Collection<Holding> holdings) {
@@ -28,11 +29,16 @@ public final class Catalog {
     }
 
     public Catalog(Collection<Holding> holdings, Map<SiteId, MaskedTerms> optIns) {
-        this(holdings, List.of(), optIns);
+        this(holdings, List.of(), optIns, Set.of());
     }
 
     /** A dataset that one site withholds has no map, whatever the others tell of it. */
-    public Catalog(Collection<Holding> holdings, Collection<Withheld> withheld, Map<SiteId, MaskedTerms> optIns) {
+    public Catalog(
+            Collection<Holding> holdings,
+            Collection<Withheld> withheld,
+            Map<SiteId, MaskedTerms> optIns,
+            Set<SiteId> needApprovals) {
+        this.needApprovals = Set.copyOf(needApprovals);
         withheld.forEach(part -> this.withheld.putIfAbsent(part.dataset(), part));
         this.optIns = Map.copyOf(optIns);
         holdings.stream()
@@ -46,6 +52,11 @@ public final class Catalog {
         return optIns;
     }
 
+    /** Whether the site answers only what an approved script asks. */
+    public boolean needsApprovals(SiteId site) {
+        return needApprovals.contains(site);
+    }
+
     public Collection<FederationMap> datasets() {
         return Collections.unmodifiableCollection(maps.values());
     }
@@ -56,7 +67,8 @@ public final class Catalog {
                 && maps.values().stream()
                         .allMatch(map -> map.equals(other.maps.get(map.dataset()))
                                 && map.sites().stream()
-                                        .allMatch(site -> Objects.equals(optIns.get(site), other.optIns.get(site))));
+                                        .allMatch(site -> Objects.equals(optIns.get(site), other.optIns.get(site))
+                                                && needsApprovals(site) == other.needsApprovals(site)));
     }
 
     /** Those of withheld datasets too. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Column;
@@ -31,13 +32,15 @@ import org.larkspur.protocol.Wire;
  *
  * @param logSeq how long its boundary log was then, which puts its announcements in order
  * @param masked empty unless the site opts in to masked exchange
+ * @param needsApprovals whether it answers only what an approved script asks
  */
 public record Announcement(
         DataVersion version,
         List<Holding> holdings,
         List<Withheld> withheld,
         long logSeq,
-        Optional<MaskedTerms> masked) {
+        Optional<MaskedTerms> masked,
+        boolean needsApprovals) {
     public Announcement {
         holdings = List.copyOf(holdings);
         withheld = List.copyOf(withheld);
@@ -67,12 +70,19 @@ public record Announcement(
                 .map(terms ->
                         new MaskedTerms(Set.copyOf(terms.getPeersList()), terms.getListens(), terms.getThreshold()));
         return new Announcement(
-                new DataVersion(announcement.getVersion()), holdings, withheld, announcement.getLogSeq(), masked);
+                new DataVersion(announcement.getVersion()),
+                holdings,
+                withheld,
+                announcement.getLogSeq(),
+                masked,
+                announcement.getNeedsApprovals());
     }
 
     public Wire.Announcement encode() {
-        Wire.Announcement.Builder announcement =
-                Wire.Announcement.newBuilder().setVersion(version.name()).setLogSeq(logSeq);
+        Wire.Announcement.Builder announcement = Wire.Announcement.newBuilder()
+                .setVersion(version.name())
+                .setLogSeq(logSeq)
+                .setNeedsApprovals(needsApprovals);
         for (Holding holding : holdings) {
             announcement.addHoldings(Wire.Holding.newBuilder()
                     .setDataset(holding.dataset().name())
@@ -104,7 +114,11 @@ public record Announcement(
                         .flatMap(announcement -> announcement.withheld.stream())
                         .filter(part -> wanted.test(part.dataset()))
                         .toList(),
-                optIns(announcements));
+                optIns(announcements),
+                announcements.stream()
+                        .filter(Announcement::needsApprovals)
+                        .flatMap(announcement -> announcement.holdings.stream().map(Holding::site))
+                        .collect(Collectors.toSet()));
     }
 
     /** The opt-ins among some sites' announcements. */

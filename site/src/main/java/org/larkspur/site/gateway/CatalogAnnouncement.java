@@ -16,7 +16,7 @@ import org.larkspur.site.store.Table;
 
 /** All that a site tells of its data unasked. Of a dataset that no job may read, that is the name alone. */
 record CatalogAnnouncement(
-        DataVersion version, List<Holding> holdings, List<Withheld> withheld, Optional<MaskedTerms> masked) {
+        DataVersion version, List<Holding> holdings, List<Withheld> withheld, Optional<MaskedTerms> masked, boolean needsApprovals) {
     static CatalogAnnouncement of(Snapshot snapshot, SitePolicy policy, Optional<MaskedTerms> masked) {
         List<Holding> holdings = new ArrayList<>();
         List<Withheld> withheld = new ArrayList<>();
@@ -27,10 +27,10 @@ record CatalogAnnouncement(
                             reason -> withheld.add(new Withheld(holding.site(), holding.dataset(), reason)),
                             () -> holdings.add(holding));
         }
-        return new CatalogAnnouncement(snapshot.version(), holdings, withheld, masked);
+        return new CatalogAnnouncement(snapshot.version(), holdings, withheld, masked, policy.needsApprovals());
     }
 
     Announcement announced(LogHead head) {
-        return new Announcement(version, holdings, withheld, head.seq(), masked);
+        return new Announcement(version, holdings, withheld, head.seq(), masked, needsApprovals);
     }
 }

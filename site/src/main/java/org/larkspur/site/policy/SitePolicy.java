@@ -62,6 +62,10 @@ public record SitePolicy(
         return holding.keys().equals(KeyDigest.AMBIGUOUS) ? Optional.of(Refusal.DUPLICATE_KEY) : Optional.empty();
     }
 
+    public boolean needsApprovals() {
+        return !scripts.contains(ALL);
+    }
+
     public boolean exchangesWith(SiteId peer) {
         return maskedJoinsWith.contains(ALL) || maskedJoinsWith.contains(peer.name());
     }
@@ -75,9 +79,9 @@ public record SitePolicy(
     }
 
     Approvals approvalsBeside(Path policyFile) throws IOException {
-        return scripts.contains(ALL)
-                ? Approvals.EVERYTHING
-                : Approvals.in(scripts.stream().map(policyFile::resolveSibling).toList());
+        return needsApprovals()
+                ? Approvals.in(scripts.stream().map(policyFile::resolveSibling).toList())
+                : Approvals.EVERYTHING;
     }
 
     /** The same threshold, with nobody admitted. */
