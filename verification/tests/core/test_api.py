@@ -77,7 +77,7 @@ def test_a_request_id_gives_each_analyst_one_job(small):
 
 
 def test_a_running_job_shows_live_stats_and_can_be_cancelled(api):
-    job_id = api.submit(LONG, {}).body["id"]
+    job_id = api.submit(LONG, {}, force={"loops": "step"}).body["id"]
     seen = eventually(lambda: api.job(job_id)["stats"]["round_trips"], 60, "a first round trip")
     started = time.monotonic()
     waited = api.job(job_id, wait=1)
@@ -102,7 +102,7 @@ def test_explain_gives_a_plan_and_reads_no_row(small, api):
         return [small.metric(site, "larkspur_site_scanned_bytes_total") for site in SPLIT]
 
     before = scanned()
-    reply = api.explain(LONG.replace("50000", "70"), {})
+    reply = api.explain(LONG.replace("15000", "70"), {}, force={"loops": "step"})
 
     assert reply.status == 200
     assert {"central", "push-down", "combine"} <= {operator["place"] for operator in reply.body["operators"]}

@@ -22,7 +22,7 @@ def documented_settings(folder) -> list[dict]:
     """The coordinator's, the site's and the policy, with every path moved into the folder."""
     blocks = re.findall(r"```json\n(.*?)```", (ROOT / "docs" / "operations.md").read_text(), re.DOTALL)
     roots = [folder / HUB, folder / SITE, folder / SITE]
-    return [json.loads(block.replace('"/', f'"{root}/')) for block, root in zip(blocks, roots, strict=True)]
+    return [json.loads(block.replace('"/', f'"{root}/')) for block, root in zip(blocks[:3], roots, strict=True)]
 
 
 def free_ports(count: int) -> list[int]:

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
@@ -22,6 +23,7 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Partial;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
@@ -52,6 +54,7 @@ final class MemoryConsortium implements Consortium {
     int roundTrips;
     int mostKept;
     int largestRecipe;
+    Predicate<Fragment> refuses = _ -> false;
     Runnable beforeEachTrip = () -> {};
 
     MemoryConsortium atLenders(String name, Matrix data) {
@@ -169,6 +172,9 @@ final class MemoryConsortium implements Consortium {
     private Answer answer(SiteId site, Fragment fragment, Map<Lineage, RowExpr> before, Map<Lineage, RowExpr> held) {
         if (!sites.get(site).keySet().containsAll(RowExpr.datasetsOf(fragment.roots()))) {
             return maskedProduct((Fragment.Moments) fragment, site);
+        }
+        if (refuses.test(fragment)) {
+            return Refusal.DOMINATED_CELL;
         }
         Map<RowExpr, RowExpr> whole = new IdentityHashMap<>();
         List<RowExpr> recipe = RowExpr.inputsFirst(fragment.operands());

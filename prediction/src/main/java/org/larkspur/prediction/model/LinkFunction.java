@@ -2,6 +2,7 @@ package org.larkspur.prediction.model;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +20,7 @@ import org.larkspur.algebra.rows.RowOp;
 public final class LinkFunction {
     private static final int MOST_STEPS = 100;
     private static final int MOST_COVARIATES = 5;
+    private static final BitSet NO_STEPS = new BitSet();
 
     /** The score first, then the covariates, and then each step after its inputs. */
     private final List<RowExpr> steps = new ArrayList<>();
@@ -66,8 +68,21 @@ public final class LinkFunction {
         return trace(score, covariates)[steps.size() - 1];
     }
 
+    /** At three arbitrary scores of one arbitrary row. */
+    boolean looksLinear() {
+        double[] row = new double[covariates.size()];
+        Arrays.fill(row, 0.7);
+        double rise = apply(1.3, row) - apply(0.3, row);
+        return Math.abs(apply(0.3, row) - apply(-0.7, row) - rise) < 1e-9 * Math.abs(rise);
+    }
+
     /** The value of every step. The last is the link's. */
     double[] trace(double score, double[] covariates) {
+        return trace(score, covariates, NO_STEPS);
+    }
+
+    /** @param reversed the {@link SignTests} that are to be decided the other way */
+    double[] trace(double score, double[] covariates, BitSet reversed) {
         double[] values = new double[steps.size()];
         values[0] = score;
         System.arraycopy(covariates, 0, values, 1, covariates.length);
@@ -79,6 +94,10 @@ public final class LinkFunction {
                 case RowOp.Constant(Matrix row) -> row.get(0, 0);
                 default -> values[in[values[in[0]] != 0 ? 1 : 2]];
             };
+            if (reversed.get(step)) {
+                values[step] = SignTests.reversed(
+                        steps.get(step).op(), values[step], values[in[0]] + values[in[in.length - 1]]);
+            }
         }
         return values;
     }

@@ -1,6 +1,7 @@
 package org.larkspur.prediction.model;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -36,6 +37,7 @@ public final class LinkSurvey {
 
     private final LinkFunction link;
     private final List<double[]> rows;
+    private final BitSet harmless;
     private final double centre;
     private final double stretch;
     private final double low;
@@ -46,6 +48,7 @@ public final class LinkSurvey {
     private LinkSurvey(LinkFunction link, List<double[]> rows, double centre) {
         this.link = link;
         this.rows = rows;
+        this.harmless = SignTests.withoutEffect(link, rows);
         this.centre = centre;
         double width = WIDEST_STRETCH;
         while (width >= NARROWEST_STRETCH && !isSmoothAround(width)) {
@@ -134,10 +137,10 @@ public final class LinkSurvey {
                 case RowOp.Unary(UnaryOp function) -> isSmooth(function, from[in[0]], to[in[0]]);
                 case RowOp.Binary(BinaryOp function) ->
                     isSmooth(function, from[in[0]], to[in[0]], from[in[1]], to[in[1]]);
-                case RowOp.Choose _ -> avoidsZero(from[in[0]], to[in[0]]);
+                case RowOp.Choose _ -> harmless.get(in[0]) || avoidsZero(from[in[0]], to[in[0]]);
                 default -> true;
             };
-            if (!smooth || !Double.isFinite(from[step]) || !Double.isFinite(to[step])) {
+            if (!(smooth || harmless.get(step)) || !Double.isFinite(from[step]) || !Double.isFinite(to[step])) {
                 return false;
             }
         }

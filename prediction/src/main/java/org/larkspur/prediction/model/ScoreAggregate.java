@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
@@ -54,9 +55,17 @@ public final class ScoreAggregate {
                 || !Collections.disjoint(fragment.cohort().filters(), match.differing())) {
             return Optional.empty();
         }
-        Map<Boolean, List<RowExpr>> sides =
-                fragment.operands().stream().collect(Collectors.partitioningBy(match.differing()::contains));
-        if (sides.get(true).isEmpty() || sides.get(true).stream().anyMatch(changing -> changing.cols() > 1)) {
+        // The column sums of X * r are the product of X with r.
+        Map<Boolean, List<RowExpr>> sides = fragment.operands().stream()
+                .flatMap(operand -> operand.cols() > 1
+                                && match.differing().contains(operand)
+                                && operand.op().equals(new RowOp.Binary(BinaryOp.MULTIPLY))
+                        ? operand.inputs().stream()
+                        : Stream.of(operand))
+                .collect(Collectors.partitioningBy(match.differing()::contains));
+        if (sides.get(true).isEmpty()
+                || sides.get(false).size() > 1
+                || sides.get(true).stream().anyMatch(changing -> changing.cols() > 1)) {
             return Optional.empty();
         }
         Set<RowExpr> changing = new HashSet<>(match.differing());
@@ -89,7 +98,7 @@ public final class ScoreAggregate {
                                 : rebuilt))
                 .toList();
         Question other = new Question(fragment.with(fragment.cohort(), changed), question.sites(), question.origin());
-        return of(other, question).filter(aggregate -> !aggregate.isPlainSum()).isPresent();
+        return of(other, question).filter(ScoreAggregate::isNonlinearGradient).isPresent();
     }
 
     /** Empty unless the question is this aggregate with other broadcast values. */
@@ -141,6 +150,11 @@ public final class ScoreAggregate {
     /** Whether it sums the link alone, without columns of the design. */
     public boolean isPlainSum() {
         return side.columns().equals(RowExpr.ONE);
+    }
+
+    /** A linear one has a better shortcut in its X'X. */
+    public boolean isNonlinearGradient() {
+        return !isPlainSum() && !link.looksLinear();
     }
 
     public int cells() {

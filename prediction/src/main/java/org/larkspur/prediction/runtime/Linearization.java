@@ -115,8 +115,11 @@ final class Linearization {
                 model.prior.at(Vectors.plus(coefficients, STRETCH, deviation)).cells();
         Matrix sum = own.total().sum();
         double[] cells = Vectors.plus(sum.values(), 1 / STRETCH, Vectors.plus(there, -1, here));
+        double[] error = errors.get(model).get(neighbour.request.asker());
+        // A probe's reply is only compared with the own run's, so the error has to show in it.
+        Vectors.addTo(cells, neighbour.request.asker() instanceof Asker.Probe ? 1 : 0, error);
         return new Combined.Summed(new Total(
                         new Matrix(sum.rows(), sum.cols(), cells), own.total().magnitudes()))
-                .withError(errors.get(model).get(neighbour.request.asker()));
+                .withError(error);
     }
 }

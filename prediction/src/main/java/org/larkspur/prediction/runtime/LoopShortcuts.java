@@ -24,6 +24,7 @@ import org.larkspur.planner.Plan;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.physical.CallSite;
+import org.larkspur.planner.physical.GramPlace;
 import org.larkspur.planner.physical.LoopStrategy;
 import org.larkspur.prediction.model.ScoreAggregate;
 
@@ -160,12 +161,12 @@ final class LoopShortcuts implements ReplySource {
         return round.requests().stream().map(replies::get).toList();
     }
 
-    /** Answers the perturbed runs' requests that were answered before, and finds those that may be now. */
+    /** Answers the accuracy check's requests that were answered before, and finds those that may be now. */
     private List<Linearization.Neighbour> neighboursIn(
             Round round, List<Model.Point> points, Map<Round.Request, Combined> replies) {
         List<Linearization.Neighbour> neighbours = new ArrayList<>();
         for (Round.Request request : round.requests()) {
-            if (request.asker() instanceof Asker.Perturbed && !(points.isEmpty() && linearized.isEmpty())) {
+            if (!(request.asker() instanceof Asker.Own) && !(points.isEmpty() && linearized.isEmpty())) {
                 points.stream()
                         .flatMap(point -> Linearization.Neighbour.of(request, point).stream())
                         .findFirst()
@@ -186,7 +187,8 @@ final class LoopShortcuts implements ReplySource {
                                 .match(question)
                                 .filter(ScoreAggregate.Instance::isOwn)
                                 .isPresent()));
-        if (found.stream().noneMatch(aggregate -> !aggregate.isPlainSum() && isWorthTrying(aggregate.template()))) {
+        if (found.stream()
+                .noneMatch(aggregate -> aggregate.isNonlinearGradient() && isWorthTrying(aggregate.template()))) {
             return List.of();
         }
         tried.putAll(found.stream()
@@ -201,7 +203,8 @@ final class LoopShortcuts implements ReplySource {
     /** A loop that outlasts its estimate is bounded once that would have paid. */
     private boolean isWorthTrying(Question question) {
         Plan.CallSitePlan planned = ownRun.plan().at(question.origin());
-        return planned.gram().isEmpty()
+        return planned.gram().stream().allMatch(decision -> decision.place() == GramPlace.SCAN)
+                && job.groups().answerAnything(question.sites())
                 && !ownRun.plan().forcing().naive()
                 && (isToBePredicted(question)
                         || pricesOf(question).isWorthBounding(Math.max(planned.times(), ownRounds)));

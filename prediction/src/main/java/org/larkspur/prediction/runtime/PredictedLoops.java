@@ -29,19 +29,18 @@ public final class PredictedLoops implements LoopPredictor {
     public Optional<Estimate> price(PlanNode.Loop loop, Estimate stepped) {
         List<Question> scans = new ArrayList<>();
         for (PlanNode.Result result : loop.inputs()) {
-            // A linear aggregate has a better shortcut in its X'X. One with changing weights has none.
-            if (result.aggregate().bilinear().isEmpty()) {
-                result.subtree().forEach(node -> {
-                    if (node instanceof PlanNode.Combine(PlanNode.Scan scan, List<SiteId> sites)) {
-                        scans.add(new Question(
-                                scan.fragment(), sites, result.aggregate().origin()));
-                    }
-                });
-            }
+            result.subtree().forEach(node -> {
+                if (node instanceof PlanNode.Combine(PlanNode.Scan scan, List<SiteId> sites)) {
+                    scans.add(new Question(
+                            scan.fragment(), sites, result.aggregate().origin()));
+                }
+            });
         }
         long rounds = stepped.roundTrips();
         return scans.stream()
-                .filter(scan -> rounds >= FEWEST_ROUND_TRIPS && ScoreAggregate.isLikelyGradient(scan))
+                .filter(scan -> rounds >= FEWEST_ROUND_TRIPS
+                        && groups.answerAnything(scan.sites())
+                        && ScoreAggregate.isLikelyGradient(scan))
                 .findFirst()
                 .map(gradient -> {
                     LoopPrices prices = LoopPrices.of(gradient.fragment(), groups, conditions);

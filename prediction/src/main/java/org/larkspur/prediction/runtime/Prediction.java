@@ -223,7 +223,7 @@ final class Prediction implements PredictedRun.Answers {
         context.progress().evaluated(iterates.size());
         require(
                 RowConditions.hold(replies.subList(iterates.size(), replies.size())),
-                "some rows are outside the link's smooth range");
+                "for some rows the link is not smooth, or not monotone");
 
         Map<Model, List<double[]>> misses = new LinkedHashMap<>();
         List<Predicted> truths = new ArrayList<>();

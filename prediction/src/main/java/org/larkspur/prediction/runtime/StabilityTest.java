@@ -230,7 +230,8 @@ final class StabilityTest {
             failed |= !(Vectors.norm(deviations.get(Kind.RANDOM)) <= 2 * furthest + ROUNDING * reach);
 
             double[] deviation = deviations.get(Kind.ALTERNATING);
-            if (lastDeviation != null) {
+            // Coefficients that start at zero give the first error no size.
+            if (size > 0) {
                 double[] response = Vectors.times(curvature.matrix(), Vectors.plus(deviation, -1, lastDeviation));
                 double length = Vectors.norm(response);
                 amplification *= Math.max(1, length / size - 1);

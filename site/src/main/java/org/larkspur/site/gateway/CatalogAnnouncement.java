@@ -16,7 +16,11 @@ import org.larkspur.site.store.Table;
 
 /** All that a site tells of its data unasked. Of a dataset that no job may read, that is the name alone. */
 record CatalogAnnouncement(
-        DataVersion version, List<Holding> holdings, List<Withheld> withheld, Optional<MaskedTerms> masked, boolean needsApprovals) {
+        DataVersion version,
+        List<Holding> holdings,
+        List<Withheld> withheld,
+        Optional<MaskedTerms> masked,
+        boolean needsApprovals) {
     static CatalogAnnouncement of(Snapshot snapshot, SitePolicy policy, Optional<MaskedTerms> masked) {
         List<Holding> holdings = new ArrayList<>();
         List<Withheld> withheld = new ArrayList<>();

@@ -1,0 +1,167 @@
+package org.larkspur.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.coordinator.driver.Scripts.table;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.accuracy.RelativeError;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+
+/** Loops of 200 iterations, spelled in many ways. */
+class PredictedLoopsTest {
+    private static final int FEW_ROUND_TRIPS = 25;
+    private static final String DESCENT = "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B) - y) / n";
+
+    private final MemoryConsortium consortium = new MemoryConsortium().atLenders("D", loans());
+    private final Scripts scripts = new Scripts(consortium, """
+            D = read('D'); X = D[, 1:8]; y = D[, 9]; counts = D[, 10]; weight = D[, 11]; amount = D[, 12]; grade = D[, 13]
+            n = nrow(X); B = matrix(0, 8, 1); v = B; u = B; b = 0; score = X %*% B; losses = matrix(0, 200, 1)
+            """);
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = B - 0.2 * t(X) %*% (1 / (1 + exp(-X %*% B)) - y) / n",
+                "B = B - 0.2 * t(colMeans(X * (sigmoid(X %*% B) - y)))",
+                "B = B - 0.2 * t(t(sigmoid(X %*% B) - y) %*% X) / n",
+                "B = B - 0.2 * (t(X) %*% sigmoid(X %*% B) - t(X) %*% y) / n",
+                "B = B - 0.2 * t(X) %*% (sigmoid(rowSums(X * t(B))) - y) / n",
+                "B = B - 0.2 * t(X) %*% (sigmoid(t(t(B) %*% t(X))) - y) / n",
+                "B = B - 0.2 * t(X) %*% (0.5 + 0.5 * tanh(X %*% B / 2) - y) / n",
+                "s = 2 * y - 1; B = B + 0.2 * t(X * s) %*% (1 / (1 + exp((X * s) %*% B))) / n",
+                "p = min(max(sigmoid(X %*% B), 1e-12), 1 - 1e-12); B = B - 0.2 * t(X) %*% (p - y) / n",
+                "z = min(max(X %*% B, -30), 30); B = B - 0.2 * t(X) %*% (sigmoid(z) - y) / n",
+                "z = X %*% B; p = ifelse(z > 0, 1 / (1 + exp(-z)), exp(z) / (1 + exp(z))); B = B - 0.2 * t(X) %*% (p - y) / n",
+                "r = sigmoid(X %*% B + b) - y; B = B - 0.2 * t(X) %*% r / n; b = b - 0.2 * mean(r)",
+                "d = 0.2 * t(X) %*% (sigmoid(score) - y) / n; B = B - d; score = score - X %*% d",
+                "B = B - 0.2 * t(X) %*% (weight * (sigmoid(X %*% B) - y)) / n",
+                "B = B - 0.2 * t(X * weight) %*% (sigmoid(X %*% B) - y) / n",
+                "B = B - 0.2 * t(X) %*% ((1 + 2.5 * y) * (sigmoid(X %*% B) - y)) / n",
+                "B = B - 0.2 * t(X) %*% ((weight > 0.8) * (sigmoid(X %*% B) - y)) / n",
+                "B = B - 0.05 * t(X) %*% (exp(X %*% B) - counts) / n",
+                "B = B - 0.05 * t(X) %*% (exp(X %*% B + log(weight)) - counts) / n",
+                "B = B - 0.05 * t(X) %*% ((weight > 0.8) * (exp(X %*% B) - counts)) / n",
+                "B = B - 0.05 * t(X) %*% (1 - exp(amount / 4) * exp(-X %*% B)) / n",
+                "e = exp(X %*% B); B = B + 0.05 * t(X) %*% (y * e / (exp(e) - 1) - (1 - y) * e) / n",
+                "B = B - 0.1 * t(X) %*% tanh(X %*% B - amount) / n",
+                "v = 0.9 * v - 0.05 * (t(X) %*% (sigmoid(X %*% (B + 0.9 * v)) - y) / n + 0.01 * B); B = B + v",
+                "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B) - y) / n; B = sign(B) * max(abs(B) - 0.002, 0)",
+                "g = t(X) %*% (sigmoid(X %*% B) - y) / n; u = u + g ^ 2; B = B - 0.05 * g / sqrt(u + 1e-8)",
+                "g = t(X) %*% (sigmoid(X %*% B) - y) / n; v = 0.9 * v + 0.1 * g; u = 0.999 * u + 0.001 * g ^ 2;"
+                        + " B = B - 0.01 * (v / (1 - 0.9 ^ i)) / (sqrt(u / (1 - 0.999 ^ i)) + 1e-8)",
+                "p = sigmoid(X %*% B); losses[i, 1] = -mean(y * log(p) + (1 - y) * log(1 - p)); B = B - 0.2 * t(X) %*% (p - y) / n",
+                "z = X %*% B; losses[i, 1] = mean(max(z, 0) + log(1 + exp(-abs(z))) - y * z); B = B - 0.2 * t(X) %*% (sigmoid(z) - y) / n",
+                "z = X %*% B; losses[i, 1] = mean(log(1 + exp(z))) - mean(y * z); B = B - 0.2 * t(X) %*% (sigmoid(z) - y) / n",
+                "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B) - y) / n; z = X %*% B; losses[i, 1] = mean(log(1 + exp(z)) - y * z)",
+                "z = X %*% B; B = B - 0.2 * t(X) %*% (sigmoid(z) - y) / n; if (i %% 20 == 0) { losses[i, 1] = mean(log(1 + exp(z)) - y * z) }",
+                "z = X %*% B; m = weight > 0.8; losses[i, 1] = sum((1 - m) * (log(1 + exp(z)) - y * z)); B = B - 0.2 * t(X) %*% (m * (sigmoid(z) - y)) / n",
+                "g = t(X) %*% (sigmoid(X %*% B) - y) / n; B = B - 0.2 * g; if (sqrt(sum(g ^ 2)) < 1e-3) { i = 999 }",
+                "z = X %*% B; l = mean(log(1 + exp(z)) - y * z); B = B - 0.2 * t(X) %*% (sigmoid(z) - y) / n; if (abs(l - b) < 1e-6) { i = 999 }; b = l",
+                "B = B - 0.2 * (t(X) %*% (sigmoid(X %*% B) - y) / n + 0.1 ^ (1 + i %/% 50) * B)",
+            })
+    void aSmoothLoopIsPredicted(String step) throws InterruptedException {
+        assertRight(loop(step));
+        assertThat(consortium.roundTrips).as(step).isLessThanOrEqualTo(FEW_ROUND_TRIPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "m = weight > 0.5 + 0.2 * (i %% 2); B = B - 0.2 * t(X) %*% (m * (sigmoid(X %*% B) - y)) / n",
+                "r = X %*% B - amount; B = B - 0.1 * t(X) %*% (r / sqrt(1 + r ^ 2)) / n",
+                "p = sigmoid(X %*% B); B = B - 0.5 * t(X) %*% ((p - y) * p * (1 - p)) / n",
+                "B = B + 0.1 * t(X) %*% ((2 * y - 1) * max(1 - (2 * y - 1) * (X %*% B), 0)) / n",
+                "B = B - 0.1 * t(X) %*% min(max(X %*% B - amount, -1), 1) / n",
+                "z = X %*% B; B = B - 0.2 * t(X) %*% (sigmoid(z) + 1e-6 * abs(z) - y) / n",
+                "z = X %*% B; B = B - 0.2 * t(X) %*% (sigmoid(z) + 1e-3 * exp(-(1e4 * (z - 2.9)) ^ 2) - y) / n",
+                "z = X %*% B; B = B - 0.2 * t(X) %*% (sigmoid(z) + 0.1 * (z > 2.9) * (z < 2.901) - y) / n",
+                "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B) - y + 0.01 * (i == 117) * amount) / n",
+                "score = 0.9 * score + tanh(X %*% B - score); B = B - 0.01 * t(X) %*% (score - amount) / n"
+            })
+    void anyOtherLoopIsStillRight(String step) throws InterruptedException {
+        assertRight(loop(step));
+    }
+
+    @Test
+    void stepsFromStableToChaoticAreRightOrRefused() throws InterruptedException {
+        List<ErrorCode> failures = new ArrayList<>();
+        for (double step = 0.5; step < 50; step *= 1.4) {
+            try {
+                assertRight(loop("B = B - %s * t(X) %%*%% sin(X %%*%% B - amount) / n".formatted(step) + " - 0.1 * B"));
+            } catch (LarkspurException failure) {
+                failures.add(failure.code());
+            }
+        }
+        assertThat(failures).hasSizeBetween(1, 10).containsOnly(ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    void aSecondLoopIsPredictedToo() throws InterruptedException {
+        assertRight(loop(DESCENT) + "; B = B[1:8, ]\n" + loop("B = B - 0.05 * t(X) %*% (exp(X %*% B) - counts) / n"));
+        assertThat(consortium.roundTrips).isLessThanOrEqualTo(2 * FEW_ROUND_TRIPS);
+    }
+
+    @Test
+    void aRefusalDuringTheTryDoesNotFailTheJob() throws InterruptedException {
+        consortium.refuses = fragment -> consortium.roundTrips == 5 && fragment instanceof Fragment.Cross;
+        assertRight(loop(DESCENT));
+        assertThat(consortium.roundTrips).isGreaterThan(200);
+    }
+
+    @Test
+    void aStepThatTheGateRefusesFailsTheJobEitherWay() {
+        consortium.refuses = fragment -> RowExpr.inputsFirst(fragment.roots()).stream()
+                .anyMatch(node -> node.op() instanceof RowOp.Product(Matrix factor) && factor.get(0, 0) < -0.5);
+        scripts.assertFails(loop(DESCENT), ErrorCode.TOO_FEW_ROWS);
+    }
+
+    @Test
+    void aSteppedLoopNeedsNoPerturbedRunWhileItsCurvatureIsBounded() throws InterruptedException {
+        consortium.rates = new SiteRates(0.08, 125e6, 1e6, 1e6, 64L << 20, 0);
+        scripts.assertRight(loop(DESCENT));
+        assertThat(consortium.received.get(MemoryConsortium.lender(3)).stream()
+                        .filter(Fragment.Cross.class::isInstance))
+                .hasSizeBetween(200, 215);
+    }
+
+    private void assertRight(String script) throws InterruptedException {
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script, Scripts.PREDICTED)))
+                .as(script)
+                .isLessThan(1e-10);
+    }
+
+    private static String loop(String step) {
+        return "i = 1; while (i <= 200) { " + step + "; i = i + 1 }\nB = rbind(B, losses)";
+    }
+
+    /** Eight columns of which one is an intercept and one skewed, a label, counts, a weight, an amount and a grade. */
+    private static Matrix loans() {
+        return table(13, (row, col) -> {
+            SplittableRandom random = new SplittableRandom(row);
+            double common = random.nextGaussian();
+            double[] x = new double[8];
+            Arrays.setAll(x, j -> j == 0 ? 1 : j == 1 ? random.nextExponential() : random.nextGaussian() + common / 2);
+            double score = -0.8 + 0.3 * x[1] + 0.5 * x[2] - 0.4 * x[3];
+            return switch (col) {
+                case 8 -> random.nextDouble() < 1 / (1 + Math.exp(-score)) ? 1 : 0;
+                case 9 -> Math.floor(2 * Math.exp(score / 2) * random.nextExponential());
+                case 10 -> 0.5 + random.nextDouble();
+                case 11 -> score + random.nextGaussian();
+                case 12 -> 1 + Math.clamp(Math.round(score + 1 + random.nextGaussian()), 0, 2);
+                default -> x[col];
+            };
+        });
+    }
+}
