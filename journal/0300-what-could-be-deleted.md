@@ -34,7 +34,7 @@ Lines are rounded, and include the code that calls the mechanism.
 | X'X kept at the sites | 800 | `DESIGN.md` promises it for slow links |
 | Warm-up of sites and coordinators, with the plain evaluator that it runs on | 700 | the first jobs after a start would run uncompiled code (0027, 0042, 0091) |
 | The script's parser | 750 | a generated one needs a grammar, a tree builder and the same error messages |
-| The ledger's own transport for Ratis | 550 | the reasons of 0040 still hold |
+| The ledger's own transport for Ratis | 650 | the reasons of 0040 still hold |
 | The links' dictionary of repeated recipes | 250 | a stepped loop's step would grow from 3,122 to 9,966 bytes (0034), and not every loop is predicted |
 | Shard bounds that follow the workers' speed | 180 | a slow worker would pace its site. The gain was never timed by itself (0167), so this is the first to try without |
 | Ratis's metrics as Micrometer's | 130 | Ratis needs some implementation, and its own could not be fetched |
