@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +47,8 @@ class LostWorkersTest {
     /** Every block twice. Two of the six may fall in either of two shards, and so are held a third time. */
     private static final long HELD_BYTES = 2 * TABLE_BYTES + 2 * BLOCK_BYTES;
 
-    private static final Fragment SUMS = new Fragment.Sums(ALL, Loans.ordinary());
+    private static final Fragment SUMS = new Fragment.Sums(ALL, unshared(Loans.ordinary()));
+
     private static final RowExpr SCORE =
             column(1).zip(BinaryOp.MULTIPLY, column(2)).map(UnaryOp.SIGMOID);
 
@@ -205,7 +207,7 @@ class LostWorkersTest {
         Answer whole = keep(SCORE);
         yard.slowShard = 1;
         for (int second = 0; second < 10; second++) {
-            Fragment count = new Fragment.Sums(ALL, RowExpr.ONE);
+            Fragment count = new Fragment.Sums(ALL, unshared(RowExpr.ONE));
             assertThat(yard.start(yard.divided, "another", count).join())
                     .isEqualTo(new Cells(Matrix.scalar(Loans.ROWS)));
             yard.pass(Duration.ofSeconds(1));
@@ -215,6 +217,14 @@ class LostWorkersTest {
         assertThat(yard.rowsInSlowShard).isEqualTo(2 * Table.BLOCK_ROWS);
         assertThat(workerGauges().fetchedBytes()).isEqualTo(HELD_BYTES);
         assertThat(workerGauges().passesInGateway()).isZero();
+    }
+
+    /** The same values through a product, since a site remembers a plain sum and would not scan for it again. */
+    private static RowExpr unshared(RowExpr values) {
+        int cols = values.cols();
+        double[] identity = new double[cols * cols];
+        Arrays.setAll(identity, i -> i / cols == i % cols ? 1 : 0);
+        return values.times(new Matrix(cols, cols, identity));
     }
 
     private void loseEveryWorker() throws IOException {

@@ -19,8 +19,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 
 /** A bit flips under a running site, and the file's size and time stay as they were. */
@@ -113,13 +115,16 @@ class CorruptionTest {
 
     @Test
     void aLoopIsCheckedInEveryPassAndNotOnlyInItsFirst() throws Exception {
+        // A product, as in any loop. A site remembers a plain sum, and would not scan for it again.
+        Work scored =
+                Questions.sums(RowExpr.source(LOANS, TestSite.COLS).select(0).times(Matrix.scalar(1)));
         Federation job = world.open("job", LOANS);
         for (int trip = 0; trip < 4; trip++) {
-            assertThat(world.ask(job, firstColumnOf(LOANS))).containsExactly(SUM, SUM);
+            assertThat(world.ask(job, scored)).containsExactly(SUM, SUM);
         }
         flip(SMALL_CHANGE);
 
-        Future<List<Answer>> asking = askUntilFound(job, firstColumnOf(LOANS));
+        Future<List<Answer>> asking = askUntilFound(job, scored);
         world.restart(world.lender1);
 
         assertThat(world.finish(asking)).containsExactly(SUM, SUM);
