@@ -52,110 +52,111 @@ class LostWorkersTest {
     private static final RowExpr SCORE =
             column(1).zip(BinaryOp.MULTIPLY, column(2)).map(UnaryOp.SIGMOID);
 
-    private Yard yard;
+    private InProcessSite site;
 
     @BeforeEach
     void open(@TempDir Path root) throws IOException {
-        yard = new Yard(root, 3);
+        site = new InProcessSite(root, 3);
     }
 
     @AfterEach
     void close() {
-        yard.demolish();
+        site.shutDown();
     }
 
     @Test
     void eachBlockIsHeldTwiceSoALostWorkerMovesNone() throws IOException {
         assertThat(workerGauges().fetchedBytes()).isEqualTo(HELD_BYTES);
-        yard.kill(1);
-        yard.agreed(SUMS);
-        yard.pass(Duration.ofSeconds(5));
-        yard.agreed(SUMS);
+        site.kill(1);
+        site.agreed(SUMS);
+        site.pass(Duration.ofSeconds(5));
+        site.agreed(SUMS);
         assertThat(workerGauges()).isEqualTo(new WorkerGauges(2, 2, 0, HELD_BYTES));
     }
 
     @Test
     void theLastWorkerFetchesWhatItLacksAndThenTheGatewayTakesOver() throws IOException {
-        yard.kill(0);
-        yard.kill(1);
-        yard.pass(Duration.ofSeconds(5));
-        yard.agreed(SUMS);
+        site.kill(0);
+        site.kill(1);
+        site.pass(Duration.ofSeconds(5));
+        site.agreed(SUMS);
         assertThat(workerGauges()).isEqualTo(new WorkerGauges(1, 1, 0, HELD_BYTES + 2 * BLOCK_BYTES));
-        yard.kill(2);
-        yard.agreed(SUMS);
-        yard.agreed(new Fragment.Moments(ALL, Loans.ordinary(), Loans.ordinary(), RowExpr.ONE));
+        site.kill(2);
+        site.agreed(SUMS);
+        site.agreed(new Fragment.Moments(ALL, Loans.ordinary(), Loans.ordinary(), RowExpr.ONE));
         assertThat(workerGauges().passesAtWorkers()).isEqualTo(1);
     }
 
     @Test
     void aTaskThatRanTwiceCountsOnce() {
-        yard.speculating = true;
-        assertThat(yard.agreed(new Fragment.Sums(ALL, RowExpr.ONE))).isEqualTo(new Cells(Matrix.scalar(Loans.ROWS)));
-        assertThat(yard.agreed(new Fragment.Sums(ALL, column(Loans.THIRTY_ONES))))
+        site.speculating = true;
+        assertThat(site.agreed(new Fragment.Sums(ALL, RowExpr.ONE))).isEqualTo(new Cells(Matrix.scalar(Loans.ROWS)));
+        assertThat(site.agreed(new Fragment.Sums(ALL, column(Loans.THIRTY_ONES))))
                 .isInstanceOf(Refusal.class);
     }
 
     @Test
     void aJobThatWaitsOnASilentWorkerIsRunAnewWithoutIt() throws IOException {
-        yard.pause(2);
-        CompletableFuture<Answer> answer = yard.start(yard.divided, "job", SUMS);
-        yard.stalled.join();
+        site.pause(2);
+        CompletableFuture<Answer> answer = site.start(site.sharded, "job", SUMS);
+        site.stalled.join();
         for (int second = 0; second < 11; second++) {
-            yard.pass(Duration.ofSeconds(1));
+            site.pass(Duration.ofSeconds(1));
         }
-        Yard.assertSame(answer.join(), yard.start(yard.embedded, "job", SUMS).join());
+        InProcessSite.assertSame(
+                answer.join(), site.start(site.embedded, "job", SUMS).join());
         assertThat(workerGauges().passesInGateway()).isZero();
     }
 
     @Test
     void aWorkerThatComesBackFetchesOnlyWhatIsDamaged() throws IOException {
-        yard.kill(0);
+        site.kill(0);
         spoilFirstBlockAt(0);
-        yard.start(0);
+        site.start(0);
         assertThat(workerGauges().fetchedBytes()).isEqualTo(HELD_BYTES + BLOCK_BYTES);
-        yard.agreed(SUMS);
+        site.agreed(SUMS);
     }
 
     @Test
     void aBlockThatRotsUnderARunningWorkerIsNeverSummed() throws IOException {
-        yard.agreed(SUMS);
+        site.agreed(SUMS);
         spoilFirstBlockAt(0);
-        yard.agreed(SUMS);
+        site.agreed(SUMS);
         assertThat(workerGauges().fetchedBytes()).isEqualTo(HELD_BYTES + BLOCK_BYTES);
     }
 
     @Test
     void aDiskThatIsEmptiedUnderARunningWorkerIsFilledAgain() throws IOException {
-        Files.delete(yard.copiesAt(1).getFirst());
-        yard.agreed(SUMS);
-        assertThat(yard.copiesAt(1)).hasSize(1);
+        Files.delete(site.copiesAt(1).getFirst());
+        site.agreed(SUMS);
+        assertThat(site.copiesAt(1)).hasSize(1);
     }
 
     @Test
     void aNewVersionReplacesTheOldOneOnceNothingPinsThat() throws IOException {
-        Answer before = yard.agreed(SUMS);
-        try (Pin _ = yard.store.pinCurrent()) {
-            yard.store.publish(Map.of(Loans.NAME, new Loans(2)));
-            assertThat(yard.agreed(SUMS)).isNotEqualTo(before);
-            yard.store.upkeep(0);
-            yard.pass(Duration.ZERO);
-            assertThat(yard.copiesAt(0)).hasSize(2);
+        Answer before = site.agreed(SUMS);
+        try (Pin _ = site.store.pinCurrent()) {
+            site.store.publish(Map.of(Loans.NAME, new Loans(2)));
+            assertThat(site.agreed(SUMS)).isNotEqualTo(before);
+            site.store.upkeep(0);
+            site.pass(Duration.ZERO);
+            assertThat(site.copiesAt(0)).hasSize(2);
         }
-        yard.store.upkeep(0);
-        yard.pass(Duration.ZERO);
-        assertThat(yard.copiesAt(0)).hasSize(1);
+        site.store.upkeep(0);
+        site.pass(Duration.ZERO);
+        assertThat(site.copiesAt(0)).hasSize(1);
     }
 
     @Test
     void aKeptValueStaysAtTheWorkersAndIsKeptAgainAfterALoss() throws IOException {
         Answer whole = keep(SCORE);
-        Yard.assertSame(recall(SCORE), whole);
-        assertThat(yard.divided.gauges().rowMemoryBytes()).isLessThan(Loans.ROWS * Double.BYTES / 2);
-        yard.kill(1);
-        yard.pass(Duration.ofSeconds(5));
+        InProcessSite.assertSame(recall(SCORE), whole);
+        assertThat(site.sharded.gauges().rowMemoryBytes()).isLessThan(Loans.ROWS * Double.BYTES / 2);
+        site.kill(1);
+        site.pass(Duration.ofSeconds(5));
         assertThat(recall(SCORE)).isEqualTo(new Answer.Forgotten());
-        Yard.assertSame(keep(SCORE), whole);
-        Yard.assertSame(recall(SCORE), whole);
+        InProcessSite.assertSame(keep(SCORE), whole);
+        InProcessSite.assertSame(recall(SCORE), whole);
         assertThat(workerGauges().passesInGateway()).isZero();
     }
 
@@ -164,57 +165,57 @@ class LostWorkersTest {
         loseEveryWorker();
         Answer whole = keep(SCORE);
         for (int worker = 0; worker < 2; worker++) {
-            yard.start(worker);
-            yard.pass(Duration.ofSeconds(10));
-            Yard.assertSame(recall(SCORE), whole);
+            site.start(worker);
+            site.pass(Duration.ofSeconds(10));
+            InProcessSite.assertSame(recall(SCORE), whole);
         }
         assertThat(workerGauges().passesAtWorkers()).isZero();
-        yard.start(2);
+        site.start(2);
         assertThat(recall(SCORE)).isEqualTo(new Answer.Forgotten());
-        Yard.assertSame(keep(SCORE), whole);
-        Yard.assertSame(recall(SCORE), whole);
+        InProcessSite.assertSame(keep(SCORE), whole);
+        InProcessSite.assertSame(recall(SCORE), whole);
         assertThat(workerGauges().passesAtWorkers()).isPositive();
     }
 
     @Test
     void aWorkerThatNeverReturnsHoldsTheOthersBackForAMinuteOnly() throws IOException {
         loseEveryWorker();
-        yard.start(0);
-        yard.pass(Duration.ofSeconds(30));
-        yard.start(1);
-        yard.pass(Duration.ofSeconds(29));
-        yard.agreed(SUMS);
+        site.start(0);
+        site.pass(Duration.ofSeconds(30));
+        site.start(1);
+        site.pass(Duration.ofSeconds(29));
+        site.agreed(SUMS);
         assertThat(workerGauges().passesAtWorkers()).isZero();
-        yard.pass(Duration.ofSeconds(1));
-        yard.agreed(SUMS);
+        site.pass(Duration.ofSeconds(1));
+        site.agreed(SUMS);
         assertThat(workerGauges().passesAtWorkers()).isOne();
     }
 
     @Test
     void aWorkerWhoseWarmUpIsKeptWaitingByRealPassesIsReady() throws IOException {
         for (int worker = 0; worker < 3; worker++) {
-            yard.warmUpForever(worker);
+            site.warmUpForever(worker);
         }
-        yard.pass(Duration.ZERO);
+        site.pass(Duration.ZERO);
         assertThat(workerGauges().ready()).isZero();
-        yard.agreed(SUMS);
-        yard.pass(Duration.ZERO);
+        site.agreed(SUMS);
+        site.pass(Duration.ZERO);
         assertThat(workerGauges().ready()).isEqualTo(3);
     }
 
     @Test
     void aSlowWorkerIsGivenFewerRowsWhichMovesNoBlockAndLosesNoKeptValue() throws IOException {
         Answer whole = keep(SCORE);
-        yard.slowShard = 1;
+        site.slowShard = 1;
         for (int second = 0; second < 10; second++) {
             Fragment count = new Fragment.Sums(ALL, unshared(RowExpr.ONE));
-            assertThat(yard.start(yard.divided, "another", count).join())
+            assertThat(site.start(site.sharded, "another", count).join())
                     .isEqualTo(new Cells(Matrix.scalar(Loans.ROWS)));
-            yard.pass(Duration.ofSeconds(1));
+            site.pass(Duration.ofSeconds(1));
         }
-        assertThat(yard.rowsInSlowShard).isLessThan(2 * Table.BLOCK_ROWS);
-        Yard.assertSame(recall(SCORE), whole);
-        assertThat(yard.rowsInSlowShard).isEqualTo(2 * Table.BLOCK_ROWS);
+        assertThat(site.rowsInSlowShard).isLessThan(2 * Table.BLOCK_ROWS);
+        InProcessSite.assertSame(recall(SCORE), whole);
+        assertThat(site.rowsInSlowShard).isEqualTo(2 * Table.BLOCK_ROWS);
         assertThat(workerGauges().fetchedBytes()).isEqualTo(HELD_BYTES);
         assertThat(workerGauges().passesInGateway()).isZero();
     }
@@ -229,16 +230,16 @@ class LostWorkersTest {
 
     private void loseEveryWorker() throws IOException {
         for (int worker = 0; worker < 3; worker++) {
-            yard.kill(worker);
+            site.kill(worker);
         }
-        yard.pass(Duration.ofSeconds(5));
+        site.pass(Duration.ofSeconds(5));
     }
 
     @Test
     void aWorkerNamesTheJobWhoseConsumerFailed() throws IOException {
         keep(SCORE);
-        yard.kill(1);
-        yard.pass(Duration.ofSeconds(5));
+        site.kill(1);
+        site.pass(Duration.ofSeconds(5));
         Logger log = (Logger) LoggerFactory.getLogger("org.larkspur.spark.worker.ShardConsumer");
         ListAppender<ILoggingEvent> lines = new ListAppender<>();
         lines.start();
@@ -254,7 +255,7 @@ class LostWorkersTest {
                 .extracting(ILoggingEvent::getFormattedMessage)
                 .singleElement()
                 .asString()
-                .contains(Yard.attempt("job").toString(), "Forgotten");
+                .contains(InProcessSite.attempt("job").toString(), "Forgotten");
     }
 
     @Test
@@ -272,41 +273,41 @@ class LostWorkersTest {
             carried = carried.recalled().zip(BinaryOp.ADD, column(3));
             assertThat(keep(carried)).isInstanceOf(Cells.class);
         }
-        yard.pass(Duration.ZERO);
-        assertThat(yard.divided.gauges().intermediates()).isBetween(1L, 2L);
-        yard.divided.discard(Yard.attempt("job"));
-        yard.pass(Duration.ZERO);
-        assertThat(yard.divided.gauges().intermediates()).isZero();
+        site.pass(Duration.ZERO);
+        assertThat(site.sharded.gauges().intermediates()).isBetween(1L, 2L);
+        site.sharded.discard(InProcessSite.attempt("job"));
+        site.pass(Duration.ZERO);
+        assertThat(site.sharded.gauges().intermediates()).isZero();
     }
 
     private Answer keep(RowExpr value) {
-        return yard.start(yard.divided, "job", new Fragment.Sums(ALL, value.kept()), value)
+        return site.start(site.sharded, "job", new Fragment.Sums(ALL, value.kept()), value)
                 .join();
     }
 
     private Answer recall(RowExpr value) {
-        return yard.start(yard.divided, "job", new Fragment.Sums(ALL, value.recalled()), value)
+        return site.start(site.sharded, "job", new Fragment.Sums(ALL, value.recalled()), value)
                 .join();
     }
 
     private void spoilFirstBlockAt(int worker) throws IOException {
-        try (FileChannel file = FileChannel.open(yard.copiesAt(worker).getFirst(), StandardOpenOption.WRITE)) {
+        try (FileChannel file = FileChannel.open(site.copiesAt(worker).getFirst(), StandardOpenOption.WRITE)) {
             file.write(ByteBuffer.wrap(new byte[] {0x7f, 0x40}), 2 * Double.BYTES - 2);
         }
     }
 
     private WorkerGauges workerGauges() {
-        return yard.divided.workerGauges();
+        return site.sharded.workerGauges();
     }
 
     @Test
     void randomFoldsAreTheSameAtWorkersAsInTheGatewayAfterALoss() throws IOException {
         RowExpr fold = RowExpr.of(new RowOp.RandomFold(5, 7), List.of());
         Fragment sums = new Fragment.Cross(ALL, fold, Loans.ordinary());
-        assertThat(yard.agreed(sums)).isInstanceOf(Cells.class);
-        yard.kill(1);
-        yard.pass(Duration.ofSeconds(5));
-        yard.agreed(sums);
+        assertThat(site.agreed(sums)).isInstanceOf(Cells.class);
+        site.kill(1);
+        site.pass(Duration.ofSeconds(5));
+        site.agreed(sums);
         assertThat(workerGauges().passesInGateway()).isZero();
     }
 }

@@ -38,24 +38,24 @@ class SiteTotalTest {
     @Parameter
     private int workers;
 
-    private Yard yard;
+    private InProcessSite site;
 
     @BeforeEach
     void open(@TempDir Path root) throws IOException {
-        yard = new Yard(root, workers);
+        site = new InProcessSite(root, workers);
     }
 
     @AfterEach
     void nothingWasLeftToTheGateway() {
-        WorkerGauges workerGauges = yard.divided.workerGauges();
-        yard.demolish();
+        WorkerGauges workerGauges = site.sharded.workerGauges();
+        site.shutDown();
         assertThat(workerGauges.passesAtWorkers()).isPositive();
         assertThat(workerGauges.passesInGateway()).isZero();
     }
 
     @Test
     void everyRowCountsOnce() {
-        assertThat(yard.agreed(new Fragment.Sums(ALL, column(Loans.POSITION))))
+        assertThat(site.agreed(new Fragment.Sums(ALL, column(Loans.POSITION))))
                 .isEqualTo(new Cells(Matrix.scalar(Loans.ROWS * (Loans.ROWS - 1.0) / 2)));
     }
 
@@ -67,7 +67,7 @@ class SiteTotalTest {
                 columns.map(UnaryOp.IS_NAN).choose(RowExpr.ONE, columns).zip(BinaryOp.SUBTRACT, RowExpr.constant(0.1));
         RowExpr chance = design.times(Matrix.filled(design.cols(), 1, 0.1)).map(UnaryOp.SIGMOID);
 
-        assertThat(yard.agreed(new Fragment.Cross(ALL, design, chance))).isInstanceOf(Cells.class);
+        assertThat(site.agreed(new Fragment.Cross(ALL, design, chance))).isInstanceOf(Cells.class);
     }
 
     @Test
@@ -77,7 +77,7 @@ class SiteTotalTest {
         for (int iteration = 1; iteration <= 3; iteration++) {
             RowExpr chance = design.times(Matrix.filled(design.cols(), 1, 0.1 * iteration))
                     .map(UnaryOp.SIGMOID);
-            assertThat(yard.agreed(
+            assertThat(site.agreed(
                             new Fragment.Cross(cohort, design, chance.zip(BinaryOp.SUBTRACT, column(Loans.EVEN)))))
                     .isInstanceOf(Cells.class);
         }
@@ -87,8 +87,8 @@ class SiteTotalTest {
     void doubtfulCellsAreCountedExactlyInASecondPass() {
         RowExpr wide = RowExpr.concat(
                 List.of(ordinary(), ordinary(), column(Loans.SIXTY_ONES), column(Loans.ONE_SPIKE_A_BLOCK)));
-        yard.agreed(new Fragment.Cross(ALL, wide, column(Loans.HEAVY_TAIL)));
-        assertThat(yard.divided.workerGauges().passesAtWorkers()).isEqualTo(2);
+        site.agreed(new Fragment.Cross(ALL, wide, column(Loans.HEAVY_TAIL)));
+        assertThat(site.sharded.workerGauges().passesAtWorkers()).isEqualTo(2);
     }
 
     @Test
@@ -105,20 +105,20 @@ class SiteTotalTest {
                                 ALL,
                                 sixty.zip(BinaryOp.GREATER, RowExpr.constant(0)).choose(column(1), column(2))),
                         new Fragment.Extremes(ALL, sixty, true))
-                .forEach(fragment -> assertThat(yard.agreed(fragment)).isInstanceOf(Cells.class));
+                .forEach(fragment -> assertThat(site.agreed(fragment)).isInstanceOf(Cells.class));
     }
 
     @Test
     void whatTheSiteMayNotReleaseIsRefused() {
         RowExpr thirty = column(Loans.THIRTY_ONES).zip(BinaryOp.GREATER, RowExpr.constant(0));
         RowExpr hidden = thirty.choose(column(1), column(2));
-        assertThat(yard.agreed(new Fragment.Sums(ALL, column(Loans.THIRTY_ONES))))
+        assertThat(site.agreed(new Fragment.Sums(ALL, column(Loans.THIRTY_ONES))))
                 .isInstanceOf(Refusal.class);
-        assertThat(yard.agreed(new Fragment.Sums(ALL, column(Loans.TWO_SPIKES))))
+        assertThat(site.agreed(new Fragment.Sums(ALL, column(Loans.TWO_SPIKES))))
                 .isEqualTo(Refusal.DOMINATED_CELL);
-        assertThat(yard.agreed(new Fragment.Sums(ALL, column(Loans.THIRTY_TWOS_AMONG_ONES))))
+        assertThat(site.agreed(new Fragment.Sums(ALL, column(Loans.THIRTY_TWOS_AMONG_ONES))))
                 .isEqualTo(Refusal.NEARLY_CONSTANT);
-        assertThat(yard.agreed(new Fragment.Extremes(ALL, column(Loans.THIRTY_ONES), true)))
+        assertThat(site.agreed(new Fragment.Extremes(ALL, column(Loans.THIRTY_ONES), true)))
                 .isEqualTo(Refusal.RARE_EXTREME);
         Stream.of(
                         new Fragment.Sums(ALL.and(List.of(thirty)), column(1)),
@@ -128,7 +128,7 @@ class SiteTotalTest {
                                 ALL.and(List.of(hidden.zip(BinaryOp.GREATER, RowExpr.constant(0)))), column(3)),
                         new Fragment.Sums(ALL, hidden),
                         new Fragment.Moments(ALL, ordinary(), hidden, RowExpr.ONE))
-                .forEach(fragment -> assertThat(yard.agreed(fragment)).isEqualTo(Refusal.NARROW_FILTER));
+                .forEach(fragment -> assertThat(site.agreed(fragment)).isEqualTo(Refusal.NARROW_FILTER));
     }
 
     @Test
@@ -145,12 +145,12 @@ class SiteTotalTest {
                         Loans.MOSTLY_ODD,
                         4,
                         Loans.SIXTY_ONES)));
-        MomentTable table = (MomentTable) yard.agreed(new Fragment.Moments(ALL, x, x, RowExpr.ONE));
+        MomentTable table = (MomentTable) site.agreed(new Fragment.Moments(ALL, x, x, RowExpr.ONE));
         assertThat(Arrays.stream(table.cells().values()).filter(Double::isNaN).count())
                 .isBetween(1L, table.cells().values().length / 2L);
         RowExpr rarePair = Loans.X.select(1, Loans.EVEN);
         table = (MomentTable)
-                yard.agreed(new Fragment.Moments(ALL, rarePair, Loans.X.select(2, Loans.MOSTLY_ODD), RowExpr.ONE));
+                site.agreed(new Fragment.Moments(ALL, rarePair, Loans.X.select(2, Loans.MOSTLY_ODD), RowExpr.ONE));
         assertThat(table.cells().get(1, 1)).isNaN();
         assertThat(table.cells().get(0, 0)).isFinite();
     }
@@ -159,7 +159,7 @@ class SiteTotalTest {
     void aWeightedTableOfACohortInTheLastShardIsSummedAboutOnePivot() {
         RowExpr x = Loans.X.select(1, 2, Loans.FAR_FROM_ZERO);
         Cohort late = ALL.and(List.of(before(Loans.ROWS - 1500).map(UnaryOp.NOT)));
-        assertThat(yard.agreed(new Fragment.Moments(late, x, x, column(3).map(UnaryOp.SIGMOID))))
+        assertThat(site.agreed(new Fragment.Moments(late, x, x, column(3).map(UnaryOp.SIGMOID))))
                 .isInstanceOf(MomentTable.class);
     }
 
@@ -171,10 +171,10 @@ class SiteTotalTest {
                 ordinary(),
                 RowExpr.ONE,
                 Matrix.filled(ordinary().cols(), 1, cell));
-        assertThat(yard.agreed(product.apply(1.0))).isInstanceOf(Cells.class);
-        long passes = yard.divided.workerGauges().passesAtWorkers();
-        assertThat(yard.agreed(product.apply(2.0))).isInstanceOf(Cells.class);
-        assertThat(yard.divided.workerGauges().passesAtWorkers()).isEqualTo(passes);
+        assertThat(site.agreed(product.apply(1.0))).isInstanceOf(Cells.class);
+        long passes = site.sharded.workerGauges().passesAtWorkers();
+        assertThat(site.agreed(product.apply(2.0))).isInstanceOf(Cells.class);
+        assertThat(site.sharded.workerGauges().passesAtWorkers()).isEqualTo(passes);
     }
 
     @Test
@@ -183,6 +183,6 @@ class SiteTotalTest {
         for (int step = 0; step < 3000; step++) {
             deep = deep.map(UnaryOp.SIGMOID).zip(BinaryOp.ADD, column(2));
         }
-        assertThat(yard.agreed(new Fragment.Sums(ALL, deep))).isInstanceOf(Cells.class);
+        assertThat(site.agreed(new Fragment.Sums(ALL, deep))).isInstanceOf(Cells.class);
     }
 }

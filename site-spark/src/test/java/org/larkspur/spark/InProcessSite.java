@@ -44,17 +44,17 @@ import org.larkspur.spark.worker.ShardScanner;
 
 /**
  * A site with its workers in one process, and beside it the same site without workers. In place of Spark it runs each
- * task at its first seat, and after a failure at its second. Everything still travels as bytes.
+ * task at its first location, and after a failure at its second. Everything still travels as bytes.
  */
-final class Yard implements Cluster {
+final class InProcessSite implements Cluster {
     private static final AnalystId ANALYST = new AnalystId("ada");
     private static final long MEMORY = 8 << 20;
 
     final SiteStore store;
-    final Evaluator divided;
+    final Evaluator sharded;
     final Evaluator embedded;
 
-    /** Whether each task also runs at its second seat, as a speculative copy that finishes too. */
+    /** Whether each task also runs at its second location, as a speculative copy that finishes too. */
     volatile boolean speculating;
 
     /** Passes are said to take a second, and twenty on this shard. */
@@ -68,13 +68,13 @@ final class Yard implements Cluster {
 
     private final Path root;
     private final AtomicLong nanos = new AtomicLong();
-    private final Map<String, ShardScanner> stations = new ConcurrentHashMap<>();
+    private final Map<String, ShardScanner> scanners = new ConcurrentHashMap<>();
     private final Set<String> paused = ConcurrentHashMap.newKeySet();
-    private final CompletableFuture<Void> demolished = new CompletableFuture<>();
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private GatewayEndpoint endpoint;
     private int executors;
 
-    Yard(Path root, int workers) throws IOException {
+    InProcessSite(Path root, int workers) throws IOException {
         this.root = root;
         Secret secret = new Secret(Files.writeString(root.resolve("secret"), "known to this test alone"));
         store = SiteStore.open(
@@ -87,9 +87,10 @@ final class Yard implements Cluster {
                         () -> 50,
                         Duration.ZERO),
                 Map.of(Loans.NAME, new Loans(1)));
-        List<String> names = IntStream.range(0, workers).mapToObj(Yard::name).toList();
+        List<String> names =
+                IntStream.range(0, workers).mapToObj(InProcessSite::name).toList();
         embedded = new Evaluator(2, MEMORY, root.resolve("embedded"));
-        divided = new Evaluator(
+        sharded = new Evaluator(
                 2,
                 new RowMemory(MEMORY, RowMemory.spillFor(MEMORY), root.resolve("gateway")),
                 own -> new ShardedScan(store, own, names, this::answeredBy, nanos::get));
@@ -109,19 +110,19 @@ final class Yard implements Cluster {
 
     void start(int worker) throws IOException {
         WorkerIncarnation incarnation = new WorkerIncarnation(name(worker), String.valueOf(executors++), name(worker));
-        stations.put(name(worker), new ShardScanner(incarnation, root.resolve(name(worker)), 2, MEMORY, endpoint));
+        scanners.put(name(worker), new ShardScanner(incarnation, root.resolve(name(worker)), 2, MEMORY, endpoint));
         pass(Duration.ZERO);
     }
 
     void warmUpForever(int worker) {
-        stations.get(name(worker)).warmUp(_ -> demolished.join());
+        scanners.get(name(worker)).warmUp(_ -> stopped.join());
     }
 
     void kill(int worker) {
-        stations.remove(name(worker)).close();
+        scanners.remove(name(worker)).close();
     }
 
-    /** Its tasks never end, and it sends no pulse. */
+    /** Its tasks never end, and it sends no heartbeat. */
     void pause(int worker) {
         paused.add(name(worker));
     }
@@ -129,7 +130,7 @@ final class Yard implements Cluster {
     /** The clock moves on, and then every live worker is heard and brings its disk up to date. */
     void pass(Duration time) throws IOException {
         nanos.addAndGet(time.toNanos());
-        for (Map.Entry<String, ShardScanner> worker : stations.entrySet()) {
+        for (Map.Entry<String, ShardScanner> worker : scanners.entrySet()) {
             if (!paused.contains(worker.getKey())) {
                 worker.getValue().heartbeat();
                 worker.getValue().refill();
@@ -158,7 +159,7 @@ final class Yard implements Cluster {
 
     /** The workers' answer, after checking that it is the embedded scan's. */
     Answer agreed(Fragment fragment) {
-        Answer answer = start(divided, "job", fragment).join();
+        Answer answer = start(sharded, "job", fragment).join();
         assertSame(answer, start(embedded, "job", fragment).join());
         return answer;
     }
@@ -237,22 +238,22 @@ final class Yard implements Cluster {
 
     private Optional<byte[]> run(byte[] batch, int shard, WorkerIncarnation incarnation) {
         try {
-            ShardScanner scanner = stations.get(incarnation.worker());
+            ShardScanner scanner = scanners.get(incarnation.worker());
             return scanner == null ? Optional.empty() : Optional.of(scanner.scan(shard, batch, () -> false));
         } catch (IOException e) {
             return Optional.empty();
         }
     }
 
-    /** The divided scan closes its cluster. */
+    /** The sharded scan closes its cluster. */
     @Override
     public void close() {
-        stations.values().forEach(ShardScanner::close);
+        scanners.values().forEach(ShardScanner::close);
     }
 
-    void demolish() {
-        demolished.complete(null);
-        divided.close();
+    void shutDown() {
+        stopped.complete(null);
+        sharded.close();
         embedded.close();
         store.close();
     }
