@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import groupby
 from numbers import Real
 from typing import Any
 
@@ -119,8 +120,17 @@ def equal_shares(counts: Sequence[float], most: int) -> list[slice]:
 
 
 def _any_level(values: str, part: Bin) -> str:
-    tests = [f"{values} == {_dml.number(code)}" for code in part.codes] + [f"is.nan({values})"] * part.missing
-    return f"({' | '.join(tests)})"
+    tests = [f"is.nan({values})"] * part.missing
+    for _, run in groupby(enumerate(part.codes), key=lambda pair: pair[1] - pair[0]):
+        first, *others = (_dml.number(code) for _, code in run)
+        tests.append(f"{values} >= {first} & {values} <= {others[-1]}" if others else f"{values} == {first}")
+    return _any_of(tests)
+
+
+def _any_of(tests: Sequence[str]) -> str:
+    """Balanced, since a script may chain only so many operators."""
+    middle = len(tests) // 2
+    return f"({' | '.join(tests if len(tests) <= 8 else map(_any_of, (tests[:middle], tests[middle:])))})"
 
 
 def _edge(value: float, kind: str) -> str:

@@ -15,7 +15,9 @@ from ._partition import MOST_PARTS, Cell, Run, finest_runs, partition, with_rare
 from ._selection import Variable
 from ._survey import Question, Survey, Task, ask, probe, together
 
+MOST_CUTS = 128
 MOST_MASKED_BINS = 20
+LEVELS_IN_A_QUESTION = 2000
 
 
 @dataclass(frozen=True)
@@ -161,7 +163,8 @@ class _Merger:
         pieces = yield from self._finest(cells, starts, list(combinations(starts, 2)))
         if len(pieces) == 1 and len(cells) > MOST_PARTS:
             # Where events are scarce, the only place to cut may lie between those that were tried.
-            halves = [run for cut in range(1, len(cells)) for run in ((0, cut), (cut, len(cells)))]
+            cuts = [group.start for group in equal_shares([cell.count for cell in cells], MOST_CUTS)][1:]
+            halves = [run for cut in cuts for run in ((0, cut), (cut, len(cells)))]
             pieces = yield from self._finest(cells, range(len(cells) + 1), halves)
         if len(pieces) == 1:
             return [union(cell.bin for cell in cells)]
@@ -174,9 +177,9 @@ class _Merger:
 
     def _lawful(self, bins: list[Bin]) -> Task[Matrix]:
         """A bin needs rows of both classes, since a weight of evidence is their ratio."""
-        member = indicators(self._values, bins)
-        events, non_events = yield [
-            probe(f"{member} & {side}", len(bins)) for side in (self._label, f"(!{self._label})")
-        ]
-        both: Matrix = (events == 1) & (non_events == 1)
+        size = max(1, LEVELS_IN_A_QUESTION // max(1, *(len(part.codes) for part in bins)))
+        groups = [bins[start : start + size] for start in range(0, len(bins), size)]
+        sides = self._label, f"(!{self._label})"
+        found = yield [probe(f"{indicators(self._values, g)} & {side}", len(g)) for side in sides for g in groups]
+        both: Matrix = (np.concatenate(found).reshape(2, -1) == 1).all(axis=0)
         return both

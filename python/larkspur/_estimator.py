@@ -126,7 +126,9 @@ class Estimator(Preparation):
         questions = []
         for sites in dict.fromkeys(selection.sites(encoder.variable) for encoder in encoders):
             questions += _pair_probes(selection, [e for e in encoders if selection.sites(e.variable) == sites])
-        return not (questions and np.isnan(np.concatenate(survey.answer(questions))).any())
+        # A rare pair is likeliest among the columns with most levels, which come first, and one is enough.
+        stages = [questions[:4], questions[4:]]
+        return not any(stage and np.isnan(np.concatenate(survey.answer(stage))).any() for stage in stages)
 
     def _run(
         self, survey: Survey, script: str, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]
@@ -195,6 +197,7 @@ def _names(encoders: list[Encoder]) -> str:
 
 
 def _pair_probes(selection: Selection, encoders: list[Encoder]) -> list[Question]:
+    encoders = sorted(encoders, key=lambda encoder: -len(encoder.features))
     blocks = [selection.define(f"({_fitting_dml(selection, encoder)}) != 0") for encoder in encoders]
     widths = [len(encoder.features) for encoder in encoders]
     questions = []

@@ -65,13 +65,14 @@ def with_rare_pooled(
     if not rare:
         return common
     pool = union(rare)
-    alone, *joined = yield from lawful([pool, *(union([part, pool]) for part in common)])
-    if alone == 1:
+    if (yield from lawful([pool]))[0] == 1:
         return [*common, pool]
-    if 1 not in joined:
-        return [union([*common, pool])]
-    host = joined.index(1)
-    return [union([part, pool]) if number == host else part for number, part in enumerate(common)]
+    for start in range(0, len(common), MOST_PARTS):
+        candidates = common[start : start + MOST_PARTS]
+        found = yield from lawful([union([part, pool]) for part in candidates])
+        if host := next((part for part, answer in zip(candidates, found) if answer == 1), None):
+            return [union([part, pool]) if part == host else part for part in common]
+    return [union([*common, pool])]
 
 
 def _probe(values: str, bins: Sequence[Bin]) -> Question:
