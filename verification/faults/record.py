@@ -84,10 +84,12 @@ class Order:
         """Seen past its first pass before the fault, and short of its last one afterwards. It ended predicted."""
         final = self.result.get("stats", {})
         passes = [(view, view.reply["stats"]["prediction_passes"]) for view in self.views]
+        # While the loops are held up, only a pass that had already been answered can end.
+        since, slack = (fault.struck, 0) if fault.loops_held_since is None else (fault.loops_held_since, 1)
         return (
             final.get("predicted_iterations", 0) > 0
             and any(view.received < fault.ordered and made > 0 for view, made in passes)
-            and any(view.sent > fault.struck and made < final["prediction_passes"] for view, made in passes)
+            and any(view.sent > since and made + slack < final["prediction_passes"] for view, made in passes)
         )
 
     def met(self, fault: "Fault") -> bool:
@@ -111,6 +113,7 @@ class Fault:
     recovered: float = math.inf
     intermediates_when_lifted: float | None = None
     aimed_at_prediction: bool = False
+    loops_held_since: float | None = None  # by a pause that lasted until this fault had struck
 
     @property
     def site(self) -> str:

@@ -146,6 +146,7 @@ def predicted(stage: Stage) -> None:
         fault = saboteur.strike(kind, node)
         fault.aimed_at_prediction = True
         if delay:
+            fault.loops_held_since = delay.struck
             saboteur.lift(delay)
         if (kind, node) == ("pause", lender):
             saboteur.publish(stage.book.publishers[0])

@@ -19,6 +19,8 @@ LEASE_SECONDS = 30
 SECONDS_BETWEEN_RENEWALS = 2
 BYTES_A_CELL_AT_MOST = 32
 BYTES_OF_ENVELOPE = 4096
+# The bytes of an answer that is one cell of 0.0: four nested messages, the shape, the value, and that it is symmetric.
+LONE_ZERO = hashlib.sha256(bytes.fromhex("1a16 2214 0a12 0a10 0801 1001 1a08 0000000000000000 2001")).hexdigest()
 
 Steps = dict[int, dict[int, float]]  # when each step was first answered, by the attempt's leader and the step
 
@@ -104,11 +106,16 @@ def _check_release(record: Record, site: str, line: dict, order: Order | None, f
         if 0 < rows < THRESHOLD and line["cells"]:
             findings.violate("fifty-rows", f"{where} released {line['cells']} cells for {order}, on {rows} rows")
         elif not _counts_every_row(record, site, edition, line, order) and not (
-            THRESHOLD <= claimed <= rows if claimed is not None else rows == 0 or not line["cells"]
+            THRESHOLD <= claimed <= rows if claimed is not None else rows == 0 or _says_nothing(line)
         ):
             findings.violate("fifty-rows", f"{where} claims {claimed} rows for {order}, and the files have {rows}")
         if line["bytes"] > BYTES_OF_ENVELOPE + BYTES_A_CELL_AT_MOST * line["cells"]:
             findings.violate("fifty-rows", f"{where} has {line['bytes']} bytes for {line['cells']} cells")
+
+
+def _says_nothing(line: dict) -> bool:
+    """A predicted loop counts the rows that break its assumptions. No row stands behind a count of zero."""
+    return not line["cells"] or line["sha256"] == LONE_ZERO
 
 
 def _is_outline(record: Record, line: dict, order: Order | None) -> bool:
