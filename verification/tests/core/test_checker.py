@@ -8,8 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from ...faults.breaks.__main__ import PATCHES
-from ...faults.checks import explanations, ledger, perimeter
+from ...faults.checks import explanations, ledger, perimeter, prediction
 from ...faults.checks.findings import Findings
 from ...faults.record import Exchange, Fault, Order, Record
 from ...faults.sizes import SIZES
@@ -56,6 +55,18 @@ def test_a_coordinator_that_is_cut_off_may_accept_no_new_job(node, struck, wrong
     assert violated(ledger, record) == ({"deposed"} if wrong else set())
 
 
+@pytest.mark.parametrize(
+    "before, after, iterations, struck", [(2, 3, 298, True), (0, 3, 298, False), (2, 9, 298, False), (2, 3, 0, False)]
+)
+def test_a_fault_strikes_a_predicted_loop_only_between_its_passes(before, after, iterations, struck):
+    def stats(passes):
+        return {"stats": {"prediction_passes": passes, "predicted_iterations": iterations}}
+
+    views = (19, stats(before)), (21, stats(after)), (30, stats(9) | {"state": "COMPLETED"})
+    record = record_of(*views, faults=[Fault("kill", "lender-05", 20, 20, 1, aimed_at_prediction=True)])
+    assert violated(prediction, record) == (set() if struck else {"inconclusive"})
+
+
 @pytest.mark.parametrize("copy, wrong", [("a\nb\nc\n", False), ("a\nb\nc", False), ("a\n", True), ("a\nB\nc\n", True)])
 def test_the_second_copy_must_hold_every_line_that_was_seen(tmp_path, copy, wrong):
     for name, text in (("log", "a\nb\nc\n"), ("copy", copy)):
@@ -81,10 +92,10 @@ def test_a_port_is_seen_for_as_long_as_it_is_open():
     assert port not in listening_ports(os.getpid())
 
 
-@pytest.mark.parametrize("patch", PATCHES.values(), ids=PATCHES)
-def test_every_deliberate_break_still_applies(patch):
+@pytest.mark.parametrize("patch", sorted(ROOT.glob("verification/**/*.patch")), ids=lambda patch: patch.stem)
+def test_every_deliberate_break_and_benchmark_patch_still_applies(patch):
     check = subprocess.run(["git", "apply", "--check", patch], cwd=ROOT, capture_output=True, text=True)
-    assert check.returncode == 0, f"the code that {patch.name} breaks has changed, so make it anew: {check.stderr}"
+    assert check.returncode == 0, f"the code that {patch.name} changes has moved on, so make it anew: {check.stderr}"
 
 
 def test_a_jvm_is_capped_only_by_both_flags():
