@@ -84,7 +84,7 @@ class ResumptionTest {
     void anAttemptThatNoLeaderResumesLosesItsPinAndCannotBeResumedLater() {
         world.kill(Simulation.FIRST);
         world.hub(Simulation.SECOND).lead(2, List.of(ATTEMPT));
-        world.advance(220);
+        world.advance(65);
 
         assertThat(world.lender1.versionsAfterUpkeep()).isOne();
         assertThatThrownBy(this::resume).isInstanceOf(PinnedVersionLost.class);

@@ -211,13 +211,24 @@ final class Attempts {
         return Optional.empty();
     }
 
-    /** @param areAll no other attempt can come back for a version that it pinned before this site restarted */
+    /**
+     * @param areAll no other attempt will come back, so none need keep a version: neither one that this site forgot as
+     *     it restarted, nor one whose close was lost with a link or a leader
+     */
     synchronized void renew(long term, List<AttemptId> running, boolean areAll) {
         if (leads(term)) {
             if (areAll && leases.keySet().containsAll(running)) {
                 store.endGrace();
             }
             running.stream().map(leases::get).filter(Objects::nonNull).forEach(lease -> lease.renew(clock.nanos()));
+            if (areAll) {
+                // Not at once, since an attempt may have opened after the list was drawn up.
+                leases.keySet().stream()
+                        .filter(attempt -> clock.hasPassed(
+                                VALUES_LAPSE, leases.get(attempt).renewedAt()))
+                        .toList()
+                        .forEach(this::end);
+            }
         }
     }
 
