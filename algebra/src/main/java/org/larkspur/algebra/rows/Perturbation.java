@@ -23,10 +23,10 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
     /** Two different computations then end on the same double once in hundreds of times, and not once in five. */
     public static final int AMPLIFICATION = 256;
 
-    private static final double MOST_UNITS_OF_A_RESULT = 4;
+    private static final int MOST_UNITS_OF_A_RESULT = 4;
 
     /** A weight's error is the same in every row, and a sum's is in units of its partial sums, so both count for more. */
-    private static final double MOST_UNITS_OF_A_SUM = 2;
+    private static final int MOST_UNITS_OF_A_SUM = 2;
 
     /** A library may err to one side on average, which adds up over the rows. So 17 errors in 32 go one way. */
     private static final int UPWARD_OF_32 = 17;
@@ -34,6 +34,7 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
     /** Far more than amplified errors reach. */
     private static final int LAST_BITS = 24;
 
+    private static final long INFINITE = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
     public Perturbation {
@@ -72,8 +73,8 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
         }
         double moved = moved(result, key(function.ordinal(), x));
         return switch (function) {
-            case SIN, COS, TANH -> Math.clamp(moved, -1.0, 1.0);
-            case COSH -> Math.max(moved, 1);
+            case SIN, COS, TANH -> Math.abs(moved) > 1 ? Math.signum(moved) : moved;
+            case COSH -> moved < 1 ? 1 : moved;
             default -> moved;
         };
     }
@@ -153,16 +154,18 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
         if (isShort(result)) {
             return result;
         }
-        double moved = result + Math.ulp(result) * units(key, MOST_UNITS_OF_A_RESULT);
-        return (moved > 0) == (result > 0) ? moved : 0;
+        long size = Double.doubleToRawLongBits(result) & Long.MAX_VALUE;
+        long moved = size + units(key, MOST_UNITS_OF_A_RESULT);
+        return Math.copySign(Double.longBitsToDouble(moved < 0 ? 0 : moved > INFINITE ? INFINITE : moved), result);
     }
 
-    /** From 1 to {@code most} in size, before it is amplified. */
-    private double units(long key, double most) {
+    /** From 1 to {@code most} in size, before it is amplified. It has no branch that the key decides, for speed. */
+    private long units(long key, int most) {
         long random = mix(key + (draw / 2 + (amplified ? DRAWS : 1)) * GOLDEN_RATIO);
-        boolean up = (random & 31) < UPWARD_OF_32;
-        double size = 1 + (most - 1) * ((isForTies() ? random : mix(random + draw)) >>> 11) * 0x1p-53;
-        return (up == (draw % 2 == 0) ? size : -size) * (amplified ? AMPLIFICATION : 1);
+        long side = (((random & 31) - UPWARD_OF_32) >> 63 | 1) * (2 * (draw & 1) - 1);
+        long share = random >>> (isForTies() ? 16 : 16 + 16 * (draw & 1)) & 0xffff;
+        long least = amplified ? AMPLIFICATION : 1;
+        return side * (least + ((most - 1) * least * share + 0x8000 >> 16));
     }
 
     private boolean isForTies() {
@@ -184,7 +187,7 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
 
     /** Whether it has at most 21 significant bits, as infinities and NaN have. */
     private static boolean isShort(double value) {
-        return (int) Double.doubleToLongBits(value) == 0 && !(Math.abs(value) < Double.MIN_NORMAL && value != 0);
+        return ((int) Double.doubleToRawLongBits(value) == 0 || Double.isNaN(value)) && !(Math.abs(value) < Double.MIN_NORMAL && value != 0);
     }
 
     private static boolean isWhole(double value) {
