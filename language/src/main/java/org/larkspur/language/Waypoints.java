@@ -1,20 +1,24 @@
 package org.larkspur.language;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.larkspur.algebra.Matrix;
 
 /**
- * The aggregates, sums and products that one run has computed at the centre, each reduced to a single number. Two runs are compared
- * as sets of these, so it does not matter if an inner loop of one took a turn more.
+ * The aggregates, sums and products that one run has computed at the centre, each reduced to a single number. A stretch of
+ * one run may match any stretch of another, so it does not matter if an inner loop took a turn more.
  */
 public final class Waypoints {
-    /** Of the largest value that the operation had. What differs only once it has shrunk, as a residual does, is near. */
-    private static final double FAR = 1e-3;
+    /** Of the largest value that the operation had. Two runs of conjugate gradient stay ten times nearer. */
+    private static final double FAR = 0.02;
 
-    /** With fewer it is in no loop, and may be all rounding without harm, as the mean of a centred column is. */
-    private static final int FEWEST_OF_AN_OPERATION = 8;
+    /**
+     * So many turns are compared at once, since a chaotic run comes near every single value. An operation with fewer is in
+     * no loop, and may be all rounding without harm, as the mean of a centred column is.
+     */
+    private static final int STRETCH = 8;
 
     private static final int MOST_OF_AN_OPERATION = 2048;
     private static final int MOST_IN_ALL = 1 << 17;
@@ -60,21 +64,25 @@ public final class Waypoints {
     /** Whether the other run has been far from anywhere that this one was. */
     public boolean wereLeftBy(Waypoints other) {
         return series.entrySet().stream()
-                .anyMatch(own -> own.getValue().count >= FEWEST_OF_AN_OPERATION
-                        && other.series.containsKey(own.getKey())
+                .anyMatch(own -> other.series.containsKey(own.getKey())
                         && isLeftBy(own.getValue(), other.series.get(own.getKey())));
     }
 
     private static boolean isLeftBy(Series own, Series other) {
-        double[] sorted = Arrays.stream(own.points, 0, own.count).sorted().toArray();
         // The other's last points may be those that this run had no room for.
         int compared = Math.min(other.count, own.count < MOST_OF_AN_OPERATION ? own.count : own.count / 2);
-        return Arrays.stream(other.points, 0, compared).anyMatch(point -> distance(point, sorted) > FAR * own.largest);
+        int stretches = own.count - STRETCH + 1;
+        return IntStream.rangeClosed(0, compared - STRETCH)
+                .anyMatch(from -> IntStream.range(0, stretches)
+                        .noneMatch(later -> areNear(own, (from + later) % stretches, other, from)));
     }
 
-    private static double distance(double point, double[] sorted) {
-        int found = Arrays.binarySearch(sorted, point);
-        int above = Math.min(found < 0 ? -found - 1 : found, sorted.length - 1);
-        return Math.min(Math.abs(sorted[above] - point), Math.abs(sorted[Math.max(above - 1, 0)] - point));
+    private static boolean areNear(Series own, int ownFrom, Series other, int otherFrom) {
+        for (int turn = 0; turn < STRETCH; turn++) {
+            if (Math.abs(own.points[ownFrom + turn] - other.points[otherFrom + turn]) > FAR * own.largest) {
+                return false;
+            }
+        }
+        return true;
     }
 }
