@@ -14,7 +14,6 @@ import org.larkspur.language.Rounding;
 record Noise(int draw, boolean amplified, long salt) implements Rounding {
     private static final double PLACE = Math.ulp(1.0);
     private static final int LAST_BITS = 10;
-    private static final int AMPLIFIED_BITS = 24;
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
     Noise(int draw, boolean amplified) {
@@ -36,7 +35,9 @@ record Noise(int draw, boolean amplified, long salt) implements Rounding {
         }
         long bits = Double.doubleToRawLongBits(value);
         // The last bits have no say in the direction, so that a value that is disturbed again does not go back.
-        long leading = amplified ? (bits + (1L << (AMPLIFIED_BITS - 1))) >>> AMPLIFIED_BITS : bits >>> LAST_BITS;
+        long leading = amplified
+                ? (bits + (1L << (Perturbation.LAST_BITS - 1))) >>> Perturbation.LAST_BITS
+                : bits >>> LAST_BITS;
         long ofPair = mix(leading + salt + (draw / 2 + 1) * GOLDEN_RATIO);
         double size = 1 + Math.abs((amplified ? ofPair << 1 : mix(bits + (draw + 1) * GOLDEN_RATIO)) * 0x1p-63);
         double moved = value + magnitude * PLACE * amplification() * side() * (ofPair < 0 ? size : -size);

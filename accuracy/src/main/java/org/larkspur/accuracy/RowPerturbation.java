@@ -23,8 +23,8 @@ import org.larkspur.planner.rewrite.RowMemo;
  * treats every run alike.
  */
 final class RowPerturbation {
-    /** A threshold that moves by less than this share of itself is closing in on something. */
-    private static final double STALLED = 0x1p-36;
+    /** A threshold that moves by less than this share of itself is closing in on a tie. Amplified errors are larger. */
+    private static final double STALLED = 0x1p-46;
 
     private final Perturbation how;
     private final boolean thorough;
@@ -92,7 +92,8 @@ final class RowPerturbation {
 
     /**
      * A search for a cut-off would follow the rows wherever they are moved, and end on either side of its tie by chance.
-     * So once its steps are small, the rows change sides at each. Two mirrored runs then end on opposite sides.
+     * So once its steps are smaller than that move, the rows change sides. It can follow no more, and two mirrored runs end
+     * on opposite sides.
      */
     private boolean isMirrored(Question question) {
         double[] now = RowExpr.inputsFirst(question.fragment().roots()).stream()
@@ -105,7 +106,7 @@ final class RowPerturbation {
                 && last.constants.length == now.length
                 && IntStream.range(0, now.length)
                         .allMatch(i -> Math.abs(now[i] - last.constants[i]) <= STALLED * Math.abs(now[i]));
-        boolean mirrored = stalled && last.mirrored == Arrays.equals(now, last.constants);
+        boolean mirrored = stalled && (last.mirrored || !Arrays.equals(now, last.constants));
         searches.put(question.origin(), new Search(now, mirrored));
         return mirrored;
     }

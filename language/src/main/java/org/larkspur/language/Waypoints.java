@@ -1,9 +1,9 @@
 package org.larkspur.language;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 
 /**

@@ -31,8 +31,8 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
     /** A library may err to one side on average, which adds up over the rows. So 17 errors in 32 go one way. */
     private static final int UPWARD_OF_32 = 17;
 
-    /** Far more than amplified errors reach. */
-    private static final int LAST_BITS = 24;
+    /** Far more than two amplified runs differ in, if their result is anywhere near the tolerance. */
+    public static final int LAST_BITS = 38;
 
     private static final long INFINITE = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
@@ -187,7 +187,8 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
 
     /** Whether it has at most 21 significant bits, as infinities and NaN have. */
     private static boolean isShort(double value) {
-        return ((int) Double.doubleToRawLongBits(value) == 0 || Double.isNaN(value)) && !(Math.abs(value) < Double.MIN_NORMAL && value != 0);
+        return ((int) Double.doubleToRawLongBits(value) == 0 || Double.isNaN(value))
+                && !(Math.abs(value) < Double.MIN_NORMAL && value != 0);
     }
 
     private static boolean isWhole(double value) {

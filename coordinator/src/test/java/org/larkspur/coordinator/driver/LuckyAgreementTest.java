@@ -78,6 +78,15 @@ class LuckyAgreementTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {55, 57, 70})
+    void aSearchThatEndsOnATieIsRefused(int steps) {
+        assertThat(returned("""
+                s = (round(X) + 5.1) %*% sqrt(seq(2, 4) / 9); low = 0; high = 32; B = 0
+                for (i in 1:STEPS) { cut = (low + high) / 2; B = sum(s > cut); if (B > 500.5) low = cut else high = cut }
+                """.replace("STEPS", "" + steps))).isZero();
+    }
+
     private static long returned(String script) {
         return IntStream.range(0, TABLES)
                 .filter(seed -> isReturned(on(seed), script))
