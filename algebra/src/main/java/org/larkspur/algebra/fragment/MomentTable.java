@@ -3,7 +3,7 @@ package org.larkspur.algebra.fragment;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.bounds.SafeRange;
+import org.larkspur.algebra.SafeRange;
 
 /**
  * The answer to {@link Fragment.Moments}: {@code t(cbind(L - leftPivot, 1)) %*% (weight * cbind(R - rightPivot, 1))}.

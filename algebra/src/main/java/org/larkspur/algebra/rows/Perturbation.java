@@ -2,8 +2,8 @@ package org.larkspur.algebra.rows;
 
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.UnaryOp;
-import org.larkspur.algebra.bounds.SafeRange;
 
 /**
  * Another way to round the row operators that correct engines round differently: library functions, and sums and products

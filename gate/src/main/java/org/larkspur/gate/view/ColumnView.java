@@ -3,7 +3,7 @@ package org.larkspur.gate.view;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import org.larkspur.algebra.bounds.SafeRange;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;

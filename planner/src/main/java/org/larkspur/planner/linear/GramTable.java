@@ -3,7 +3,7 @@ package org.larkspur.planner.linear;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.bounds.SafeRange;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.fragment.MomentTable;
 
 /** The consortium's table of moments for two atoms, from which products of their linear forms are read. */

@@ -3,7 +3,7 @@ package org.larkspur.planner.linear;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import org.larkspur.algebra.BinaryOp;
-import org.larkspur.algebra.bounds.SafeRange;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.language.Rounding;
 
 /**

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.bounds.SafeRange;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.MomentSide;

@@ -1,7 +1,7 @@
 package org.larkspur.site.scan;
 
 import java.util.Arrays;
-import org.larkspur.algebra.bounds.SafeRange;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.VectorFunctions;
 

@@ -1,4 +1,4 @@
-package org.larkspur.algebra.bounds;
+package org.larkspur.algebra;
 
 /**
  * The magnitudes within which multiplications can be regrouped. Five factors of this range have a product that neither
