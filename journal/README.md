@@ -13,6 +13,12 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0005](0005-partner-columns.md) Products of a lender's and a partner's columns
 - [0006](0006-planning-and-lineage.md) What earlier work says about planning and lineage
 
+## Predicted loops
+
+- [0270](0270-predicted-loops.md) Predict a loop by answering its questions, not by rewriting it
+- [0271](0271-the-surrogate.md) The surrogate: a Gaussian prior, and an interpolant over made-up rows
+- [0272](0272-stability-without-a-second-run.md) Knowing that a loop damps errors, without a second run at the sites
+
 ## The language
 
 - [0010](0010-a-machine-that-can-wait.md) The script runs on a machine that can wait

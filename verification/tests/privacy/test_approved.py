@@ -30,7 +30,7 @@ write(sum(rowSums(cells) > $cut) + sum(abs(cells) %*% points > $cut), "passed")
 """
 LENDERS = {"large": 8000, "small": 4000}
 
-PLANS = [{}, {"gram": "scan", "rows": "keep"}, {"gram": "sites", "rows": "fuse"}, {"planner": "naive"}]
+PLANS = [{}, {"loops": "predict"}, {"gram": "scan", "rows": "keep"}, {"gram": "sites", "rows": "fuse"}, {"planner": "naive"}]
 
 
 def test_an_analyst_can_run_the_approved_script_and_none_of_the_attacks(open_cluster, tmp_path):
