@@ -4,9 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.larkspur.algebra.Lineage;
-import org.larkspur.algebra.id.SiteId;
 import org.larkspur.language.value.MemoryAccount;
-import org.larkspur.planner.Question;
 
 /**
  * Answers from memory whatever was answered before. A run is a function of its script and its replies, so starting it
@@ -19,16 +17,9 @@ public final class ReplyLog implements ReplySource {
     /** A reply without cells still has a key, and a place in the map. */
     private static final int BYTES_OF_AN_ENTRY = 256;
 
-    /** What a reply is to. */
-    public record Key(Lineage fragment, List<SiteId> sites) {
-        public static Key of(Question question) {
-            return new Key(question.fragment().lineage(), question.sites());
-        }
-    }
-
     private final ReplySource source;
     private final long mostBytes;
-    private final Map<Key, Combined> entries = new HashMap<>();
+    private final Map<Lineage, Combined> entries = new HashMap<>();
     private long bytes;
 
     public ReplyLog(ReplySource source, long mostBytes) {
@@ -38,11 +29,12 @@ public final class ReplyLog implements ReplySource {
 
     @Override
     public List<Combined> answer(Round round) throws InterruptedException {
-        Round rest = round.without(request -> entries.containsKey(Key.of(request.question())));
+        Round rest =
+                round.without(request -> entries.containsKey(request.question().lineage()));
         List<Combined> replies = source.answer(rest);
-        Map<Key, Combined> fresh = new HashMap<>();
+        Map<Lineage, Combined> fresh = new HashMap<>();
         for (int i = 0; i < replies.size(); i++) {
-            Key key = Key.of(rest.requests().get(i).question());
+            Lineage key = rest.requests().get(i).question().lineage();
             fresh.put(key, replies.get(i));
             if (bytes + replies.get(i).bytes() < mostBytes && entries.putIfAbsent(key, replies.get(i)) == null) {
                 bytes += BYTES_OF_AN_ENTRY + replies.get(i).bytes();
@@ -52,7 +44,7 @@ public final class ReplyLog implements ReplySource {
             MemoryAccount.current().hold(this, bytes / Double.BYTES);
         }
         return round.requests().stream()
-                .map(request -> Key.of(request.question()))
+                .map(request -> request.question().lineage())
                 .map(key -> fresh.getOrDefault(key, entries.get(key)))
                 .toList();
     }

@@ -30,28 +30,21 @@ class ReplyLogTest {
     @Test
     void onlyWhatIsNewReachesTheSource() throws InterruptedException {
         ReplyLog log = new ReplyLog(counting, 1 << 20);
-        assertThat(ask(log, sumOf(1, "north"), sumOf(2, "north"))).containsExactly(1.0, 2.0);
-        assertThat(ask(log, sumOf(3, "north"), sumOf(1, "north"))).containsExactly(3.0, 1.0);
+        assertThat(ask(log, sumOf(1), sumOf(2))).containsExactly(1.0, 2.0);
+        assertThat(ask(log, sumOf(3), sumOf(1))).containsExactly(3.0, 1.0);
         assertThat(reachedTheSource).hasSize(3);
-    }
-
-    @Test
-    void theSameFragmentAtOtherSitesIsAnotherQuestion() throws InterruptedException {
-        ReplyLog log = new ReplyLog(counting, 1 << 20);
-        ask(log, sumOf(1, "north"));
-        assertThat(ask(log, sumOf(1, "south"))).containsExactly(2.0);
     }
 
     @Test
     void aFullLogKeepsItsOldestEntries() throws InterruptedException {
         ReplyLog log = new ReplyLog(counting, 100);
-        ask(log, sumOf(1, "north"), sumOf(2, "north"));
-        assertThat(ask(log, sumOf(1, "north"), sumOf(2, "north"))).containsExactly(1.0, 3.0);
+        ask(log, sumOf(1), sumOf(2));
+        assertThat(ask(log, sumOf(1), sumOf(2))).containsExactly(1.0, 3.0);
     }
 
-    private static Question sumOf(double constant, String site) {
+    private static Question sumOf(double constant) {
         Fragment sum = new Fragment.Sums(new Cohort(new DatasetName("loans"), List.of()), RowExpr.constant(constant));
-        return new Question(sum, List.of(new SiteId(site)), CallSite.of(1, sum));
+        return new Question(sum, List.of(new SiteId("north")), CallSite.of(1, sum));
     }
 
     private static List<Double> ask(ReplySource source, Question... questions) throws InterruptedException {

@@ -1,15 +1,14 @@
 package org.larkspur.coordinator.driver;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Answer;
@@ -24,126 +23,103 @@ import org.larkspur.planner.kept.KeptValueTracker;
 final class RoundTrip {
     private static final int MOST_REPLAYS = 3;
 
-    private static final class Entry {
-        final Fragment fragment;
-        final Set<SiteId> sites = new HashSet<>();
-        final Map<SiteId, Answer> answers = new HashMap<>();
-        Fragment sent;
+    private final Map<Lineage, Question> questions = new LinkedHashMap<>();
+    private final Map<Lineage, Map<SiteId, Answer>> answers = new HashMap<>();
+    private final Federation federation;
+    private final KeptValueTracker keeping;
 
-        Entry(Fragment fragment) {
-            this.fragment = fragment;
-        }
+    RoundTrip(List<Question> questions, Federation federation, KeptValueTracker keeping) {
+        questions.forEach(question -> this.questions.putIfAbsent(question.lineage(), question));
+        this.federation = federation;
+        this.keeping = keeping;
     }
 
-    private final Map<Lineage, Entry> entries = new LinkedHashMap<>();
-    private final Map<Fragment, Entry> byIdentity = new IdentityHashMap<>();
-
-    /** @param toSend by its lineage, each fragment with the values that the sites keep or recall */
-    RoundTrip(List<Question> questions, Map<Lineage, Fragment> toSend) {
-        questions.forEach(question -> entryOf(question).sites.addAll(question.sites()));
-        entries.forEach((lineage, entry) -> entry.sent = toSend.get(lineage));
-    }
-
-    void make(Federation federation, KeptValueTracker keeping) throws InterruptedException {
-        Collection<Entry> whole = entries.values();
+    /** @param marked gives each fragment with the values that the sites keep or recall */
+    void make(UnaryOperator<Fragment> marked) throws InterruptedException {
         Set<SiteId> forgetful = new HashSet<>();
         for (int replays = 0; replays <= MOST_REPLAYS; replays++) {
             // The last replay needs nothing that a site has kept, not even a checkpoint.
             boolean staged = replays < MOST_REPLAYS;
             if (staged) {
-                replayStages(federation, keeping, forgetful);
-            }
-            UnaryOperator<Fragment> replay = staged ? keeping::afterStages : fragment -> keeping.again(fragment, true);
-            if (!forgetful.addAll(exchange(federation, work(keeping, forgetful, replay))) && isComplete()) {
-                return;
+                replayStages(forgetful);
+            } else {
+                questions.values().forEach(question -> forgetful.addAll(question.sites()));
             }
             // All sites answer again, so that every partial of the step has the same stamp.
-            whole.forEach(entry -> entry.sent = keeping.again(entry.fragment, false));
-            if (replays == MOST_REPLAYS - 1) {
-                whole.forEach(entry -> forgetful.addAll(entry.sites));
+            UnaryOperator<Fragment> usual = replays == 0 ? marked : fragment -> keeping.again(fragment, false);
+            UnaryOperator<Fragment> replay = staged ? keeping::afterStages : fragment -> keeping.again(fragment, true);
+            Set<SiteId> forgot = exchange(work(forgetful, usual, replay));
+            if (forgot.isEmpty()) {
+                return;
             }
+            forgetful.addAll(forgot);
         }
         throw new IllegalStateException("a site cannot run a fragment although it has the whole recipe");
     }
 
     Partials answersTo(Question question) {
         List<SiteId> sites = question.sites();
-        Entry entry = entryOf(question);
         return new Partials(
-                entry.fragment, sites, sites.stream().map(entry.answers::get).toList());
+                question.fragment(),
+                sites,
+                sites.stream().map(answers.get(question.lineage())::get).toList());
     }
 
-    private Entry entryOf(Question question) {
-        return byIdentity.computeIfAbsent(
-                question.fragment(), fragment -> entries.computeIfAbsent(fragment.lineage(), _ -> new Entry(fragment)));
+    private List<Fragment> fragmentsFor(SiteId site) {
+        return questions.values().stream()
+                .filter(question -> question.sites().contains(site))
+                .map(Question::fragment)
+                .toList();
     }
 
     /** The answers are of no use. If a stage fails, the step after it says that a value is missing. */
-    private void replayStages(Federation federation, KeptValueTracker keeping, Set<SiteId> forgetful)
-            throws InterruptedException {
-        List<Map<SiteId, Work>> steps = new ArrayList<>();
+    private void replayStages(Set<SiteId> forgetful) throws InterruptedException {
+        NavigableMap<Integer, Map<SiteId, Work>> steps = new TreeMap<>();
         for (SiteId site : forgetful) {
-            List<Work> stages = keeping.stagesFor(entries.values().stream()
-                    .filter(entry -> entry.sites.contains(site))
-                    .map(entry -> entry.fragment)
-                    .toList());
+            List<Work> stages = keeping.stagesFor(fragmentsFor(site));
             for (int i = 0; i < stages.size(); i++) {
-                if (i == steps.size()) {
-                    steps.add(new HashMap<>());
-                }
-                steps.get(i).put(site, stages.get(i));
+                steps.computeIfAbsent(i, _ -> new HashMap<>()).put(site, stages.get(i));
             }
         }
-        for (Map<SiteId, Work> step : steps) {
+        for (Map<SiteId, Work> step : steps.values()) {
             federation.exchange(step);
         }
     }
 
     /** Sites with the same questions get the same object, which is then encoded once. */
-    private Map<SiteId, Work> work(KeptValueTracker keeping, Set<SiteId> forgetful, UnaryOperator<Fragment> replay) {
-        Map<SiteId, List<Entry>> lists = new HashMap<>();
-        entries.values()
-                .forEach(entry -> entry.sites.forEach(site ->
-                        lists.computeIfAbsent(site, _ -> new ArrayList<>()).add(entry)));
-        Set<Lineage> retained = keeping.retained();
-        Map<List<Entry>, Work> shared = new HashMap<>();
+    private Map<SiteId, Work> work(
+            Set<SiteId> forgetful, UnaryOperator<Fragment> usual, UnaryOperator<Fragment> replay) {
+        Map<List<Object>, Work> shared = new HashMap<>();
         Map<SiteId, Work> work = new HashMap<>();
-        lists.forEach((site, list) -> work.put(
-                site,
-                forgetful.contains(site)
-                        ? new Work(
-                                list.stream()
-                                        .map(entry -> replay.apply(entry.fragment))
-                                        .toList(),
-                                retained)
-                        : shared.computeIfAbsent(
-                                list,
-                                _ -> new Work(
-                                        list.stream().map(entry -> entry.sent).toList(), retained))));
+        for (SiteId site : questions.values().stream()
+                .flatMap(question -> question.sites().stream())
+                .distinct()
+                .toList()) {
+            List<Fragment> own = fragmentsFor(site);
+            UnaryOperator<Fragment> form = forgetful.contains(site) ? replay : usual;
+            work.put(
+                    site,
+                    shared.computeIfAbsent(
+                            List.of(form, own),
+                            _ -> new Work(own.stream().map(form).toList(), keeping.retained())));
+        }
         return work;
     }
 
     /** Returns the sites that no longer hold a value that they were asked to recall. */
-    private Set<SiteId> exchange(Federation federation, Map<SiteId, Work> work) throws InterruptedException {
-        Set<SiteId> forgetful = new HashSet<>();
-        federation.exchange(work).forEach((site, answers) -> {
-            Iterator<Answer> next = answers.iterator();
-            for (Entry entry : entries.values()) {
-                if (entry.sites.contains(site)) {
-                    Answer answer = next.next();
-                    entry.answers.put(site, answer);
-                    if (answer instanceof Answer.Forgotten) {
-                        forgetful.add(site);
-                    }
+    private Set<SiteId> exchange(Map<SiteId, Work> work) throws InterruptedException {
+        Set<SiteId> forgot = new HashSet<>();
+        federation.exchange(work).forEach((site, replies) -> {
+            Iterator<Answer> next = replies.iterator();
+            questions.forEach((lineage, question) -> {
+                if (question.sites().contains(site)) {
+                    answers.computeIfAbsent(lineage, _ -> new HashMap<>()).put(site, next.next());
                 }
+            });
+            if (replies.stream().anyMatch(Answer.Forgotten.class::isInstance)) {
+                forgot.add(site);
             }
         });
-        return forgetful;
-    }
-
-    private boolean isComplete() {
-        return entries.values().stream()
-                .flatMap(entry -> entry.answers.values().stream())
-                .noneMatch(Answer.Forgotten.class::isInstance);
+        return forgot;
     }
 }

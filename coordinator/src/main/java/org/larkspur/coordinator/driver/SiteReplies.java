@@ -3,9 +3,9 @@ package org.larkspur.coordinator.driver;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.accuracy.Combined;
-import org.larkspur.accuracy.ReplyLog;
 import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.Round;
 import org.larkspur.algebra.Lineage;
@@ -38,16 +38,14 @@ final class SiteReplies implements ReplySource {
         if (questions.isEmpty()) {
             return List.of();
         }
-        Map<Lineage, Fragment> toSend = new HashMap<>();
-        for (int i = 0; i < cut.size(); i++) {
-            toSend.put(fragments.get(i).lineage(), cut.get(i));
-        }
-        RoundTrip trip = new RoundTrip(questions, toSend);
-        trip.make(federation, keeping);
-        Map<ReplyLog.Key, Combined> combined = new HashMap<>();
+        Map<Fragment, Fragment> marked = new HashMap<>();
+        IntStream.range(0, cut.size()).forEach(i -> marked.put(fragments.get(i), cut.get(i)));
+        RoundTrip trip = new RoundTrip(questions, federation, keeping);
+        trip.make(marked::get);
+        Map<Lineage, Combined> combined = new HashMap<>();
         return questions.stream()
                 .map(question ->
-                        combined.computeIfAbsent(ReplyLog.Key.of(question), _ -> combine.of(trip.answersTo(question))))
+                        combined.computeIfAbsent(question.lineage(), _ -> combine.of(trip.answersTo(question))))
                 .toList();
     }
 }

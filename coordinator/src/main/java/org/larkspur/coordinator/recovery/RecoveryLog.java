@@ -121,22 +121,24 @@ public final class RecoveryLog {
     /** Answers from what earlier leaders stored, and notes the source's answers to everything else. */
     public ReplySource replies(ReplySource source) {
         return round -> {
-            Map<Lineage, RecoveryPiece.StoredReply> stored = earlier.take(
-                    round.requests().stream().map(ReplyCodec::keyOf).toList());
+            Map<Lineage, RecoveryPiece.StoredReply> stored = earlier.take(round.requests().stream()
+                    .map(request -> request.question().lineage())
+                    .toList());
             Map<Lineage, Combined> replies = new HashMap<>();
             stored.forEach((key, reply) -> ReplyCodec.decode(reply).ifPresent(combined -> replies.put(key, combined)));
-            Round rest = round.without(request -> replies.containsKey(ReplyCodec.keyOf(request)));
+            Round rest = round.without(
+                    request -> replies.containsKey(request.question().lineage()));
             List<Combined> fresh = source.answer(rest);
             List<RecoveryPiece.StoredReply> news = new ArrayList<>();
             for (int i = 0; i < fresh.size(); i++) {
-                Lineage key = ReplyCodec.keyOf(rest.requests().get(i));
+                Lineage key = rest.requests().get(i).question().lineage();
                 if (replies.put(key, fresh.get(i)) == null && !stored.containsKey(key)) {
                     news.add(ReplyCodec.encode(key, fresh.get(i)));
                 }
             }
             add(news);
             return round.requests().stream()
-                    .map(request -> replies.get(ReplyCodec.keyOf(request)))
+                    .map(request -> replies.get(request.question().lineage()))
                     .toList();
         };
     }

@@ -2,8 +2,6 @@ package org.larkspur.coordinator.recovery;
 
 import java.util.Optional;
 import org.larkspur.accuracy.Combined;
-import org.larkspur.accuracy.ReplyLog;
-import org.larkspur.accuracy.Round;
 import org.larkspur.accuracy.Total;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
@@ -20,13 +18,6 @@ final class ReplyCodec {
     private static final int MOST_CELLS = 1 << 16;
 
     private ReplyCodec() {}
-
-    static Lineage keyOf(Round.Request request) {
-        ReplyLog.Key key = ReplyLog.Key.of(request.question());
-        Lineage.Builder hash = Lineage.of("reply").add(key.fragment());
-        key.sites().forEach(site -> hash.add(site.name()));
-        return hash.build();
-    }
 
     /** A large reply or a refusal keeps only its place, which tells a replay that it has not gone astray. */
     static StoredReply encode(Lineage key, Combined reply) {
