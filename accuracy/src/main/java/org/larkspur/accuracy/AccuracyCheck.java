@@ -22,11 +22,6 @@ public final class AccuracyCheck {
         this.source = source;
     }
 
-    /** How many perturbed runs a plan can afford: one of a loop that scans costs passes, and others next to nothing. */
-    public static int perturbedRunsFor(double passes) {
-        return passes <= 20 ? 2 : 1;
-    }
-
     /** Runs the script beside at least so many perturbed runs. A failure that is not rounding's is thrown. */
     public AccuracyVerdict run(double tolerance, int perturbedRuns) throws InterruptedException {
         Optional<AccuracyVerdict> verdict = new CheckedRun(start, source, perturbedRuns, false).verdict(tolerance);

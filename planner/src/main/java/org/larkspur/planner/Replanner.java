@@ -94,7 +94,8 @@ final class Replanner {
         this.lowering = lowering;
         this.memory = memory;
         this.revisions = memory.revisions.computeIfAbsent(first, _ -> new TreeMap<>(Map.of(0, first)));
-        this.scans = new ScanLoads(memory.groups);
+        this.scans = new ScanLoads(
+                memory.groups, 1 + Load.perturbedRunsFor(first.estimate().passes()));
         this.mayRevise = exact && !first.guessedSizes().isEmpty();
         follow(first, first.forcing());
     }

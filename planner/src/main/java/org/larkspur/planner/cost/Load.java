@@ -12,11 +12,10 @@ import org.larkspur.planner.linear.Coverage;
  */
 public record Load(
         FederationMap group, double flopsPerRow, int columnsRead, int columnsKept, double cellsOut, double cellsIn) {
-    /** The accuracy check's perturbed run asks again whatever rests on broadcast values. */
-    static final int COPIES_OF_A_PASS = 2;
-
-    /** A plan of few passes has two perturbed runs. */
-    private static final int COPIES_OF_A_KEPT_PRODUCT = 3;
+    /** How many perturbed runs the accuracy check affords a plan. Each asks again whatever rests on broadcast values. */
+    public static int perturbedRunsFor(long passes) {
+        return passes <= 20 ? 2 : 1;
+    }
 
     public static Load ofTable(Coverage table, FederationMap group) {
         return new Load(group, 2.0 * table.cells(), table.key().left().cols(), 0, (double) table.cells(), 0);
@@ -24,13 +23,14 @@ public record Load(
 
     /** Traffic without work: an answer read off a table that the site has. */
     public static Load ofKeptProduct(Fragment.KeptGramProduct product, FederationMap group) {
+        double copies = 1 + perturbedRunsFor(0);
         return new Load(
                 group,
                 0,
                 0,
                 0,
-                (double) COPIES_OF_A_KEPT_PRODUCT * product.resultRows() * product.resultCols(),
-                (double) COPIES_OF_A_KEPT_PRODUCT * product.factor().values().length);
+                copies * product.resultRows() * product.resultCols(),
+                copies * product.factor().values().length);
     }
 
     /** The work without the traffic: a table that stays where it is built. */

@@ -47,6 +47,7 @@ public final class PassTrials {
             Optional<Integer> firstFused) {}
 
     private final SiteGroups groups;
+    private final int runs;
     private final Set<Stage> stages;
     private final Map<Materialization, Outcome> outcomes = new HashMap<>();
     private final Optional<Outcome> only;
@@ -54,6 +55,7 @@ public final class PassTrials {
 
     PassTrials(List<Round> rounds, SiteGroups groups, Set<Stage> stages) {
         this.groups = groups;
+        this.runs = 1 + Load.perturbedRunsFor(rounds.size());
         this.stages = stages;
         Materialization fusing = Materialization.uniform(MaterializationPolicy.FUSE);
         Outcome outcome = new Trial(fusing).run(rounds);
@@ -76,7 +78,7 @@ public final class PassTrials {
         private final Set<Stage> used;
         private final Lowering lowering = new Lowering(groups);
         private final Router router;
-        private final ScanLoads scans = new ScanLoads(groups);
+        private final ScanLoads scans = new ScanLoads(groups, runs);
         private final KeptValueTracker keeping = new KeptValueTracker();
         private final NavigableMap<Integer, PlanNode.Materialize> kept = new TreeMap<>();
         private Optional<Integer> firstFused = Optional.empty();
@@ -138,10 +140,10 @@ public final class PassTrials {
                     .forEach((value, line) -> kept.putIfAbsent(
                             line,
                             new PlanNode.Materialize(line, value.op(), value.cols(), groups.mapOf(value.datasets()))));
-            // A carried value is let go only once its successor is whole, and the perturbed run has both too.
+            // A carried value is let go only once its successor is whole, and each perturbed run has both too.
             int added =
                     keeping.keptLast().keySet().stream().mapToInt(RowExpr::cols).sum();
-            int copies = before > 0 && added > 0 ? Load.COPIES_OF_A_PASS : 1;
+            int copies = before > 0 && added > 0 ? runs : 1;
             mostColumns = Math.max(mostColumns, copies * (before + added));
             return IntStream.range(0, sent.size())
                     .mapToObj(i -> scans.ofCut(whole.get(i), sent.get(i)))

@@ -17,12 +17,15 @@ public final class ScanLoads {
     private static final int MOST_REMEMBERED = 1 << 14;
 
     private final SiteGroups groups;
+    private final int runs;
     private final RowMemo<RowTraits> traits = RowTraits.memo();
 
     /** A link carries a broadcast value once, however many recipes repeat it. */
     private final Set<Lineage> sent = new HashSet<>();
 
-    public ScanLoads(SiteGroups groups) {
+    /** @param runs the script's own and the perturbed ones */
+    public ScanLoads(SiteGroups groups, int runs) {
+        this.runs = runs;
         this.groups = groups;
     }
 
@@ -52,7 +55,7 @@ public final class ScanLoads {
         }
         boolean fitted =
                 whole.operands().stream().anyMatch(root -> traits.of(root).fitted());
-        int copies = fitted ? Load.COPIES_OF_A_PASS : 1;
+        int copies = fitted ? runs : 1;
         return new Load(
                 groups.of(whole.cohort().base()),
                 copies * flops,

@@ -14,6 +14,7 @@ import org.larkspur.planner.Plan;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Planner;
 import org.larkspur.planner.cost.Conditions;
+import org.larkspur.planner.cost.Load;
 import org.larkspur.planner.physical.LoopStrategy;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.slf4j.Logger;
@@ -35,8 +36,7 @@ public record ShortcutRunner(
         Function<Rounding, PlannedRun> start = rounding -> planner.start(plan, rounding);
         // Stepping is what a failed prediction comes to, so its passes decide how many perturbed runs can be afforded.
         boolean predicts = plan.loops().stream().anyMatch(loop -> loop.strategy() == LoopStrategy.PREDICT);
-        int perturbedRuns =
-                predicts ? 1 : AccuracyCheck.perturbedRunsFor(plan.estimate().passes());
+        int perturbedRuns = predicts ? 1 : Load.perturbedRunsFor(plan.estimate().passes());
         for (boolean mayPredict : List.of(true, false)) {
             LoopShortcuts shortcuts = new LoopShortcuts(start, this, tolerance, mayPredict);
             try {
