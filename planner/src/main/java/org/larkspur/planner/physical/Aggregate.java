@@ -29,7 +29,7 @@ public record Aggregate(
     public boolean allows(GramPlace place) {
         return switch (place) {
             case SCAN -> !pieces.isEmpty();
-            case SITES -> keptGram().isPresent() || split().isPresent();
+            case SITES -> split().isPresent();
             case CENTRE -> bilinear.isPresent();
         };
     }
@@ -38,17 +38,9 @@ public record Aggregate(
         return bilinear.map(Bilinear::needs).orElse(List.of());
     }
 
-    /** Present if, just as it is written, it is a product with an X'X that the sites can keep. */
-    Optional<KeepGramAtSites.Match> keptGram() {
-        return isLinearAtOneGroup() ? KeepGramAtSites.apply(pieces.getFirst().fragment()) : Optional.empty();
-    }
-
-    /** Present if it can be taken apart into such products and small tables. */
+    /** Present if it can be taken apart into products with an X'X that one group of sites keeps, and small tables. */
     Optional<Bilinear.Split> split() {
-        return isLinearAtOneGroup() ? bilinear.orElseThrow().split() : Optional.empty();
-    }
-
-    private boolean isLinearAtOneGroup() {
-        return pieces.size() == 1 && pieces.getFirst().isWhole() && bilinear.isPresent();
+        return bilinear.filter(_ -> pieces.size() == 1 && pieces.getFirst().isWhole())
+                .flatMap(Bilinear::split);
     }
 }

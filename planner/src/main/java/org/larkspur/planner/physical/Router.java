@@ -92,21 +92,14 @@ public final class Router {
     }
 
     private PlanNode atSites(Aggregate aggregate) {
-        return aggregate
-                .keptGram()
-                .<PlanNode>map(match -> new Assemble(
-                        List.of(multiply(match.fragment(), aggregate.needs())),
-                        values -> match.transposed() ? values.getFirst().transpose() : values.getFirst(),
-                        true))
-                .or(() -> aggregate.split().map(split -> split(aggregate, split)))
-                .orElseGet(() -> scan(aggregate));
+        return aggregate.split().map(split -> split(aggregate, split)).orElseGet(() -> scan(aggregate));
     }
 
     /** In {@code t(X) %*% (X %*% w - y)} the sites multiply with their X'X, and X'y is a small table at the centre. */
     private PlanNode split(Aggregate aggregate, Bilinear.Split split) {
         List<Combine> products = IntStream.range(0, split.products().size())
                 .mapToObj(i -> multiply(
-                        split.products().get(i).fragment(), List.of(split.kept().get(i))))
+                        split.products().get(i).fragment(), split.kept().get(i)))
                 .toList();
         List<Table> tables = tables(split.tables(), GramDecision.at(GramPlace.CENTRE));
         Contract contract = new Contract(aggregate.bilinear().orElseThrow(), tables, split.products(), products);
@@ -178,13 +171,10 @@ public final class Router {
         return new Table(need, extent, new Combine(new Scan(moments, groups.mapOf(moments)), sites));
     }
 
-    private Combine multiply(Fragment product, List<Coverage> kept) {
+    private Combine multiply(Fragment product, Coverage need) {
         Scan instead = pass(product);
-        List<KeptTable> tables = kept.stream()
-                .map(need ->
-                        new KeptTable(need.whole(), List.of(pass(need.whole().fragment())), instead.map()))
-                .toList();
-        return combine(new Multiply(instead.fragment(), tables, instead.map()));
+        KeptTable table = new KeptTable(need.whole(), List.of(pass(need.whole().fragment())), instead.map());
+        return combine(new Multiply(instead.fragment(), List.of(table), instead.map()));
     }
 
     private Scan pass(Fragment fragment) {
