@@ -26,6 +26,9 @@ many. Only the first that passes is counted.
 **Costs.** `describe` of 14 columns took 4 s on 2 million rows at 14 lenders, and the information values of 13 took 16 s, on a machine that was busy with other work. The
 tutorial leaves 144,534 lines in the smallest lender's log, of which 25,181 are refusals. Each probe is an aggregate of its own, so 400 columns took 84 s to describe.
 
+**Many levels.** With 688 levels, the pool of rare ones was spelled out once for each level that it might join, and the script passed its size limit. Candidates are now tried ten at a
+time, and consecutive codes are tested as a range.
+
 **Not covered.** Two cohorts have two partitions, and the difference of their counts can be small. `docs/security.md` concedes it.
 
 **A mean that is withheld.** Where a lender has a few missing cells, their count may not leave. The sum could, but a mean would then give the count. So `describe` withholds both,

@@ -10,6 +10,8 @@ estimated from the logistic curve that has the bin's event rate and mean rank.
 | Logit on all raw columns, 14 lenders | AUC | Its bounds | Error of the AUC | Error of KS |
 |---|---|---|---|---|
 | `credit_data`, 200,000 rows | 0.8345 | 0.798 to 0.869 | 0.00006 | 0.0006 |
+| `credit_data`, 2 million | 0.8345 | 0.829 to 0.840 | 0.000002 | 0.001 |
+| `HMDA`, 2 million | 0.8309 | 0.824 to 0.837 | 0.00001 | 0.003 |
 | `HMDA`, 200,000 | 0.8014 | 0.754 to 0.841 | 0.0002 | 0.012 |
 | `lending_club`, 200,000 | 0.7724 | 0.722 to 0.821 | 0.0006 | 0.004 |
 

@@ -106,7 +106,9 @@ def _evidence(
         iv, resolution = float(frame["iv"].sum()), float(classes.counts.max() / survey.rows)
         found.append(WeightOfEvidence(bin_table(variable, classes.bins, frame), iv, resolution, outcome.classes[1]))
     asked_for_more = not np.array_equal(bins, 1)
-    if whole := [f"'{variable.name}'" for variable, one in zip(variables, found) if len(one.table) == 1 and asked_for_more]:
+    if whole := [
+        f"'{variable.name}'" for variable, one in zip(variables, found) if len(one.table) == 1 and asked_for_more
+    ]:
         warnings.warn(
             f"no two bins of {', '.join(whole)} have 50 rows of each class at every lender, "
             "so an information value of 0 says nothing of them",

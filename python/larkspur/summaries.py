@@ -67,9 +67,7 @@ def quantiles(
     return table({name: [getattr(one, name) for one in found] for name in Quantile._fields}, shares)
 
 
-def histogram(
-    client: "Client", dataset: str, column: str, bins: Bins = 10, *, where: str | None = None
-) -> Any:
+def histogram(client: "Client", dataset: str, column: str, bins: Bins = 10, *, where: str | None = None) -> Any:
     """Exact counts, in at most `bins` bins of about equal counts, or between the possible edges nearest to `bins`."""
     survey = Survey(client, dataset, where)
     variable = survey.selection.variable(column)

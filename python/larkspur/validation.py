@@ -83,7 +83,9 @@ def of_scores(
     if any(cell.bin.missing for cell in cells):
         raise errors.ScriptError("some rows have no score", "Leave them out with notna(...) in `where`.")
     across = sites != outcome.sites
-    fine = survey.run(classed_across_sites(scores, cells, outcome) if across else classed(survey, scores, cells, outcome))
+    fine = survey.run(
+        classed_across_sites(scores, cells, outcome) if across else classed(survey, scores, cells, outcome)
+    )
     member = indicators(scores, fine.bins)
     tasks = [_ranking.concordance(survey, scores, cells, fine, outcome), _losses(scores, outcome, probability)]
     tasks.append(ask(Question(f"ifRefused(colSums({member} * {scores}), NaN)", len(fine.bins))))

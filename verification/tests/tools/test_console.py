@@ -72,6 +72,7 @@ def test_a_completed_job_shows_its_plan_result_and_provenance(page, client):
     page.find(".tile", f"Round trips\n{result.stats['round_trips']}\nestimated {estimate['round_trips']}")
     assert set(result.versions.values()) <= set(page.texts("dd"))
     page.find(".download button").click()
+    assert page.texts(".vector .note") == ["utilisation", "secured"]
     assert np.allclose([float(cell) for cell in page.texts(".vector code")], result["w"].ravel(), rtol=1e-5, atol=0)
     eventually((page.downloads / "w.csv").exists, 60, "the download")
     assert np.array_equal(np.loadtxt(page.downloads / "w.csv"), result["w"].ravel())

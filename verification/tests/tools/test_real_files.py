@@ -68,7 +68,9 @@ def test_the_catalog_has_kinds_and_levels_but_no_rare_level(cluster):
     assert "astronaut" not in json.dumps(catalog)
 
 
-NAMED = READ + """
+NAMED = (
+    READ
+    + """
     late = X[, "opened"] >= "2021-01-01" & X[, "home"] == "rent, shared"
     F = removeEmpty(target=X[, list("bad", "age")], margin="rows", select=late)
     write(colMeans(F), "means")
@@ -76,6 +78,7 @@ NAMED = READ + """
     write(table(X[, "home"], X[, "bad"] + 1, 2, 2), "counts")
     write(sum(is.na(X[, "income"])), "missing")
 """
+)
 
 
 def test_names_select_columns_and_reach_the_results(cluster, data, loans, tmp_path):
@@ -128,7 +131,12 @@ def test_folds_of_many_seeds_cannot_single_out_rows(cluster, keep):
 
 @pytest.mark.parametrize(
     "aggregate",
-    ["colSums(D)", "t(D) %*% D", 't(D) %*% X[, "age"]', 'sum(removeEmpty(target=X[, "age"], margin="rows", select=D[, 4]))'],
+    [
+        "colSums(D)",
+        "t(D) %*% D",
+        't(D) %*% X[, "age"]',
+        'sum(removeEmpty(target=X[, "age"], margin="rows", select=D[, 4]))',
+    ],
 )
 def test_a_refusal_names_the_level(cluster, aggregate):
     outcome = cluster.run(READ + f'D = cbind(X[, "age"], toOneHot(X[, "job"], 3))\nwrite({aggregate}, "s")', {})
@@ -138,9 +146,12 @@ def test_a_refusal_names_the_level(cluster, aggregate):
 
 
 def test_a_script_can_go_on_after_a_refusal_which_is_logged(cluster, loans):
-    script = READ + """n = matrix(0, 1, 3)
+    script = (
+        READ
+        + """n = matrix(0, 1, 3)
         for (j in 1:3) { count = sum(X[, "job"] == j); n[1, j] = ifRefused(count, -1) }
         write(n, "n")"""
+    )
     outcome = cluster.run(script, {})
     matches(outcome, n=np.array([[(loans.job == "fixed").sum(), (loans.job == "temp").sum(), -1]]))
     assert outcome.stats["round_trips"] <= 2
@@ -163,7 +174,9 @@ def test_a_publication_keeps_the_schema_and_reports_an_undeclared_level(cluster,
     count = READ + 'write(sum(X[, "home"] == "own"), "n")'
     part.assign(job=part.job.mask(part.index == 20, "pirate")).to_csv(tmp_path / "loans.csv", index=False)
     refused = cluster.command("publish", "lender-a", tmp_path, check=False)
-    assert refused.returncode and "loans.csv: column 'job' is not one of the schema's levels in line 22" in refused.stderr
+    assert (
+        refused.returncode and "loans.csv: column 'job' is not one of the schema's levels in line 22" in refused.stderr
+    )
 
     part[:-500].to_csv(tmp_path / "loans.csv", index=False)
     cluster.command("publish", "lender-a", tmp_path)
