@@ -1,7 +1,8 @@
 """Times the planner's choice against every forced alternative. The choice should be within 1.25 times the best.
 
 tuning  the pairs of script and setting that the prices were corrected on
-unseen  pairs that were written afterwards
+styles  further pairs, on which one more was
+unseen  pairs that were written after that
 mixed   a script that carries three vectors, each best treated in its own way. The choice must beat every uniform plan
 """
 
@@ -10,11 +11,11 @@ from itertools import groupby
 
 from ...harness.cluster import running_cluster
 from ...harness.measurement import loans_and_scratch, measurement_parser
-from . import mixed, pairs, unseen
+from . import mixed, pairs, styles, unseen
 from .timing import time_plans
 
 TARGET = 1.25
-SETS = {"tuning": pairs.PAIRS, "unseen": unseen.PAIRS, "mixed": mixed.PAIRS}
+SETS = {"tuning": pairs.PAIRS, "styles": styles.PAIRS, "unseen": unseen.PAIRS, "mixed": mixed.PAIRS}
 
 
 def main() -> int:

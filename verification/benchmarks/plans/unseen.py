@@ -1,80 +1,63 @@
 """Pairs that were written after the prices were fixed, and committed before any was timed. Do not tune the prices on them."""
 
-from .pairs import AT_A_PARTNER, AT_THE_LENDERS, GRAM, RARE, ROWS, Pair, Setting
+from .pairs import AT_A_PARTNER, GRAM, RARE, ROWS, Setting
+from .styles import LOOPS, pair
 
-LOOPS = [{"loops": "step"}, {"loops": "predict"}, {"planner": "naive"}]
+_STEEPEST_DESCENT = """b = t(X) %*% y
+for (i in 1:$iterations) { g = t(X) %*% (X %*% w) + 30 * n * w - b; w = w - g * sum(g ^ 2) / (sum((X %*% g) ^ 2) + 30 * n * sum(g ^ 2)) }"""
+_NESTEROV = """ahead = w
+for (i in 1:$iterations) { moved = ahead - 1e-4 * t(X) %*% (X %*% ahead - y) / n; ahead = moved + (i - 1) / (i + 2) * (moved - w); w = moved }"""
+_NON_NEGATIVE = """X = cbind(X, matrix(1, n, 1)); w = rbind(w, matrix(0, 1, 1))
+for (i in 1:$iterations) { w = max(w + 0.01 * t(X) %*% (y - X %*% w) / n, 0) }"""
+_RIDGE_PATH = """penalties = t(10 ^ seq(-2, 1)); w = matrix(0.01, ncol(X), 4)
+for (i in 1:$iterations) { w = w - 0.01 * (t(X) %*% (X %*% w - y) / n + w * penalties) }"""
+_STANDARDIZED = """X = (X - colMeans(X)) / colSds(X)
+for (i in 1:$iterations) { w = w + 0.02 * t(X) %*% (X %*% w) / n; w = w / sqrt(sum(w ^ 2)) }"""
 
-_CONJUGATE_GRADIENT = """r = t(X) %*% y; p = r; w = 0 * r
-for (i in 1:$iterations) {
-  q = t(X) %*% (X %*% p) + 20 * n * p; a = sum(r ^ 2) / sum(p * q); w = w + a * p
-  next_r = r - a * q; p = next_r + sum(next_r ^ 2) / sum(r ^ 2) * p; r = next_r
-}"""
-_LASSO = """for (i in 1:$iterations) {
-  w = w - 1e-4 * t(X) %*% (X %*% w - y) / n; w = sign(w) * max(abs(w) - 1e-7, 0)
-}"""
-_HEAVY_BALL = """c = removeEmpty(target = read("exposures"), margin = "rows", select = inside); v = 0 * w; total = sum(c)
-for (i in 1:$iterations) { v = 0.5 * v + t(X) %*% (c * (X %*% w - y)) / total; w = w - 0.005 * v }"""
-_SUBSPACE = """w = matrix(sin(seq(1, 3 * ncol(X)) ^ 2), rows = ncol(X), cols = 3)
-for (i in 1:$iterations) { w = w + 0.01 * t(X) %*% (X %*% w) / n; w = w / sqrt(colSums(w ^ 2)) }"""
-_CENTRED = """X = X - colMeans(X); y = y - mean(y)
-for (i in 1:$iterations) { r = X %*% w - y; loss = sum(r ^ 2) / n; w = w - 0.01 * t(X) %*% r / n }
-write(loss, "loss")"""
-_COORDINATES = """r = y - X %*% w
-for (i in 1:$iterations) { j = 1 + i %% ncol(X); d = sum(X[, j] * r) / sum(X[, j] ^ 2); w[j, 1] = w[j, 1] + d; r = r - d * X[, j] }"""
+_REWEIGHTED = """c = 1 + 0 * y
+for (i in 1:$iterations) { r = X %*% w - y; c = 0.6 * c + 0.4 / (1 + c * r ^ 2); w = w - 0.01 * t(X) %*% (c * r) / n }"""
+_UPDATED_RESIDUAL = """r = y - X %*% w
+for (i in 1:$iterations) { d = 0.02 * t(X) %*% (r / (1 + abs(r))) / n; w = w + d; r = r - X %*% d }"""
+_TWO_STAGES = """first = X %*% matrix(sin(seq(1, 5 * ncol(X)) ^ 2) / 20, ncol(X), 5); H = first / (1 + abs(first)); w = matrix(0.1, 5, 1)
+for (i in 1:$iterations) { r = H %*% w - y; w = w - 0.1 * t(H) %*% (r / (1 + abs(r))) / n }"""
+_LAGGED = """now = abs(X %*% w)
+for (i in 1:$iterations) { before = now; now = abs(X %*% w) + abs(X %*% w ^ 2); w = w - 0.01 * t(X) %*% (now + before - y) / n }"""
 
-_BOOSTED = """fit = 0 * y
-for (i in 1:$iterations) { w = t(X) %*% (y - fit) / n; s = X %*% w; fit = fit + 0.05 * s / sqrt(1 + s ^ 2) }"""
-_SPLIT_VARIABLE = """dual = 0 * y
-for (i in 1:$iterations) { r = X %*% w - y; dual = 0.8 * dual + 0.2 * r / (1 + abs(r + dual)); w = w - 0.01 * t(X) %*% (r + dual) / n }"""
-_AVERAGED_SCORE = """average = X %*% w
-for (i in 1:$iterations) { w = w - 0.01 * t(X) %*% (average / sqrt(1 + average ^ 2) - y) / n; average = 0.7 * average + 0.3 * X %*% w }"""
-_OFFSET = """offset = abs(X %*% matrix(cos(seq(1, ncol(X))) / 50, ncol(X), 1)) + abs(X %*% w); Z = X[, 1:6]; w = matrix(0.01, 6, 1)
-for (i in 1:$iterations) { r = Z %*% w + offset - y; w = w - 0.01 * t(Z) %*% (r / sqrt(1 + r ^ 2)) / n }"""
-_RUNNING_BEST = """w = matrix(cos(seq(1, 6 * ncol(X))) / 50, rows = ncol(X), cols = 6); best = abs(X %*% w)
-for (i in 1:$iterations) { w = w - 0.01 * t(X) %*% (best - y) / n; best = 0.5 * best + abs(X %*% w) }"""
-
-_LOGISTIC = "for (i in 1:$iterations) { w = w - 0.05 * (t(X) %*% (sigmoid(X %*% w) - y) / n + 0.01 * w) }"
-_POISSON = "for (i in 1:$iterations) { w = w - 0.02 * t(X) %*% (exp(X %*% w / 4) - y) / n }"
-_ROBUST = "for (i in 1:$iterations) { r = X %*% w - y; w = w - 0.02 * t(X) %*% (r / sqrt(1 + r ^ 2)) / n }"
-
-
-def _pair(title, loop, columns, iterations, alternatives, target="margins", read=AT_THE_LENDERS) -> Pair:
-    args = {"first": columns[0], "last": columns[1], "iterations": iterations, "Y": target}
-    title = f"{title}, {columns[1] - columns[0] + 1} columns, {iterations} iterations"
-    return Pair(title, f'{read}{loop}\nwrite(w, "w")\n', args, alternatives)
-
+_RIDGE_LOGIT = """v = 0 * w
+for (i in 1:$iterations) { v = 0.6 * v - 0.03 * (t(X) %*% (1 / (1 + exp(-X %*% w)) - y) / n + 0.001 * w); w = w + v }"""
+_LOG_COSH = "for (i in 1:$iterations) { w = w - 0.03 * t(X) %*% tanh(X %*% w - y) / n }"
+_SIGNED_LOGIT = """s = 2 * y - 1
+for (i in 1:$iterations) { w = w + 0.04 * t(X) %*% (s / (1 + exp(s * (X %*% w)))) / n }"""
 
 PAIRS = {
-    Setting(40, 300): [
-        _pair("conjugate gradient", _CONJUGATE_GRADIENT, (21, 320), 4, GRAM),
-        _pair("coordinate descent", _COORDINATES, (101, 124), 24, GRAM),
-        _pair("logistic", _LOGISTIC, (1, 30), 80, LOOPS, "defaults"),
-        _pair("boosting", _BOOSTED, (1, 90), 15, ROWS),
+    Setting(60, 600): [
+        pair("steepest descent", _STEEPEST_DESCENT, (31, 290), 3, GRAM),
+        pair("Nesterov, rare categories", _NESTEROV, RARE, 7, GRAM),
+        pair("logistic with momentum", _RIDGE_LOGIT, (1, 45), 50, LOOPS, "defaults"),
+        pair("two stages", _TWO_STAGES, (1, 220), 12, ROWS),
     ],
-    Setting(150, 100): [
-        _pair("weighted, with momentum", _HEAVY_BALL, (1, 250), 8, GRAM),
-        _pair("lasso, rare categories", _LASSO, RARE, 12, GRAM),
-        _pair("robust regression", _ROBUST, (41, 100), 20, LOOPS),
+    Setting(200, 200, "128MiB"): [
+        pair("non-negative least squares", _NON_NEGATIVE, (1, 350), 2, GRAM),
+        pair("ridge path", _RIDGE_PATH, (51, 130), 9, GRAM),
+        pair("log cosh", _LOG_COSH, (1, 20), 22, LOOPS),
+        pair("reweighted", _REWEIGHTED, (1, 70), 10, ROWS),
     ],
-    Setting(3, 2000, "256MiB"): [
-        _pair("subspace iteration", _SUBSPACE, (1, 200), 5, GRAM),
-        _pair("averaged score", _AVERAGED_SCORE, (1, 48), 35, ROWS),
-        _pair("logistic", _LOGISTIC, (1, 300), 18, LOOPS, "defaults"),
-        _pair("offset from a wide model", _OFFSET, (1, 330), 15, ROWS),
+    Setting(2, 5000, "512MiB"): [
+        pair("standardized power iteration", _STANDARDIZED, (1, 310), 6, GRAM),
+        pair("updated residual", _UPDATED_RESIDUAL, (1, 130), 16, ROWS),
+        pair("logistic on signs", _SIGNED_LOGIT, (1, 150), 24, LOOPS, "defaults"),
+        pair("non-negative least squares", _NON_NEGATIVE, (201, 240), 4, GRAM),
     ],
-    Setting(20, 30): [
-        _pair("centred, with its loss", _CENTRED, (1, 340), 14, GRAM),
-        _pair("lasso", _LASSO, (1, 120), 30, GRAM),
-        _pair("lasso, rare categories", _LASSO, RARE, 25, GRAM),
+    Setting(15, 25): [
+        pair("Nesterov", _NESTEROV, (1, 330), 9, GRAM),
+        pair("Nesterov, rare categories", _NESTEROV, RARE, 18, GRAM),
+        pair("ridge path", _RIDGE_PATH, (1, 160), 12, GRAM),
+        pair("steepest descent", _STEEPEST_DESCENT, (1, 100), 8, GRAM),
     ],
-    Setting(2, 500, "8MiB"): [
-        _pair("split variable", _SPLIT_VARIABLE, (1, 24), 25, ROWS),
-        _pair("six running scores at a partner", _RUNNING_BEST, (1, 8), 5, ROWS, read=AT_A_PARTNER),
-        _pair("Poisson", _POISSON, (361, 372), 120, LOOPS, "exposures"),
-    ],
-    Setting(8, 15, "32MiB"): [
-        _pair("subspace iteration", _SUBSPACE, (1, 280), 16, GRAM),
-        _pair("weighted, with momentum", _HEAVY_BALL, (1, 60), 40, GRAM),
-        _pair("six running scores", _RUNNING_BEST, (1, 40), 14, ROWS),
+    Setting(4, 400, "12MiB"): [
+        pair("lagged scores at a partner", _LAGGED, (1, 10), 16, ROWS, read=AT_A_PARTNER),
+        pair("reweighted at a partner", _REWEIGHTED, (1, 20), 14, ROWS, read=AT_A_PARTNER),
+        pair("two stages", _TWO_STAGES, (1, 8), 30, ROWS),
+        pair("log cosh", _LOG_COSH, (101, 116), 60, LOOPS),
     ],
 }
