@@ -44,21 +44,25 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 
 - [0025](0025-pivots.md) Pivots that tell nothing
 - [0050](0050-testing-nine-digits.md) How promise 1 is tested
-- [0053](0053-the-twin-at-the-smallest-sites.md) The twin of a loop that scans runs at the smallest sites
+- [0053](0053-the-twin-at-the-smallest-sites.md) The twin of a loop that scans runs at the smallest sites (superseded by 0210)
 - [0096](0096-the-rows-outside-a-mask.md) The rows outside a mask must be finite
 - [0097](0097-a-difference-of-exactly-zero.md) A difference of exactly zero
-- [0098](0098-what-the-sample-hid.md) What the smallest sites hid from the twin
+- [0098](0098-what-the-sample-hid.md) What the smallest sites hid from the twin (superseded by 0210)
 - [0099](0099-the-edges-of-arithmetic.md) The edges of arithmetic
 - [0100](0100-the-suites-again.md) The suites again, and the sweep with the full twin
 - [0130](0130-close-calls.md) Close calls are taken the other way
-- [0131](0131-scores-that-tie.md) Scores that tie
+- [0131](0131-scores-that-tie.md) Scores that tie (superseded by 0212)
 - [0132](0132-cells-that-cancel-in-a-table.md) Cells that cancel within a site, in any table
-- [0148](0148-a-sample-only-in-a-descent.md) The smallest sites stand in only in a descent
-- [0149](0149-ties-that-the-weights-do-not-foretell.md) Ties that the weights do not foretell
+- [0148](0148-a-sample-only-in-a-descent.md) The smallest sites stand in only in a descent (superseded by 0210)
+- [0149](0149-ties-that-the-weights-do-not-foretell.md) Ties that the weights do not foretell (superseded by 0212)
 - [0150](0150-a-test-that-has-sunk-into-rounding.md) A stopping test that has sunk into rounding
 - [0151](0151-sizes-of-masked-and-signed-cells.md) The sizes of masked cells, and of cells under signed weights
 - [0152](0152-fresh-seeds.md) Fresh seeds, and a long diagonal
 - [0190](0190-conditions-for-every-rewrite.md) A condition for every rewrite
+- [0210](0210-no-sample-of-sites.md) The accuracy check asks every site
+- [0211](0211-the-reply-log.md) A run is a function of its replies
+- [0212](0212-rounding-within-rows.md) Rounding within rows is perturbed at the sites
+- [0213](0213-agreement-by-luck.md) Runs that agree by luck
 
 ## The shared scan and its kernels
 
