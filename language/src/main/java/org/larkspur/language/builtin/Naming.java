@@ -122,12 +122,13 @@ public final class Naming {
     }
 
     private static List<Column> agreed(List<Labels> operands, Function<Labels, List<Column>> axis) {
-        List<List<Column>> named = operands.stream()
-                .map(axis)
-                .filter(names -> !names.isEmpty())
-                .map(Naming::plain)
-                .toList();
-        return !named.isEmpty() && named.stream().allMatch(named.getFirst()::equals) ? named.getFirst() : List.of();
+        List<List<Column>> named =
+                operands.stream().map(axis).filter(names -> !names.isEmpty()).toList();
+        List<Column> first = named.isEmpty() ? List.of() : plain(named.getFirst());
+        return named.stream()
+                        .allMatch(names -> names.equals(first) || plain(names).equals(first))
+                ? first
+                : List.of();
     }
 
     private static Labels sideBySide(List<Value> parts, List<Labels> given, boolean turned) {
@@ -158,9 +159,12 @@ public final class Naming {
 
     /** After arithmetic, codes no longer stand for levels. */
     private static List<Column> plain(List<Column> axis) {
-        return axis.stream().allMatch(column -> column.kind() == Column.Kind.NUMBER)
-                ? axis
-                : axis.stream().map(column -> Column.number(column.name())).toList();
+        for (Column column : axis) {
+            if (column.kind() != Column.Kind.NUMBER) {
+                return axis.stream().map(each -> Column.number(each.name())).toList();
+            }
+        }
+        return axis;
     }
 
     private static Items texts(Stream<String> strings) {
