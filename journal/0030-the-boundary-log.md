@@ -33,6 +33,6 @@ other. What is cut off is kept beside the file. A line that is lost from both, b
   were overwritten. All 30 completed in their first attempt, on the versions they had pinned, within 2e-16 of an
   undisturbed run. The first lender's log kept all its 5,050 lines.
 
-**Limits.** Nothing is ever deleted, and a start compares the two copies whole. A reader can catch the last line
+**Limits.** Until `0290` nothing was ever deleted, and a start compares the two copies whole. A reader can catch the last line
 half written, for the length of one `write`; the audit reads again. A copy that is deleted while the site runs is
 restored only at the next start.

@@ -96,6 +96,8 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0018](0018-reading-the-rules.md) Where the rules needed reading
 - [0024](0024-evidence-for-80000-cells.md) Judging 80,000 cells for a fraction of summing them
 - [0030](0030-the-boundary-log.md) Two copies on disk before each release
+- [0290](0290-archiving-the-boundary-log.md) An archive that the site never depends on
+- [0291](0291-one-line-for-fifteen-heartbeats.md) One line for fifteen heartbeats
 - [0031](0031-changes-and-keys.md) Counting changed rows, and speaking of keys
 - [0060](0060-a-hostile-reader.md) A hostile reader
 - [0061](0061-approving-shapes.md) Approving a script without reading it at the site
