@@ -14,13 +14,13 @@ for (i in 1:$iterations) { w = w - 0.01 * (t(X) %*% (X %*% w - y) / n + w * pena
 _STANDARDIZED = """X = (X - colMeans(X)) / colSds(X)
 for (i in 1:$iterations) { w = w + 0.02 * t(X) %*% (X %*% w) / n; w = w / sqrt(sum(w ^ 2)) }"""
 
-_REWEIGHTED = """c = 1 + 0 * y
+_REWEIGHTED = """w = matrix(0.01, ncol(X), 1); c = 1 + 0 * y
 for (i in 1:$iterations) { r = X %*% w - y; c = 0.6 * c + 0.4 / (1 + c * r ^ 2); w = w - 0.01 * t(X) %*% (c * r) / n }"""
 _UPDATED_RESIDUAL = """r = y - X %*% w
 for (i in 1:$iterations) { d = 0.02 * t(X) %*% (r / (1 + abs(r))) / n; w = w + d; r = r - X %*% d }"""
 _TWO_STAGES = """first = X %*% matrix(sin(seq(1, 5 * ncol(X)) ^ 2) / 20, ncol(X), 5); H = first / (1 + abs(first)); w = matrix(0.1, 5, 1)
 for (i in 1:$iterations) { r = H %*% w - y; w = w - 0.1 * t(H) %*% (r / (1 + abs(r))) / n }"""
-_LAGGED = """now = abs(X %*% w)
+_LAGGED = """w = matrix(0.01, ncol(X), 1); now = abs(X %*% w)
 for (i in 1:$iterations) { before = now; now = abs(X %*% w) + abs(X %*% w ^ 2); w = w - 0.01 * t(X) %*% (now + before - y) / n }"""
 
 _RIDGE_LOGIT = """v = 0 * w
