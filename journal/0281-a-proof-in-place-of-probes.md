@@ -21,4 +21,5 @@ passes through a stage with few positive scores. A softplus that is cut off at 2
 Refused again, where 1 to 49 rows lie on one side: other spellings of those two, such as `0.5 + sign(z) * (0.5 - tail)`, and pieces whose constants meet only
 on paper, such as a tariff in decimals. `min` and `max` spell the latter.
 
-**The hinge** `z * (z > 0)` falls under the proof, and stays a filter all the same. It is how a careless analyst leaves out three rows, which rule 5 names.
+**The hinge** `z * (z > 0)` falls under the proof. On a computed score it now passes, so the squared hinge among the modellers' scripts runs, which `0162` refused.
+On a stored column it stays a filter: that is how a careless analyst leaves out three rows, which rule 5 names.

@@ -15,6 +15,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.view.ColumnView;
 
 /**
  * Proves that the comparisons of one value with constants filter nothing, as in a clip, a stable sigmoid or Huber's loss.
@@ -35,7 +36,7 @@ final class Piecewise {
      *
      * @param flat whether the case's formula is a constant
      * @param step whether it is made of the subject's comparisons and constants alone
-     * @param open whether it may still act as a filter: it jumps, or a comparison has made one of its pieces zero
+     * @param open whether it may still act as a filter: it jumps, or is a hinge of a stored column
      */
     private record Folded(double[] values, boolean[] flat, boolean step, boolean jumps, boolean open) {}
 
@@ -49,12 +50,16 @@ final class Piecewise {
     private final RowExpr subject;
     private final Uses uses;
     private final int cases;
+    /** Whether the subject is a dataset's own column. Then {@code x * (x > 0)} is plainly meant to leave rows out. */
+    private final boolean stored;
+
     private final Map<RowExpr, Folded> folded = new HashMap<>();
 
     /** @param breakpoints each threshold for each of the subject's columns */
     private Piecewise(RowExpr subject, double[] breakpoints, Uses uses) {
         this.subject = subject;
         this.uses = uses;
+        this.stored = ColumnView.of(subject).isPresent();
         this.cases = CASES * breakpoints.length;
         double[] values = new double[cases];
         Arrays.setAll(values, k -> breakpoints[k / CASES]);
@@ -151,7 +156,7 @@ final class Piecewise {
         }
         boolean jumps = (compares || inputs.stream().anyMatch(Folded::jumps))
                 && IntStream.range(0, cases).anyMatch(k -> values[k] != values[at(k)] || Double.isInfinite(values[k]));
-        boolean open = jumps || (hasZeroPiece && inputs.stream().anyMatch(Folded::open));
+        boolean open = jumps || (stored && hasZeroPiece && inputs.stream().anyMatch(Folded::open));
         return new Folded(values, flat, compares || inputs.stream().allMatch(Folded::step), jumps, open);
     }
 

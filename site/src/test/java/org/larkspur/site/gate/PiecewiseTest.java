@@ -148,7 +148,15 @@ class PiecewiseTest {
     }
 
     @Test
-    void aHingeThatDropsRowsIsAFilter() {
+    void aHingeOfAScorePassesAsItsMaximumWithZeroDoes() {
+        RowExpr slack = lender.read(LOANS).times(new Matrix(2, 1, new double[] {-1, 1e-6}));
+        assertPasses(zip(slack, MAX, 0));
+        assertPasses(slack.zip(MULTIPLY, zip(slack, GREATER, 0)));
+        assertFilters(income.zip(MULTIPLY, zip(slack, GREATER, 0)));
+    }
+
+    @Test
+    void aHingeOfAStoredColumnIsAFilter() {
         RowExpr hinge = z.zip(MULTIPLY, zip(z, LESS, 0));
         assertFilters(hinge);
         assertFilters(zip(hinge, POWER, 2));
