@@ -171,7 +171,9 @@ public final class Elementwise {
             throw Errors.shapes(function.symbol(), left, right);
         }
         Discontinuities jumps = Discontinuities.at(graph, left, right);
-        Supplier<Matrix> recipe = isCount(left) && isCount(right) && function.jumps()
+        // Scripts test for NaN by x != x.
+        boolean isSafe = (isCount(left) && isCount(right)) || left.cells() == right.cells();
+        Supplier<Matrix> recipe = isSafe && function.jumps()
                 ? () -> Cellwise.zip(function, left.matrix(), right.matrix())
                 : () -> rounded(graph, jumps, function, left.matrix(), right.matrix());
         return graph.compute(function.symbol(), typeOf(function, left, right), rows, cols, recipe, left, right)
