@@ -107,7 +107,7 @@ public final class Certificate {
         }
         boolean rawProved =
                 rawContributing(col) >= rules.threshold() && spread(col, rawShift, sums.rawMass(col), margin);
-        return rawProved && variedByWitness(col) ? rules.threshold() : IN_DOUBT;
+        return rawProved && provablyVaried(col) ? rules.threshold() : IN_DOUBT;
     }
 
     /** The terms are the weights times a constant, so the weights' own exact evidence decides. */
@@ -125,7 +125,7 @@ public final class Certificate {
     /** Terms of which enough are zero, and enough are not, are varied whichever value is the commonest. */
     private long ofUnshifted(int col) {
         long contributing = rawContributing(col);
-        if (variedByWitness(col)) {
+        if (provablyVaried(col)) {
             return Math.max(contributing, rules.threshold());
         }
         long zeros = Math.max(pivoted(col) ? 0 : ranges.zeros(col), rows - weights.contributing());
@@ -136,7 +136,7 @@ public final class Certificate {
      * Each pair of unequal terms holds one that is not the commonest value, and one that is not zero. A varied column
      * stays varied under a constant weight.
      */
-    private boolean variedByWitness(int col) {
+    private boolean provablyVaried(int col) {
         return stack.unequalPairs(col) >= rules.threshold()
                 || (weights.variety().constant()
                         && weights.solid() == rows

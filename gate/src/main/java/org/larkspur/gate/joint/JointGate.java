@@ -121,7 +121,7 @@ public final class JointGate {
                 && theirs.getColumnsList().stream().allMatch(column -> plausible(column, theirs)));
         Outline callers = peer.calls() ? own : theirs;
         Outline hosts = peer.calls() ? theirs : own;
-        byte[] conditions = lowestConditions(survey.staircases(), theirs);
+        byte[] conditions = lowestConditions(survey.magnitudeBounds(), theirs);
         UncertainOverlaps doubts = new UncertainOverlaps();
         for (int cell = 0; cell < conditions.length; cell++) {
             if (conditions[cell] == CellCondition.HOPELESS) {

@@ -67,7 +67,7 @@ final class Survey {
     }
 
     /** The outline's columns as this site alone sees them. */
-    List<MagnitudeBound> staircases() {
+    List<MagnitudeBound> magnitudeBounds() {
         return aspects.judged().mapToObj(cell -> columns.get(cell).fine()).toList();
     }
 
