@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.link.Dialer;
 import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.Scheduler;
@@ -31,7 +30,6 @@ import org.larkspur.site.store.StoreSettings;
 
 /** A real site, from store to gateway, with rows that a test can sum for itself. */
 final class TestSite implements AutoCloseable {
-    private static final Authority AUTHORITY = Authority.create();
 
     static final int ROWS = 200;
     static final int COLS = 3;

@@ -21,8 +21,6 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Messages;
-import org.larkspur.protocol.identity.Authority;
-import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.link.Dialer;
 import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.Lane;
@@ -45,7 +43,6 @@ final class SimulatedSite {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
     private static final int LAST_PIN_MILLIS = 60_000;
-    private static final Credentials CREDENTIALS = Authority.create().issueToSite("lender");
 
     final SiteId id;
 
