@@ -165,7 +165,7 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
         long side = (((random & 31) - UPWARD_OF_32) >> 63 | 1) * (2 * (draw & 1) - 1);
         long share = random >>> (isForTies() ? 16 : 16 + 16 * (draw & 1)) & 0xffff;
         long least = amplified ? AMPLIFICATION : 1;
-        return side * (least + ((most - 1) * least * share + 0x8000 >> 16));
+        return side * (least + (((most - 1) * least * share + 0x8000) >> 16));
     }
 
     private boolean isForTies() {
