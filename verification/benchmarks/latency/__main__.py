@@ -1,8 +1,8 @@
 """Times jobs of the burst one at a time on an idle cluster, and checks their answers.
 
 CG and PCA run once their cohort's X'X is built, and should take at most 10 round trips' time. A lone logistic job on
-all rows should take at most 1.2 times its iterations of a round trip and a pass. The pass is NumPy's, for one job on
-the pooled matrix, since all the sites share this machine's cores.
+all rows should take at most 15 round trips. Its time is set beside that of ideal stepping: a round trip and a pass for each
+iteration. The pass is NumPy's, for one job on the pooled matrix, since all the sites share this machine's cores.
 """
 
 import argparse
@@ -13,14 +13,14 @@ from ..burst.jobs import Job, Logistic, Pca, Ridge
 from ..burst.mixes import mix
 from ..burst.pooled import pooled_batch
 from ..burst.scripts import submission
-from ...harness.api import Api
+from ...harness.api import Api, Outcome
 from ...harness.cluster import running_cluster
 from ...harness.error import TOLERANCE, worst_error
 from ...harness.measurement import loans_and_scratch, measurement_parser
 
 ROUND_TRIP = 0.08
 MOST_ROUND_TRIPS = 10
-MOST_OVER_IDEAL = 1.2
+MOST_ROUND_TRIPS_OF_A_DESCENT = 15
 TIMED_FITS = 10
 
 
@@ -43,11 +43,11 @@ def jobs_on_all_rows(options) -> list[list[Job]]:
     return [*fits, first(options.repeats, Logistic, "descent")]
 
 
-def seconds_of(api: Api, job: Job, answer: dict) -> float:
+def checked(api: Api, job: Job, answer: dict) -> Outcome:
     outcome = api.run(*submission(job))
     if not outcome.completed or worst_error(outcome.outputs, answer) > TOLERANCE:
         sys.exit(f"{job} failed or is wrong: {outcome.job}")
-    return outcome.seconds
+    return outcome
 
 
 def main() -> None:
@@ -59,8 +59,9 @@ def main() -> None:
         answers = dict(zip(jobs, pooled.answers))
         with running_cluster(scratch / "run", data.sites, coordinators=options.coordinators) as cluster:
             with cluster.analyst() as api:
-                ridge, pca, logistic = ([seconds_of(api, job, answers[job]) for job in kind] for kind in kinds)
+                outcomes = [[checked(api, job, answers[job]) for job in kind] for kind in kinds]
 
+    ridge, pca, logistic = ([outcome.seconds for outcome in kind] for kind in outcomes)
     print(f"rows {options.rows}, seed {options.seed}; every answer is right")
     for name, (first, *waits) in {"cg": ridge, "pca": pca}.items():
         median, longest = statistics.median(waits), max(waits)
@@ -69,10 +70,12 @@ def main() -> None:
         print(f"(target {MOST_ROUND_TRIPS})")
     one_pass = pooled.pass_seconds[1]
     ideal = options.iterations * (ROUND_TRIP + one_pass)
-    print(f"ideal logistic: {options.iterations} x ({ROUND_TRIP} + {one_pass:.3f}) = {ideal:.1f} s", end="; ")
+    print(f"ideal stepping: {options.iterations} x ({ROUND_TRIP} + {one_pass:.3f}) = {ideal:.1f} s", end="; ")
     print(f"other processes took {pooled.disturbance:.0%} of the cores from NumPy")
     print("lone logistic:", ", ".join(f"{wait:.1f} s" for wait in logistic))
-    print(f"lone logistic over ideal: {statistics.median(logistic) / ideal:.2f} (target {MOST_OVER_IDEAL})")
+    trips = ", ".join(str(outcome.stats["round_trips"]) for outcome in outcomes[-1])
+    print(f"lone logistic in round trips: {trips} (target {MOST_ROUND_TRIPS_OF_A_DESCENT})")
+    print(f"lone logistic over ideal stepping: {statistics.median(logistic) / ideal:.2f}")
 
 
 if __name__ == "__main__":

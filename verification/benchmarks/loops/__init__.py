@@ -1,0 +1,1 @@
+"""How long one analyst waits on an idle cluster."""
