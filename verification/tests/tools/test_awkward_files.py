@@ -8,7 +8,7 @@ from larkspur import LogisticRegression, errors
 from numpy.testing import assert_allclose, assert_array_equal
 
 from .awkward import LABEL
-from .test_models import FAMILY, assert_validates, reference
+from .test_models import assert_is_the_optimum, assert_validates
 
 
 @pytest.fixture(scope="module")
@@ -36,17 +36,15 @@ def test_any_name_and_level_can_be_spelled_in_a_filter(lenders, frame):
 
 def test_a_model_of_all_columns_leaves_out_those_that_it_cannot_use(lenders, frame, tmp_path):
     with pytest.warns(UserWarning, match="left out of the model: 'unused'"):
-        model = LogisticRegression(penalty=None, client=lenders).fit("awkward", LABEL)
-    features = model.preprocess(frame)
-    varying = (features.std() > 0).to_numpy()
-    fit = reference(frame[LABEL], features.loc[:, varying], FAMILY.Binomial())
-    assert_allclose(model.predict_proba(frame)[:, 1], fit.fittedvalues, rtol=1e-9)
-    assert_validates(model.validate("awkward", LABEL), frame[LABEL].to_numpy() == 1, fit.fittedvalues)
+        model = LogisticRegression(client=lenders).fit("awkward", LABEL)
+    y = frame[LABEL].to_numpy() == 1
+    p = assert_is_the_optimum(model, frame, y)
+    assert_validates(model.validate("awkward", LABEL), y, p)
 
     model.save(tmp_path / "model.json")
     frame[:2000].to_csv(tmp_path / "own.csv")
     at_home = larkspur.load(tmp_path / "model.json").predict_proba(pd.read_csv(tmp_path / "own.csv"))
-    assert_allclose(at_home[:, 1], fit.fittedvalues[:2000], rtol=1e-9)
+    assert_allclose(at_home[:, 1], p[:2000], rtol=1e-9)
 
 
 def test_a_model_with_no_usable_column_is_an_error(lenders):

@@ -11,6 +11,7 @@ import pytest
 import statsmodels.api as sm
 from larkspur import GLM, PCA, LogisticRegression, Ridge, errors
 from numpy.testing import assert_allclose, assert_array_equal
+from scipy.special import expit
 from scipy.stats import ks_2samp
 from sklearn import base, linear_model, metrics
 
@@ -34,6 +35,17 @@ def numbers(frame):
 def reference(y, features, family, **options):
     design = sm.add_constant(np.asarray(features, float), prepend=False)
     return sm.GLM(np.asarray(y, float), design, family, **options).fit(tol_criterion="params", tol=1e-13, maxiter=40)
+
+
+def assert_is_the_optimum(model, rows, y):
+    """A step of Newton's method on the pooled rows goes nowhere. statsmodels needs tens of GB for a wide design."""
+    design = np.column_stack([model.preprocess(rows), np.ones(len(rows))])
+    estimates = model.summary().coefficient.to_numpy()
+    p, penalty = expit(design @ estimates), np.append(np.full(len(estimates) - 1, 1 / model.C), 0)
+    hessian = design.T @ (design * (p * (1 - p))[:, None]) + np.diag(penalty)
+    step = np.linalg.solve(hessian, design.T @ (y - p) - penalty * estimates)
+    assert_allclose(model.predict_proba(rows)[:, 1], expit(design @ (estimates + step)), rtol=1e-9)
+    return p
 
 
 def assert_validates(found, y, p):
@@ -67,13 +79,8 @@ def test_many_levels_and_few_defaults(lenders, pooled):
     """Some states have no default at all, so only a penalized model exists."""
     rows = pooled["lending_club"]
     model = LogisticRegression(C=0.1, client=lenders).fit("lending_club", "Class")
-    features, y = model.preprocess(rows), (rows.Class == "good").to_numpy()
-    p = model.predict_proba(rows)[:, 1]
-    design = sm.add_constant(features.to_numpy(), prepend=False)
-    estimates, penalty = model.summary().coefficient.to_numpy(), np.append(np.full(features.shape[1], 10), 0)
-    hessian = design.T @ (design * (p * (1 - p))[:, None]) + np.diag(penalty)
-    newton_step = np.linalg.solve(hessian, design.T @ (y - p) - penalty * estimates)
-    assert np.linalg.norm(newton_step) < 1e-9 * np.linalg.norm(estimates)
+    y = (rows.Class == "good").to_numpy()
+    p = assert_is_the_optimum(model, rows, y)
     assert_validates(model.validate("lending_club", "Class"), y, p)
 
 
