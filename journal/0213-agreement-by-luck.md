@@ -22,9 +22,12 @@
 **Options for runs that part.** To refuse them would refuse every descent that starts with long steps on a convex loss. Eight runs of
 every job would cost four times the arithmetic. So the miss is rarer, at 1 in 256 for a fair choice, and is not closed.
 
+**The price.** Late runs need round trips of their own. LSQR that goes on after it has converged takes 20 instead of 5.
+
 **Wrong guesses.**
 - *That 0.1% is far.* In a burst of 30 jobs on 200,000 rows, 11 of the 12 conjugate gradients then got eight runs. In NumPy two such runs are up
-  to 0.2% apart on their way. Runs are now compared by stretches of eight turns, so that a chaotic run is far even by 2%.
+  to 0.2% apart on their way. Runs are now compared by stretches of eight turns, so that a chaotic run is far even by 2%. The search directions
+  of the weighted and the Newton examples still parted by that much, so values that die away are now left out.
 - *That comparing the runs' margins would do without knowing which values are rounded.* On 2 of 20 tables the perturbed run landed on the same 1.0.
 - *That a mirrored pair agrees in its leading 28 bits.* After a loop it was seen on one side of a tie. Errors now depend on 14 bits.
 - *That a search for a cut-off ends on opposite sides if the rows change sides at each small step.* It did by the parity of its steps. They change

@@ -30,6 +30,7 @@ public final class Waypoints {
         private double[] points = new double[4];
         private int count;
         private double largest;
+        private double lately;
     }
 
     private final Map<Operation, Series> series = new HashMap<>();
@@ -58,6 +59,7 @@ public final class Waypoints {
         }
         its.points[its.count++] = projection;
         its.largest = Math.max(its.largest, Math.sqrt(squares));
+        its.lately = Math.max(its.lately / 2, Math.sqrt(squares));
         noted++;
     }
 
@@ -69,6 +71,10 @@ public final class Waypoints {
     }
 
     private static boolean isLeftBy(Series own, Series other) {
+        // What dies away, as a residual or a search direction does, is no part of where the run ends.
+        if (own.lately < FAR * own.largest) {
+            return false;
+        }
         // The other's last points may be those that this run had no room for.
         int compared = Math.min(other.count, own.count < MOST_OF_AN_OPERATION ? own.count : own.count / 2);
         int stretches = own.count - STRETCH + 1;
