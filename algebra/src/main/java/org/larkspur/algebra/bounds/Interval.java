@@ -51,12 +51,22 @@ public record Interval(double low, double high) {
             case RowOp.Concat _ -> inputs.stream().reduce(Interval::or).orElseThrow();
             case RowOp.Unary(UnaryOp function) -> inputs.getFirst().map(function);
             case RowOp.Binary(BinaryOp function) -> inputs.get(0).zip(function, inputs.get(1));
+            case RowOp.Choose _ when fillsMissing(node) -> inputs.get(1).or(inputs.get(2).wherePresent());
             case RowOp.Choose _ ->
                 inputs.get(0).isZero() ? inputs.get(2) : inputs.get(1).or(inputs.get(2));
             case RowOp.Product(Matrix factor) -> upTo(inputs.getFirst().size() * mass(factor));
             case RowOp.Fold(RowFold function) ->
                 inputs.getFirst().fold(function, node.input(0).cols());
         };
+    }
+
+    private static boolean fillsMissing(RowExpr choice) {
+        return choice.input(0).equals(choice.input(2).map(UnaryOp.IS_NAN));
+    }
+
+    /** Of the cells that are not NaN. */
+    private Interval wherePresent() {
+        return Double.isNaN(size()) ? around(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY) : this;
     }
 
     /** The greatest magnitude, or NaN. */

@@ -3,11 +3,14 @@ package org.larkspur.algebra.bounds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.RowExpr;
 
 class IntervalTest {
     private static final double HUGE = Double.POSITIVE_INFINITY;
@@ -50,6 +53,19 @@ class IntervalTest {
                                                 .allMatch(y -> admits(found, function.apply(x, y))));
                             }));
         }
+    }
+
+    @Test
+    void aValueThatIsImputedAndThenClippedIsFiniteWhateverItWas() {
+        RowExpr x = RowExpr.source(new DatasetName("loans"), 2);
+        List<Interval> inputs = List.of(Interval.around(0, 1), Interval.around(1), Interval.UNKNOWN);
+        Interval imputed = Interval.of(x.map(UnaryOp.IS_NAN).choose(RowExpr.ONE, x), inputs);
+        Interval byOtherCells = Interval.of(x.select(1, 0).map(UnaryOp.IS_NAN).choose(RowExpr.ONE, x), inputs);
+
+        assertThat(imputed).isEqualTo(Interval.around(-HUGE, HUGE));
+        assertThat(imputed.zip(BinaryOp.MAX, Interval.ZERO).zip(BinaryOp.MIN, Interval.around(3)))
+                .isEqualTo(Interval.around(0, 3));
+        assertThat(byOtherCells).isEqualTo(Interval.UNKNOWN);
     }
 
     @Test
