@@ -108,10 +108,7 @@ final class CellSteps {
             for (int i = 0; i < tile.count(); i++) {
                 int from = i * cols;
                 out[i] = switch (function) {
-                    case SUM -> reduce(BinaryOp.ADD, in, from, cols);
-                    case PRODUCT -> reduce(BinaryOp.MULTIPLY, in, from, cols);
-                    case MIN -> reduce(BinaryOp.MIN, in, from, cols);
-                    case MAX -> reduce(BinaryOp.MAX, in, from, cols);
+                    case SUM, PRODUCT, MIN, MAX -> reduce(function, in, from, cols);
                     case INDEX_OF_MIN -> lastBest(-1, in, from, cols);
                     case INDEX_OF_MAX -> lastBest(1, in, from, cols);
                 };
@@ -119,10 +116,15 @@ final class CellSteps {
         };
     }
 
-    private static double reduce(BinaryOp function, double[] in, int from, int cols) {
+    private static double reduce(RowFold function, double[] in, int from, int cols) {
         double result = in[from];
-        for (int col = 1; col < cols; col++) {
-            result = function == BinaryOp.ADD ? result + in[from + col] : function.apply(result, in[from + col]);
+        for (int cell = from + 1; cell < from + cols; cell++) {
+            result = switch (function) {
+                case SUM -> result + in[cell];
+                case PRODUCT -> result * in[cell];
+                case MIN -> Math.min(result, in[cell]);
+                default -> Math.max(result, in[cell]);
+            };
         }
         return result;
     }

@@ -3,6 +3,8 @@ package org.larkspur.site.scan;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.HashMap;
+import java.util.Map;
 import org.larkspur.kernels.scan.ColumnRanges;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
@@ -10,8 +12,11 @@ import org.larkspur.site.store.Table;
 
 /** A cohort's rows within a stretch of one block that fits the processor's cache. */
 public final class Tile {
-    /** The most rows in a tile: 64, 128 or 256, so that some hundreds of columns fill less than half of the cache. */
-    public static final int ROWS = Math.clamp(Long.highestOneBit(L2Cache.bytes() / 8192), Long.SIZE, 256);
+    /**
+     * The most rows in a tile: 64, 128 or 256, so that some hundreds of columns just fit the cache. Every consumer's weights
+     * and sums must be fetched again for each tile, and in a tall stack they are far larger than it.
+     */
+    public static final int ROWS = Math.clamp(Long.highestOneBit(L2Cache.bytes() / 4096), Long.SIZE, 256);
 
     static final int WORDS = ROWS / Long.SIZE;
 
@@ -22,11 +27,10 @@ public final class Tile {
     private final PanelRows members = new PanelRows(ROWS);
     private final int[] rows = new int[ROWS];
     private final double[] column = new double[ROWS];
+    private final Map<PanelSource, ColumnRanges> ranges = new HashMap<>();
     private int count;
     private int earlier;
     private boolean listed;
-    private PanelSource ranged;
-    private ColumnRanges ranges;
     private MemorySegment columnBlock;
     private int columnIndex;
 
@@ -49,7 +53,7 @@ public final class Tile {
         count = members.count();
         earlier = before;
         listed = false;
-        ranged = null;
+        ranges.clear();
         columnBlock = null;
     }
 
@@ -118,11 +122,7 @@ public final class Tile {
 
     /** The ranges of all the source's columns on these rows, found once for the consumers that all start together. */
     ColumnRanges ranges(PanelSource source) {
-        if (!source.equals(ranged)) {
-            ranges = ColumnRanges.of(panel(source), members.list(), count);
-            ranged = source;
-        }
-        return ranges;
+        return ranges.computeIfAbsent(source, _ -> ColumnRanges.of(panel(source), members.list(), count));
     }
 
     /** The same object for every tile. */
