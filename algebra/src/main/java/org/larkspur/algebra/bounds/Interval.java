@@ -51,7 +51,8 @@ public record Interval(double low, double high) {
             case RowOp.Concat _ -> inputs.stream().reduce(Interval::or).orElseThrow();
             case RowOp.Unary(UnaryOp function) -> inputs.getFirst().map(function);
             case RowOp.Binary(BinaryOp function) -> inputs.get(0).zip(function, inputs.get(1));
-            case RowOp.Choose _ when fillsMissing(node) -> inputs.get(1).or(inputs.get(2).wherePresent());
+            case RowOp.Choose _
+            when fillsMissing(node) -> inputs.get(1).or(inputs.get(2).wherePresent());
             case RowOp.Choose _ ->
                 inputs.get(0).isZero() ? inputs.get(2) : inputs.get(1).or(inputs.get(2));
             case RowOp.Product(Matrix factor) -> upTo(inputs.getFirst().size() * mass(factor));

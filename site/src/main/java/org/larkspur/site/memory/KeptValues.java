@@ -18,6 +18,7 @@ public final class KeptValues {
     private final Map<KeptName, KeptValue> held = new HashMap<>();
     private final Set<RowOp.RandomFold> folds = ConcurrentHashMap.newKeySet();
     private long steps;
+    private volatile Drafts latest;
     private volatile boolean closed;
 
     /** What the attempt holds once so many steps have ended. */
@@ -37,7 +38,9 @@ public final class KeptValues {
     }
 
     public Drafts newDrafts() {
-        return new Drafts();
+        Drafts drafts = new Drafts();
+        latest = drafts;
+        return drafts;
     }
 
     /** Drafts that take no value. */
@@ -62,6 +65,11 @@ public final class KeptValues {
     /** How many of the attempt's steps have ended. */
     public synchronized long steps() {
         return steps;
+    }
+
+    /** Whether its latest step has ended. */
+    public boolean isBetweenSteps() {
+        return latest == null || latest.settled;
     }
 
     public boolean closed() {
@@ -99,7 +107,7 @@ public final class KeptValues {
     /** What one step writes. */
     public final class Drafts {
         private final Map<KeptName, KeptValue> written = new HashMap<>();
-        private boolean settled;
+        private volatile boolean settled;
         private volatile boolean abandoned;
 
         private Drafts() {}

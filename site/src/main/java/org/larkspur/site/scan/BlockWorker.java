@@ -31,7 +31,8 @@ final class BlockWorker implements AutoCloseable {
         this.meter = meter;
     }
 
-    void sweep(int block, List<ScanTask.Slot> slots) {
+    /** Returns the bytes that were read. */
+    long sweep(int block, List<ScanTask.Slot> slots) {
         long start = System.nanoTime();
         ScanTask any = slots.getFirst().task();
         List<ScanTask.Slot> active = open(slots);
@@ -47,7 +48,7 @@ final class BlockWorker implements AutoCloseable {
             active.forEach(slot -> slot.task().fail(e));
             forgetConsumers();
         }
-        cache.endBlock(meter);
+        return cache.endBlock(meter);
     }
 
     /** Lets go of the last consumers, whose memory is given back when their passes end. */

@@ -2,7 +2,6 @@ package org.larkspur.site.scan;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.larkspur.site.memory.CohortName;
@@ -12,43 +11,32 @@ import org.larkspur.site.memory.CohortName;
  * nanoseconds. It is guarded by the scan's lock.
  *
  * <p>It paces itself. At full speed it would read the whole table for the first few jobs that come back from a round
- * trip, and again for the next few. So while most of the usual work is away it slows down, and those that follow share
+ * trip, and again for the next few. So it slows down in proportion to the jobs that are away, and those that follow share
  * the pass ({@code journal/0240}).
  */
 final class CircularScan {
-    /** A pass takes at least this share of the time that it would take with all the expected work in it. */
-    private static final double LEAST_SHARE_OF_FULL_PASS = 0.5;
-
-    /** A block may have been slow for a reason that has passed, such as code that was not yet compiled. */
-    static final long LONGEST_PAUSE = Duration.ofMillis(50).toNanos();
+    /** A job that ends, or stays away, wakes nobody. So a paused thread looks again after this long. */
+    private static final long LONGEST_PAUSE = Duration.ofMillis(20).toNanos();
 
     private final Name name;
     private final List<ScanTask> tasks = new ArrayList<>();
-    private final long[] pausedUntil;
+    private final LastTurn[] lastTurns;
     private int next;
     private long served;
 
     record Name(CohortName rows, ServiceClass service) {}
 
-    /**
-     * One block, and a slot of every consumer that is to see it.
-     *
-     * @param slowdown how many times as long as its work the block should take
-     */
-    record Turn(CircularScan circularScan, int block, List<ScanTask.Slot> slots, double slowdown) {}
+    /** One block, and a slot of every consumer that is to see it. */
+    record Turn(CircularScan circularScan, int block, List<ScanTask.Slot> slots) {}
+
+    /** @param read how much of its time the reading took */
+    private record LastTurn(long began, long read) {}
 
     /** @param served the time that it is taken to have had already */
-    CircularScan(Name name, int threads, long served, long now) {
+    CircularScan(Name name, int threads, long served) {
         this.name = name;
         this.served = served;
-        this.pausedUntil = new long[threads];
-        Arrays.fill(pausedUntil, now);
-    }
-
-    /** All three are arithmetic for each row. */
-    static double slowdown(long readFlops, long presentFlops, long absentFlops) {
-        double least = readFlops + LEAST_SHARE_OF_FULL_PASS * (presentFlops + absentFlops);
-        return Math.max(1, least / (readFlops + presentFlops));
+        this.lastTurns = new LastTurn[threads];
     }
 
     Name name() {
@@ -83,33 +71,39 @@ final class CircularScan {
         return true;
     }
 
-    /** Zero or less if the thread may take a block. */
-    long pauseLeft(int thread, long now) {
-        return pausedUntil[thread] - now;
+    /**
+     * Zero or less if the thread may take a block. A block is to take as long as reading it once for each absent job, but
+     * less as the youngest consumer nears its end, since a newcomer would then share little with it.
+     */
+    long pauseLeft(int thread, int absentJobs, long now) {
+        LastTurn last = lastTurns[thread];
+        if (last == null) {
+            return 0;
+        }
+        double reads = Math.min(absentJobs, name.service().mostReadsPerPass())
+                * tasks.getLast().shareToGo();
+        return Math.min(LONGEST_PAUSE, last.began + (long) (reads * last.read) - now);
     }
 
     void cancel() {
         tasks.forEach(task -> task.fail(new CancellationException()));
     }
 
-    /** @param absentFlops see {@link ExpectedWork#flopsPerRow} */
-    Turn nextTurn(int thread, long absentFlops) {
-        ScanTask oldest = tasks.getFirst();
+    Turn nextTurn(int thread) {
+        int blocks = tasks.getFirst().blocks();
         List<ScanTask.Slot> slots = new ArrayList<>(tasks.size());
-        long flops = 0;
         for (ScanTask task : tasks) {
             slots.add(task.takeSlot(thread));
-            flops += task.flopsPerRow;
         }
         int block = name.rows().shard().firstBlock(name.rows().rows()) + next;
-        next = (next + 1) % oldest.blocks();
+        next = (next + 1) % blocks;
         tasks.removeIf(task -> !task.hasBlocksToGo());
-        return new Turn(this, block, slots, slowdown(oldest.readFlops, flops, absentFlops));
+        return new Turn(this, block, slots);
     }
 
-    /** The thread has worked so long on its turn. */
-    void charge(Turn turn, int thread, long nanos, long now) {
-        served += nanos;
-        pausedUntil[thread] = now + Math.min(LONGEST_PAUSE, (long) ((turn.slowdown() - 1) * nanos));
+    /** The thread has worked on a turn between two times, and spent so long of that on reading. */
+    void charge(int thread, long began, long ended, long read) {
+        served += ended - began;
+        lastTurns[thread] = new LastTurn(began, read);
     }
 }

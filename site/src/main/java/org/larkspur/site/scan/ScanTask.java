@@ -16,9 +16,6 @@ final class ScanTask {
     final boolean countsFlopsExactly;
     final Optional<DerivedTable> derivedTable;
 
-    /** The arithmetic that takes as long as reading a row. */
-    final long readFlops;
-
     final CompletableFuture<PassResult> done = new CompletableFuture<>();
 
     private final ScanConsumer consumer;
@@ -74,7 +71,6 @@ final class ScanTask {
                 consumer.flopsPerRow() + filters.map(RowProgram::flopsPerRow).orElse(0L);
         countsFlopsExactly = consumer.countsFlopsExactly();
         derivedTable = consumer.derivedTable();
-        this.readFlops = readFlops;
         circularScan = new CircularScan.Name(
                 cohort.unfiltered(),
                 ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()));
@@ -108,6 +104,10 @@ final class ScanTask {
         occupied++;
         blocksToGo = cutShort ? 0 : blocksToGo - 1;
         return slots[index];
+    }
+
+    double shareToGo() {
+        return (double) blocksToGo / blocks();
     }
 
     boolean hasBlocksToGo() {

@@ -8,18 +8,29 @@ import org.larkspur.algebra.rows.Cohort;
  */
 public enum ServiceClass {
     /** A few vectors, for a job that has not yet made many round trips. */
-    SHORT,
+    SHORT(32),
     /** A few vectors, for a job that goes on asking. */
-    ITERATING,
+    ITERATING(6),
     /** Many vectors at once, as in a round of a predicted loop. */
-    WIDE,
+    WIDE(64),
     /** As much as a table of moments. */
-    HEAVY;
+    HEAVY(0);
 
     /** The arithmetic that takes as long as reading a cell from memory, on the usual processors. */
     static final int FLOPS_PER_CELL_IN_MEMORY = 100;
 
     private static final int STEPS_OF_A_SHORT_JOB = 20;
+
+    private final int mostReadsPerPass;
+
+    ServiceClass(int mostReadsPerPass) {
+        this.mostReadsPerPass = mostReadsPerPass;
+    }
+
+    /** How far a pass may be stretched, in times that reading the rows takes. A loop pays that in every iteration. */
+    int mostReadsPerPass() {
+        return mostReadsPerPass;
+    }
 
     /** Where the rows are taken to be in memory. */
     public static ServiceClass of(Request request, Cohort cohort, ScanConsumer consumer) {

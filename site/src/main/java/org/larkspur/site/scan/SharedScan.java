@@ -30,7 +30,7 @@ public final class SharedScan implements Scan {
     private final ScanAdmission admission;
     private final Map<CircularScan.Name, CircularScan> circularScans = new LinkedHashMap<>();
     private final Deque<ScanTask> ended = new ArrayDeque<>();
-    private final ExpectedWork expected = new ExpectedWork();
+    private final AbsentJobs absentJobs = new AbsentJobs();
     private final ScanMeter meter = new ScanMeter();
     private final CohortCache cohorts;
     private final List<Thread> threads;
@@ -114,7 +114,6 @@ public final class SharedScan implements Scan {
             if (closed) {
                 throw new CancellationException();
             }
-            expected.arrive(task.request.kept());
             admission.enqueue(task);
             changed.signalAll();
         } finally {
@@ -145,17 +144,19 @@ public final class SharedScan implements Scan {
             while (ended.isEmpty()) {
                 admission.admit(this::join);
                 long now = System.nanoTime();
+                int absent = absentJobs.count(now);
                 long pause = Long.MAX_VALUE;
                 CircularScan next = null;
                 for (CircularScan circularScan : circularScans.values()) {
-                    if (circularScan.pauseLeft(thread, now) > 0) {
-                        pause = Math.min(pause, circularScan.pauseLeft(thread, now));
+                    long pauseLeft = circularScan.pauseLeft(thread, absent, now);
+                    if (pauseLeft > 0) {
+                        pause = Math.min(pause, pauseLeft);
                     } else if (circularScan.hasFreeSlots() && (next == null || circularScan.served() < next.served())) {
                         next = circularScan;
                     }
                 }
                 if (next != null) {
-                    Turn turn = nextTurn(next, thread, now);
+                    Turn turn = nextTurn(next, thread);
                     return Optional.of(() -> scan(worker, thread, turn));
                 } else if (closed && admission.consumers() == 0) {
                     changed.signalAll();
@@ -183,18 +184,18 @@ public final class SharedScan implements Scan {
     private void join(ScanTask task) {
         CircularScan circularScan = circularScans.get(task.circularScan);
         if (circularScan == null) {
-            circularScan = new CircularScan(task.circularScan, threads.size(), virtualTime, System.nanoTime());
+            circularScan = new CircularScan(task.circularScan, threads.size(), virtualTime);
             circularScans.put(circularScan.name(), circularScan);
         }
         circularScan.add(task);
     }
 
-    private Turn nextTurn(CircularScan circularScan, int thread, long now) {
+    private Turn nextTurn(CircularScan circularScan, int thread) {
         if (closed) {
             circularScan.cancel();
         }
         virtualTime = circularScan.catchUp(virtualTime);
-        Turn turn = circularScan.nextTurn(thread, expected.flopsPerRow(circularScan.name(), now));
+        Turn turn = circularScan.nextTurn(thread);
         if (circularScan.isEmpty()) {
             circularScans.remove(circularScan.name());
         }
@@ -206,16 +207,18 @@ public final class SharedScan implements Scan {
 
     private void scan(BlockWorker worker, int thread, Turn turn) {
         long start = System.nanoTime();
-        worker.sweep(turn.block(), turn.slots());
+        long bytes = worker.sweep(turn.block(), turn.slots());
         long now = System.nanoTime();
+        // The usual rate, since this block may have been slow for a reason that has passed.
+        long read = Math.min(now - start, (long) (1e9 * bytes / meter.bytesPerSecond()));
         lock.lock();
         try {
-            turn.circularScan().charge(turn, thread, now - start, now);
+            turn.circularScan().charge(thread, start, now, read);
             for (ScanTask.Slot slot : turn.slots()) {
                 ScanTask task = slot.task();
                 if (task.release(slot)) {
                     admission.leave(task);
-                    expected.leave(task.request.kept(), task.circularScan, task.flopsPerRow, now);
+                    absentJobs.passEnded(task.request.kept(), now);
                     ended.add(task);
                     changed.signal();
                 }

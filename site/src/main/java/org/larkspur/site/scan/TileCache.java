@@ -61,7 +61,7 @@ final class TileCache implements AutoCloseable {
     }
 
     /** Lets go of the block, and reports what was read of it. */
-    void endBlock(ScanMeter meter) {
+    long endBlock(ScanMeter meter) {
         long bytes = 0;
         for (Slot slot : slots.subList(0, inUse)) {
             bytes += slot.cells.byteSize();
@@ -75,8 +75,8 @@ final class TileCache implements AutoCloseable {
             scratch.close();
         }
         inUse = 0;
-
         copyNanos = 0;
+        return bytes;
     }
 
     long copyNanos() {

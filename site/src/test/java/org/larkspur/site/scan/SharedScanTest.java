@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.Rules;
+import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.store.Snapshot;
@@ -157,30 +159,40 @@ class SharedScanTest {
     }
 
     @Test
-    void aPassSlowsDownOnlyWhileMostOfItsUsualWorkIsAway() {
-        assertThat(CircularScan.slowdown(100, 50, 0)).isEqualTo(1);
-        assertThat(CircularScan.slowdown(100, 1000, 300)).isEqualTo(1);
-        assertThat(CircularScan.slowdown(100, 100, 3900)).isGreaterThan(10);
+    void aPassSlowsDownForAbsentJobsUnlessItIsNearlyOver() {
+        Request request = request("anyone");
+        CohortName rows = request.nameOf(EVERYONE);
+        Membership everyone = Membership.of(request, EVERYONE, rows, new CohortCache(memory.budget()));
+        ScanTask task = new ScanTask(request, rows, everyone, new Counter(), 1, 100);
+        CircularScan pass = new CircularScan(task.circularScan, 1, 0);
+        pass.add(task);
+        Runnable block = () -> {
+            task.release(pass.nextTurn(0).slots().getFirst());
+            pass.charge(0, 0, 1500, 1000);
+        };
+
+        block.run();
+        assertThat(pass.pauseLeft(0, 0, 1500)).isNegative();
+        assertThat(pass.pauseLeft(0, 10, 1500)).isBetween(5000L, 10_000L);
+        assertThat(pass.pauseLeft(0, 1000, 1500)).isEqualTo(pass.pauseLeft(0, 100, 1500));
+        IntStream.range(2, BLOCKS).forEach(_ -> block.run());
+        assertThat(pass.pauseLeft(0, 10, 1500)).isNegative();
     }
 
     @Test
-    void anAttemptIsExpectedBackUntilItComesOrEndsOrStaysAway() {
-        ExpectedWork expected = new ExpectedWork();
-        Request request = request("anyone");
-        KeptValues attempt = request.kept();
-        var wide = new CircularScan.Name(request.nameOf(EVERYONE), ServiceClass.WIDE);
+    void aJobIsAbsentBetweenItsStepsUntilItEndsOrStaysAway() {
+        AbsentJobs absent = new AbsentJobs();
+        KeptValues attempt = new KeptValues(memory);
+        KeptValues.Drafts step = attempt.newDrafts();
 
-        expected.leave(attempt, wide, 700, 0);
-        assertThat(expected.flopsPerRow(wide, 1)).isEqualTo(700);
-        assertThat(expected.flopsPerRow(new CircularScan.Name(wide.rows(), ServiceClass.SHORT), 1))
-                .isZero();
-        assertThat(expected.flopsPerRow(wide, ExpectedWork.BACK_WITHIN)).isZero();
-        expected.leave(attempt, wide, 700, 0);
-        expected.arrive(attempt);
-        assertThat(expected.flopsPerRow(wide, 1)).isZero();
-        expected.leave(attempt, wide, 700, 0);
+        absent.passEnded(attempt, 0);
+        assertThat(absent.count(1)).isZero();
+        step.settle(Set.of(), Set.of());
+        assertThat(absent.count(1)).isOne();
+        assertThat(absent.count(AbsentJobs.BACK_WITHIN)).isZero();
+        absent.passEnded(attempt, 0);
         attempt.close();
-        assertThat(expected.flopsPerRow(wide, 1)).isZero();
+        assertThat(absent.count(1)).isZero();
     }
 
     @Test

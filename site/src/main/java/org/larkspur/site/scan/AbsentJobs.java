@@ -1,0 +1,28 @@
+package org.larkspur.site.scan;
+
+import java.time.Duration;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.larkspur.site.memory.KeptValues;
+
+/**
+ * The attempts that have lately ended a pass, and are away on a round trip. An attempt is known by its {@link KeptValues},
+ * which are closed when it ends. Times are in nanoseconds. It is guarded by the scan's lock.
+ */
+final class AbsentJobs {
+    /** Ample for a slower site's pass, a round trip and the coordinator's work on the replies. */
+    static final long BACK_WITHIN = Duration.ofSeconds(10).toNanos();
+
+    private final Map<KeptValues, Long> lastPassEnded = new IdentityHashMap<>();
+
+    void passEnded(KeptValues attempt, long now) {
+        lastPassEnded.put(attempt, now);
+    }
+
+    int count(long now) {
+        lastPassEnded.entrySet().removeIf(entry -> entry.getKey().closed() || now - entry.getValue() >= BACK_WITHIN);
+        return (int) lastPassEnded.keySet().stream()
+                .filter(KeptValues::isBetweenSteps)
+                .count();
+    }
+}
