@@ -23,6 +23,7 @@ final class CentralRounding implements Rounding {
     private final Map<Lineage, Integer> aggregates = new HashMap<>();
     private final Comparisons comparisons = new Comparisons();
     private final Trajectory trajectory = new Trajectory();
+    private final NoisyAggregates noisy;
     private boolean doubtedAZero;
 
     /**
@@ -30,7 +31,8 @@ final class CentralRounding implements Rounding {
      * @param thorough whether amplified runs go with it, which can tell a true zero from a rounded one
      * @param side in each close call, the left side is taken for the larger (1) or the smaller (-1)
      */
-    CentralRounding(Noise noise, boolean thorough, Map<Test, RoundingRange> closeCalls, int side) {
+    CentralRounding(Noise noise, boolean thorough, Map<Test, RoundingRange> closeCalls, int side, NoisyAggregates noisy) {
+        this.noisy = noisy;
         this.noise = noise;
         this.thorough = thorough;
         this.closeCalls = closeCalls;
@@ -38,7 +40,7 @@ final class CentralRounding implements Rounding {
     }
 
     static CentralRounding exact() {
-        return new CentralRounding(null, false, Map.of(), 0);
+        return new CentralRounding(null, false, Map.of(), 0, new NoisyAggregates());
     }
 
     Comparisons comparisons() {
@@ -47,6 +49,15 @@ final class CentralRounding implements Rounding {
 
     Trajectory trajectory() {
         return trajectory;
+    }
+
+    NoisyAggregates noisy() {
+        return noisy;
+    }
+
+    @Override
+    public Matrix aggregate(int line, Matrix answer) {
+        return noisy.next(line, answer);
     }
 
     boolean doubtedAZero() {

@@ -28,6 +28,12 @@ final class CheckedRun {
     /** Where rounding picks one of two results, so many runs all pick the script's once in 256 times. */
     private static final int RUNS_AFTER_PARTING = 8;
 
+    /**
+     * A run that uses this share of the tolerance has met a direction in which errors grow. Its drift is then one random
+     * draw, which is far too small a few times in a hundred, so two more are drawn.
+     */
+    private static final double AMPLIFIED = 0.003;
+
     private final Function<Rounding, PlannedRun> start;
     private final ReplySource source;
     private final boolean thorough;
@@ -89,8 +95,13 @@ final class CheckedRun {
                 .closeCalls(
                         plain.stream().map(run -> run.centre().comparisons()).toList(), used);
         if (!closeCalls.isEmpty()) {
-            perturbed.add(new PerturbedRun(start, new Noise(0, false), thorough, closeCalls, -1));
-            perturbed.add(new PerturbedRun(start, new Noise(plain.size() - 1, false), thorough, closeCalls, 1));
+            perturbed.add(new PerturbedRun(start, new Noise(0, false), thorough, closeCalls, -1, new NoisyAggregates()));
+            perturbed.add(new PerturbedRun(start, new Noise(plain.size() - 1, false), thorough, closeCalls, 1, new NoisyAggregates()));
+        }
+        NoisyAggregates zeroed = centre.noisy()
+                .zeroedWhereMovedBy(plain.stream().map(run -> run.centre().noisy()).toList());
+        if (zeroed.hasZeros()) {
+            perturbed.add(new PerturbedRun(start, new Noise(0, false), thorough, Map.of(), 0, zeroed));
         }
         // Runs that parted and met again may have fallen into the same one of several minima.
         Waypoints ofOwn = centre.trajectory().waypoints();
@@ -98,6 +109,8 @@ final class CheckedRun {
                 .anyMatch(run -> ofOwn.wereLeftBy(run.centre().trajectory().waypoints()))) {
             IntStream.range(plain.size(), RUNS_AFTER_PARTING)
                     .forEach(draw -> perturbed.add(new PerturbedRun(start, new Noise(draw, false), thorough)));
+        } else if (plain.size() == 1 && used > AMPLIFIED && !source.isApproximate()) {
+            IntStream.of(2, 4).forEach(draw -> perturbed.add(new PerturbedRun(start, new Noise(draw, false), thorough)));
         }
         return perturbed.size() > before;
     }

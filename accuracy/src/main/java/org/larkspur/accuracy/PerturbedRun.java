@@ -21,21 +21,21 @@ final class PerturbedRun {
     private LarkspurException failure;
 
     PerturbedRun(Function<Rounding, PlannedRun> start, Noise noise, boolean thorough) {
-        this(start, noise, thorough, Map.of(), 0);
+        this(start, noise, thorough, Map.of(), 0, new NoisyAggregates());
     }
 
-    /** With close calls to decide, it is the furthest that a draw could go, and so needs no margin. */
+    /** With close calls to decide, or zeros to take, it is the furthest that a draw could go, and so needs no margin. */
     PerturbedRun(
             Function<Rounding, PlannedRun> start,
             Noise noise,
             boolean thorough,
             Map<Rounding.Test, RoundingRange> closeCalls,
-            int side) {
-        this.centre = new CentralRounding(noise, thorough, closeCalls, side);
+            int side, NoisyAggregates noisy) {
+        this.centre = new CentralRounding(noise, thorough, closeCalls, side, noisy);
         this.rows = new RowPerturbation(
                 new Perturbation(noise.draw() % Perturbation.DRAWS, noise.amplified(), false), thorough);
         this.run = start.apply(centre);
-        this.amplification = closeCalls.isEmpty() ? noise.amplification() : Drift.MARGIN;
+        this.amplification = closeCalls.isEmpty() && !noisy.hasZeros() ? noise.amplification() : Drift.MARGIN;
     }
 
     CentralRounding centre() {

@@ -7,4 +7,9 @@ import java.util.List;
 public interface ReplySource {
     /** Returns one reply for each of the round's requests, in order. */
     List<Combined> answer(Round round) throws InterruptedException;
+
+    /** Whether some replies have carried errors of their own, in a loop that is known not to amplify them. */
+    default boolean isApproximate() {
+        return false;
+    }
 }

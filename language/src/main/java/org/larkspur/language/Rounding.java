@@ -35,6 +35,11 @@ public interface Rounding {
     /** Hears of each aggregate, and of each central sum, difference and matrix product. */
     default void passes(int line, String operator, Matrix value) {}
 
+    /** What the run is to take for an aggregate. */
+    default Matrix aggregate(int line, Matrix answer) {
+        return answer;
+    }
+
     /** Whether two values that differ only in their last places are to count as equal. */
     default boolean closesGaps() {
         return false;

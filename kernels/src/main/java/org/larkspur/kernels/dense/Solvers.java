@@ -31,10 +31,11 @@ public final class Solvers {
         RawStore scaled = Stores.of(Cellwise.zip(BinaryOp.MULTIPLY, rightSides, Matrix.column(balanced.rowScales())));
         Matrix solution = Stores.toMatrix(factors.getSolution(scaled));
         Matrix unscaled = Cellwise.zip(BinaryOp.MULTIPLY, solution, Matrix.column(balanced.colScales()));
-        // Which cells of it are infinite, and which NaN, is each solver's own affair.
-        if (Arrays.stream(unscaled.values()).anyMatch(Double::isInfinite)) {
+        // Which cells then come out infinite or NaN is each solver's own affair.
+        if (Arrays.stream(unscaled.values()).anyMatch(Double::isInfinite)
+                || IntStream.range(0, system.rows()).anyMatch(i -> isSubnormal(system.get(i, i)))) {
             throw new LarkspurException(
-                    ErrorCode.NUMERICALLY_UNSTABLE, "the solution overflows", "Scale the columns to a moderate size.");
+                    ErrorCode.NUMERICALLY_UNSTABLE, "the system or its inverse is out of range", "Scale the columns to a moderate size.");
         }
         return unscaled;
     }
@@ -79,6 +80,10 @@ public final class Solvers {
                     "Drop columns that depend on others, or add a ridge term to the diagonal.");
         }
         return Cellwise.zip(BinaryOp.DIVIDE, Stores.toMatrix(factors.getL()), Matrix.column(scales));
+    }
+
+    private static boolean isSubnormal(double cell) {
+        return cell != 0 && Math.abs(cell) < Double.MIN_NORMAL;
     }
 
     private static LU<Double> factor(Matrix square) {

@@ -51,8 +51,16 @@ final class LinearAlgebra {
     }
 
     private static Matrix input(Graph graph, Central matrix) {
+        return Disturbance.input(graph.rounding(), paidFor(graph, matrix));
+    }
+
+    private static Matrix spectralInput(Graph graph, Central matrix) {
+        return Disturbance.spectralInput(graph.rounding(), paidFor(graph, matrix));
+    }
+
+    private static Matrix paidFor(Graph graph, Central matrix) {
         graph.meter().work((double) matrix.size() * Math.min(matrix.rows(), matrix.cols()));
-        return Disturbance.input(graph.rounding(), matrix.matrix());
+        return matrix.matrix();
     }
 
     /** With more equations than unknowns it finds the least squares. */
@@ -89,7 +97,7 @@ final class LinearAlgebra {
     private static Value eigen(Call call) {
         Graph graph = call.graph();
         Central square = call.square("A");
-        Lazy<Spectra.Eigen> found = graph.derive(() -> Spectra.eigen(input(graph, square)), square.cells());
+        Lazy<Spectra.Eigen> found = graph.derive(() -> Spectra.eigen(spectralInput(graph, square)), square.cells());
         return Items.of(List.of(
                 graph.part("eigenvalues", square.rows(), 1, found, Spectra.Eigen::values),
                 graph.part("eigenvectors", square.rows(), square.rows(), found, Spectra.Eigen::vectors)));
@@ -106,7 +114,7 @@ final class LinearAlgebra {
         if (rank == 0) {
             throw Errors.script("svd needs a matrix that has cells", "Check its shape.");
         }
-        Lazy<Spectra.Singular> found = graph.derive(() -> Spectra.singular(input(graph, matrix)), matrix.cells());
+        Lazy<Spectra.Singular> found = graph.derive(() -> Spectra.singular(spectralInput(graph, matrix)), matrix.cells());
         return Items.of(List.of(
                 graph.part("left singular vectors", matrix.rows(), rank, found, Spectra.Singular::left),
                 graph.part("singular values", rank, rank, found, Spectra.Singular::values),

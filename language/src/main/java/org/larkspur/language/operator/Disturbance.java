@@ -1,5 +1,6 @@
 package org.larkspur.language.operator;
 
+import java.util.Arrays;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
@@ -129,9 +130,9 @@ public final class Disturbance {
     }
 
     /**
-     * The input of a solver or a decomposition, whose own rounding amounts to a change of its input. Symmetry is kept, but
-     * other equal cells change each in its own way. Otherwise a copied column would stay a copy, a repeated eigenvalue
-     * would stay repeated, and every run would settle the tie as the script does.
+     * The input of a solver, whose own rounding amounts to a change of its input. Symmetry is kept, but other equal cells
+     * change each in its own way. Otherwise a copied column would stay a copy, and every run would settle the tie as the
+     * script does.
      */
     public static Matrix input(Rounding rounding, Matrix input) {
         if (rounding.isExact()) {
@@ -151,6 +152,23 @@ public final class Disturbance {
             }
         }
         return new Matrix(input.rows(), cols, disturbed);
+    }
+
+    /**
+     * The input of an eigenvalue or singular value decomposition. Its errors are in proportion to the largest cell, which
+     * leaves few digits to the small values of a matrix whose columns are in different units.
+     */
+    public static Matrix spectralInput(Rounding rounding, Matrix input) {
+        if (rounding.isExact()) {
+            return input;
+        }
+        double largest = Arrays.stream(input.values()).map(Math::abs).max().orElse(0);
+        return Cellwise.tabulate(input.rows(), input.cols(), (row, col) -> {
+            double cell = input.get(row, col);
+            double at = (double) Math.min(row, col) * input.values().length + Math.max(row, col);
+            double key = largest * (1 - at * GOLDEN_RATIO % 1 / 2) / 2;
+            return cell == 0 || !Double.isFinite(key) ? cell : cell + (rounding.disturb(key, largest) - key);
+        });
     }
 
     private static double relative(Rounding rounding, double value) {

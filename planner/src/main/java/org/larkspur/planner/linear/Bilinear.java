@@ -102,7 +102,7 @@ public final class Bilinear {
             Block block = blocks.get(b);
             double[] sum = {0};
             tables.get(b)
-                    .contract(block.first(), block.second(), part != Part.WHOLE, (_, _, value, _) -> sum[0] += value);
+                    .contract(block.first(), block.second(), part != Part.WHOLE, (_, _, value, _, _) -> sum[0] += value);
             if (Double.isNaN(sum[0])) {
                 patches.add(new Patch(b, block.needs.key(), block.first(), block.second()));
             }
@@ -170,10 +170,10 @@ public final class Bilinear {
         for (int b = 0; b < blocks.size(); b++) {
             Block block = blocks.get(b);
             LinearColumn[] first = block.first();
-            GramTable.CellSink sink = (i, j, value, pivots) -> {
+            GramTable.CellSink sink = (i, j, value, pivots, fractional) -> {
                 int whole = block.swapped ? j * rightCols + i : i * rightCols + j;
                 int at = part == Part.WHOLE ? whole : i % cells.length;
-                cells[at] += value;
+                cells[at] += fractional && value == Math.rint(value) ? rounding.disturb(value, Math.abs(value)) : value;
                 inexact[at] += pivots + (value == Math.rint(value) && Math.abs(value) < 0x1p44 ? 0 : Math.abs(value));
             };
             if (fromRows.containsKey(b)) {
@@ -213,7 +213,7 @@ public final class Bilinear {
         for (int i = 0; i < cells.rows(); i++) {
             for (int j = 0; j < cells.cols(); j++) {
                 if (part == Part.WHOLE || i == j) {
-                    sink.add(i, j, cells.get(i, j), 0);
+                    sink.add(i, j, cells.get(i, j), 0, false);
                 }
             }
         }

@@ -39,14 +39,17 @@ public final class GramTable {
     }
 
     interface CellSink {
-        /** @param pivots the size of the terms that put the pivots back */
-        void add(int first, int second, double value, double pivots);
+        /**
+         * @param pivots the size of the terms that put the pivots back
+         * @param fractional whether the rows are known to hold fractions, so that even a whole sum has been rounded
+         */
+        void add(int first, int second, double value, double pivots, boolean fractional);
     }
 
     /** The weighted sum over the rows of each first line times each second line, or only of those that face. */
     void contract(LinearColumn[] first, LinearColumn[] second, boolean diagonal, CellSink sink) {
         if (symmetric && second.length < first.length) {
-            contract(second, first, diagonal, (j, i, value, pivots) -> sink.add(i, j, value, pivots));
+            contract(second, first, diagonal, (j, i, value, pivots, fractional) -> sink.add(i, j, value, pivots, fractional));
             return;
         }
         double[] offsets = Arrays.stream(second).mapToDouble(right::offsetOf).toArray();
@@ -64,7 +67,8 @@ public final class GramTable {
             addRow(left.ones(), offset, sums);
             for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
                 double pivots = Math.abs(offsets[j] * sums[right.ones()]) + Math.abs(offset * totals[j]);
-                sink.add(i, j, dot(second[j], offsets[j], sums), Double.isNaN(pivots) ? 0 : pivots);
+                boolean fractional = offset != Math.rint(offset) || offsets[j] != Math.rint(offsets[j]);
+                sink.add(i, j, dot(second[j], offsets[j], sums), Double.isNaN(pivots) ? 0 : pivots, fractional);
             }
         }
     }

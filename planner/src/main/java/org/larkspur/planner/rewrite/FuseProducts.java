@@ -112,7 +112,8 @@ public final class FuseProducts implements Rule {
         List<RowExpr> rewritten = inputs.stream().map(Sum::expr).toList();
         RowExpr plain = rewritten.equals(node.inputs()) ? node : node.with(rewritten);
         Optional<Sum> linear = switch (node.op()) {
-            case RowOp.Product(Matrix factor) ->
+            // A single term is the same in every engine, so no perturbed run would show what fusing it has changed.
+            case RowOp.Product(Matrix factor) when factor.rows() > 1 ->
                 Optional.of(new Sum(plain, new Product(plain.input(0), factor), null, false));
             case RowOp.Unary(UnaryOp function) when function == UnaryOp.NEGATE -> scaled(plain, inputs.getFirst(), -1);
             case RowOp.Binary(BinaryOp function) ->
@@ -148,17 +149,17 @@ public final class FuseProducts implements Rule {
                 || (both && !left.product.view.equals(right.product.view))) {
             return Optional.empty();
         }
+        Product product = right.product == null ? left.product : plus(left.product, right.product, sign);
+        if (both && product.isRemnantOf(left.product, right.product)) {
+            // All that is left is the rounding of the terms, so they are computed as the script wrote them.
+            return Optional.of(Sum.opaque(written));
+        }
         Rest rest = left.rest;
         if (right.rest != null) {
             rest = plus(left.rest, right.rest.times(sign));
             if (rest == null) {
                 return Optional.empty();
             }
-        }
-        Product product = right.product == null ? left.product : plus(left.product, right.product, sign);
-        if (both && product.isRemnantOf(left.product, right.product)) {
-            // All that is left is the rounding of the terms, so they are computed as the script wrote them.
-            return Optional.of(Sum.opaque(written));
         }
         return Optional.of(build(plain, product, rest, both || left.fused || right.fused));
     }

@@ -103,6 +103,11 @@ final class LoopShortcuts implements ReplySource {
         return run;
     }
 
+    @Override
+    public boolean isApproximate() {
+        return hasPredicted();
+    }
+
     boolean hasPredicted() {
         return predictedIterations > 0;
     }
