@@ -1,5 +1,6 @@
 package org.larkspur.planner.rewrite;
 
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -61,8 +62,17 @@ public final class FuseProducts implements Rule {
         return new Rewritten(sum, regrouped);
     }
 
-    /** {@code view %*% factor}. */
-    private record Product(RowExpr view, Matrix factor) {
+    /**
+     * {@code view %*% factor}.
+     *
+     * @param peaks for each column, the largest {@link #mass} of the terms that went into it, whose rounding the rows keep
+     */
+    private record Product(RowExpr view, Matrix factor, double[] peaks) {
+        Product(RowExpr view, Matrix factor) {
+            this(view, factor, new double[factor.cols()]);
+            Arrays.setAll(peaks, this::mass);
+        }
+
         /** The sum of the coefficients' magnitudes in one column. */
         double mass(int col) {
             double mass = 0;
@@ -76,9 +86,8 @@ public final class FuseProducts implements Rule {
             return IntStream.range(0, factor.cols()).allMatch(col -> SafeRange.contains(mass(col)));
         }
 
-        boolean isRemnantOf(Product one, Product other) {
-            return IntStream.range(0, factor.cols())
-                    .anyMatch(col -> SafeRange.cancels(mass(col), one.mass(col) + other.mass(col)));
+        boolean isRemnant() {
+            return IntStream.range(0, factor.cols()).anyMatch(col -> SafeRange.cancels(mass(col), peaks[col]));
         }
     }
 
@@ -150,7 +159,7 @@ public final class FuseProducts implements Rule {
             return Optional.empty();
         }
         Product product = right.product == null ? left.product : plus(left.product, right.product, sign);
-        if (both && product.isRemnantOf(left.product, right.product)) {
+        if (both && product.isRemnant()) {
             // All that is left is the rounding of the terms, so they are computed as the script wrote them.
             return Optional.of(Sum.opaque(written));
         }
@@ -171,7 +180,9 @@ public final class FuseProducts implements Rule {
         for (int i = 0; i < cells.length; i++) {
             cells[i] += scale * added[i];
         }
-        return new Product(right.view, new Matrix(right.factor.rows(), right.factor.cols(), cells));
+        double[] peaks = new double[right.peaks.length];
+        Arrays.setAll(peaks, col -> Math.max(left == null ? 0 : left.peaks[col], Math.abs(scale) * right.peaks[col]));
+        return new Product(right.view, new Matrix(right.factor.rows(), right.factor.cols(), cells), peaks);
     }
 
     /** Null unless the two can be written as one without making the recipe longer, and without cancelling. */
