@@ -167,7 +167,9 @@ public final class Disturbance {
             double cell = input.get(row, col);
             double at = (double) Math.min(row, col) * input.values().length + Math.max(row, col);
             double key = largest * (1 - at * GOLDEN_RATIO % 1 / 2) / 2;
-            return cell == 0 || !Double.isFinite(key) ? cell : cell + (rounding.disturb(key, largest) - key);
+            double change = Double.isFinite(key) ? rounding.disturb(key, largest) - key : 0;
+            // A zero stays one, but on the diagonal, where it would leave empty columns tied.
+            return cell != 0 ? cell + change : row == col ? Math.abs(change) : cell;
         });
     }
 
