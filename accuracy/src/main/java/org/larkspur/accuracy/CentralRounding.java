@@ -9,6 +9,7 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Rounding;
+import org.larkspur.planner.physical.CallSite;
 
 /** How one run rounds and decides at the centre. It notes how near its decisions came to going the other way. */
 final class CentralRounding implements Rounding {
@@ -31,7 +32,8 @@ final class CentralRounding implements Rounding {
      * @param thorough whether amplified runs go with it, which can tell a true zero from a rounded one
      * @param side in each close call, the left side is taken for the larger (1) or the smaller (-1)
      */
-    CentralRounding(Noise noise, boolean thorough, Map<Test, RoundingRange> closeCalls, int side, NoisyAggregates noisy) {
+    CentralRounding(
+            Noise noise, boolean thorough, Map<Test, RoundingRange> closeCalls, int side, NoisyAggregates noisy) {
         this.noisy = noisy;
         this.noise = noise;
         this.thorough = thorough;
@@ -56,8 +58,8 @@ final class CentralRounding implements Rounding {
     }
 
     @Override
-    public Matrix aggregate(int line, Matrix answer) {
-        return noisy.next(line, answer);
+    public Matrix aggregate(int line, Fragment aggregate, Matrix answer) {
+        return noisy.next(CallSite.of(line, aggregate), answer);
     }
 
     boolean doubtedAZero() {

@@ -95,11 +95,14 @@ final class CheckedRun {
                 .closeCalls(
                         plain.stream().map(run -> run.centre().comparisons()).toList(), used);
         if (!closeCalls.isEmpty()) {
-            perturbed.add(new PerturbedRun(start, new Noise(0, false), thorough, closeCalls, -1, new NoisyAggregates()));
-            perturbed.add(new PerturbedRun(start, new Noise(plain.size() - 1, false), thorough, closeCalls, 1, new NoisyAggregates()));
+            perturbed.add(
+                    new PerturbedRun(start, new Noise(0, false), thorough, closeCalls, -1, new NoisyAggregates()));
+            perturbed.add(new PerturbedRun(
+                    start, new Noise(plain.size() - 1, false), thorough, closeCalls, 1, new NoisyAggregates()));
         }
         NoisyAggregates zeroed = centre.noisy()
-                .zeroedWhereMovedBy(plain.stream().map(run -> run.centre().noisy()).toList());
+                .zeroedWhereMovedBy(
+                        plain.stream().map(run -> run.centre().noisy()).toList());
         if (zeroed.hasZeros()) {
             perturbed.add(new PerturbedRun(start, new Noise(0, false), thorough, Map.of(), 0, zeroed));
         }
@@ -110,7 +113,8 @@ final class CheckedRun {
             IntStream.range(plain.size(), RUNS_AFTER_PARTING)
                     .forEach(draw -> perturbed.add(new PerturbedRun(start, new Noise(draw, false), thorough)));
         } else if (plain.size() == 1 && used > AMPLIFIED && !source.isApproximate()) {
-            IntStream.of(2, 4).forEach(draw -> perturbed.add(new PerturbedRun(start, new Noise(draw, false), thorough)));
+            IntStream.of(2, 4)
+                    .forEach(draw -> perturbed.add(new PerturbedRun(start, new Noise(draw, false), thorough)));
         }
         return perturbed.size() > before;
     }

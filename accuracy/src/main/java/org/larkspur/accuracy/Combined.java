@@ -1,5 +1,6 @@
 package org.larkspur.accuracy;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.larkspur.algebra.Matrix;
@@ -28,9 +29,17 @@ public sealed interface Combined {
 
     /** A refusal or an extreme, which no order of summing would change. */
     record Exact(Reply reply) implements Combined {
+        /** The gate takes the sign off a zero. */
         @Override
         public Reply perturbed(Rounding rounding) {
-            return reply;
+            return reply instanceof Reply.Value(Matrix cells) && !rounding.isExact()
+                    ? new Reply.Value(new Matrix(
+                            cells.rows(),
+                            cells.cols(),
+                            Arrays.stream(cells.values())
+                                    .map(cell -> cell == 0 ? -0.0 : cell)
+                                    .toArray()))
+                    : reply;
         }
     }
 

@@ -30,7 +30,8 @@ final class PerturbedRun {
             Noise noise,
             boolean thorough,
             Map<Rounding.Test, RoundingRange> closeCalls,
-            int side, NoisyAggregates noisy) {
+            int side,
+            NoisyAggregates noisy) {
         this.centre = new CentralRounding(noise, thorough, closeCalls, side, noisy);
         this.rows = new RowPerturbation(
                 new Perturbation(noise.draw() % Perturbation.DRAWS, noise.amplified(), false), thorough);

@@ -36,7 +36,7 @@ public interface Rounding {
     default void passes(int line, String operator, Matrix value) {}
 
     /** What the run is to take for an aggregate. */
-    default Matrix aggregate(int line, Matrix answer) {
+    default Matrix aggregate(int line, Fragment aggregate, Matrix answer) {
         return answer;
     }
 

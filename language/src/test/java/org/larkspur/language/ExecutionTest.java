@@ -149,8 +149,8 @@ class ExecutionTest {
                 write(inv(whole), "inverse")
                 [values, vectors] = eigen(whole + t(whole)); write(values, "eigenvalues")
                 """);
-        Random noise = new Random(3);
-        Rounding coarse = (value, magnitude) -> value + 1e-4 * magnitude * noise.nextGaussian();
+        Rounding coarse =
+                (value, magnitude) -> value + 1e-4 * magnitude * new Random(Double.hashCode(value)).nextGaussian();
 
         List<Progress.Output> plain =
                 run(script.start(ARGS, CATALOG, Rounding.NONE)).result().outputs();

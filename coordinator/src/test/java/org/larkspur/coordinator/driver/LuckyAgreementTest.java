@@ -5,6 +5,7 @@ import static org.larkspur.coordinator.driver.Scripts.table;
 
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
@@ -85,6 +86,22 @@ class LuckyAgreementTest {
                 s = (round(X) + 5.1) %*% sqrt(seq(2, 4) / 9); low = 0; high = 32; B = 0
                 for (i in 1:STEPS) { cut = (low + high) / 2; B = sum(s > cut); if (B > 500.5) low = cut else high = cut }
                 """.replace("STEPS", "" + steps))).isZero();
+    }
+
+    /** Another engine may find the column's spread to be zero. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"B = abs(cor(cbind(x, c)))", "[Z, centres, spreads] = scale(cbind(x, c)); B = colSums(Z ^ 2)"})
+    void aConstantColumnIsNotScaledUpFromItsRounding(String script) {
+        assertThat(returned("c = atan(abs(x) * 0 + 0.7 + round(mean(x) * 1000))\n" + script))
+                .isZero();
+    }
+
+    @Test
+    void theSmallEigenvaluesOfABadlyScaledMatrixAreRefused() {
+        assertThat(returned(
+                        "Z = X * t(10 ^ (6 * seq(1, 3))); [values, vectors] = eigen(t(Z) %*% Z); B = log(abs(values))"))
+                .isZero();
     }
 
     private static long returned(String script) {

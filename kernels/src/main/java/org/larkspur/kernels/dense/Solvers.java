@@ -35,7 +35,9 @@ public final class Solvers {
         if (Arrays.stream(unscaled.values()).anyMatch(Double::isInfinite)
                 || IntStream.range(0, system.rows()).anyMatch(i -> isSubnormal(system.get(i, i)))) {
             throw new LarkspurException(
-                    ErrorCode.NUMERICALLY_UNSTABLE, "the system or its inverse is out of range", "Scale the columns to a moderate size.");
+                    ErrorCode.NUMERICALLY_UNSTABLE,
+                    "the system or its inverse is out of range",
+                    "Scale the columns to a moderate size.");
         }
         return unscaled;
     }

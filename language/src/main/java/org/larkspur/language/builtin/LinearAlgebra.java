@@ -114,7 +114,8 @@ final class LinearAlgebra {
         if (rank == 0) {
             throw Errors.script("svd needs a matrix that has cells", "Check its shape.");
         }
-        Lazy<Spectra.Singular> found = graph.derive(() -> Spectra.singular(spectralInput(graph, matrix)), matrix.cells());
+        Lazy<Spectra.Singular> found =
+                graph.derive(() -> Spectra.singular(spectralInput(graph, matrix)), matrix.cells());
         return Items.of(List.of(
                 graph.part("left singular vectors", matrix.rows(), rank, found, Spectra.Singular::left),
                 graph.part("singular values", rank, rank, found, Spectra.Singular::values),

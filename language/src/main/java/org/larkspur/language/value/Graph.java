@@ -204,7 +204,7 @@ public final class Graph {
             own.refusal().filter(_ -> aggregate.isRefused()).ifPresent(detail -> refused.put(detail, fragment));
         } else if (question.answer != null) {
             boolean real = rehearsal.isEmpty() || question.foreknown;
-            aggregate.value = real ? rounding.aggregate(aggregate.line, question.answer) : null;
+            aggregate.value = real ? rounding.aggregate(aggregate.line, fragment, question.answer) : null;
             aggregate.newestTrip = Math.max(aggregate.newestTrip, question.firstTrip);
             aggregate.settle(real ? Lazy.State.KNOWN : Lazy.State.UNKNOWN);
             meter.allocate(question.cells);

@@ -102,7 +102,8 @@ public final class Bilinear {
             Block block = blocks.get(b);
             double[] sum = {0};
             tables.get(b)
-                    .contract(block.first(), block.second(), part != Part.WHOLE, (_, _, value, _, _) -> sum[0] += value);
+                    .contract(
+                            block.first(), block.second(), part != Part.WHOLE, (_, _, value, _, _) -> sum[0] += value);
             if (Double.isNaN(sum[0])) {
                 patches.add(new Patch(b, block.needs.key(), block.first(), block.second()));
             }

@@ -49,7 +49,11 @@ public final class GramTable {
     /** The weighted sum over the rows of each first line times each second line, or only of those that face. */
     void contract(LinearColumn[] first, LinearColumn[] second, boolean diagonal, CellSink sink) {
         if (symmetric && second.length < first.length) {
-            contract(second, first, diagonal, (j, i, value, pivots, fractional) -> sink.add(i, j, value, pivots, fractional));
+            contract(
+                    second,
+                    first,
+                    diagonal,
+                    (j, i, value, pivots, fractional) -> sink.add(i, j, value, pivots, fractional));
             return;
         }
         double[] offsets = Arrays.stream(second).mapToDouble(right::offsetOf).toArray();

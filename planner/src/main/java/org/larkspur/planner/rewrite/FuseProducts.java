@@ -122,8 +122,8 @@ public final class FuseProducts implements Rule {
         RowExpr plain = rewritten.equals(node.inputs()) ? node : node.with(rewritten);
         Optional<Sum> linear = switch (node.op()) {
             // A single term is the same in every engine, so no perturbed run would show what fusing it has changed.
-            case RowOp.Product(Matrix factor) when factor.rows() > 1 ->
-                Optional.of(new Sum(plain, new Product(plain.input(0), factor), null, false));
+            case RowOp.Product(Matrix factor)
+            when factor.rows() > 1 -> Optional.of(new Sum(plain, new Product(plain.input(0), factor), null, false));
             case RowOp.Unary(UnaryOp function) when function == UnaryOp.NEGATE -> scaled(plain, inputs.getFirst(), -1);
             case RowOp.Binary(BinaryOp function) ->
                 switch (function) {

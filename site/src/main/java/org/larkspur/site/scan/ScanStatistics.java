@@ -27,8 +27,13 @@ final class ScanStatistics {
             .executor(Runnable::run)
             .build();
 
-    /** A dataset's columns, or a {@link DerivedTable}'s, on a cohort's rows. */
-    record Side(CohortName cohort, Lineage columns, int cols, Rules rules) {}
+    /**
+     * A dataset's columns, or a {@link DerivedTable}'s, on a cohort's rows.
+     *
+     * @param stored whether they were seen through a {@link PanelLayout}. A derived copy of a dataset has the same lineage,
+     *     but no pivots and no blanks.
+     */
+    record Side(CohortName cohort, Lineage columns, boolean stored, int cols, Rules rules) {}
 
     /** The products of one shape that an attempt asks for, iteration after iteration. */
     record RepeatedProduct(AttemptId attempt, CohortName cohort, int wideCols, int narrowCols, boolean released) {}

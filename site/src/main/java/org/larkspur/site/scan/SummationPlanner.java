@@ -111,6 +111,7 @@ final class SummationPlanner {
             case DerivedTable table ->
                 Optional.of(table.formula()).filter(RowFormula::isRepeatable).map(RowFormula::lineage);
         };
-        return columns.map(lineage -> new ScanStatistics.Side(cohort, lineage, source.cols(), request.rules()));
+        return columns.map(lineage -> new ScanStatistics.Side(
+                cohort, lineage, source instanceof PanelSource.Stored, source.cols(), request.rules()));
     }
 }

@@ -135,6 +135,14 @@ class DerivedTableTest {
     }
 
     @Test
+    void whatWasSeenOfAStoredPanelIsNotTakenForACopyOfItsColumns() {
+        open((_, col) -> col < 30 ? random.nextGaussian() : usualCell(col));
+
+        lender.assertAnswers(new Fragment.Sums(EVERYONE, range(X, 0, 30)));
+        lender.assertAnswers(new Fragment.Sums(EVERYONE, range(X, 27, COLS)));
+    }
+
+    @Test
     void aGapInAColumnThatIsNotChosenDoesNoHarm() {
         open((_, col) -> col == 25 ? usualCell(col) : random.nextGaussian());
         RowExpr clipped = clipped(X);
