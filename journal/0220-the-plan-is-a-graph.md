@@ -32,12 +32,13 @@ it moves each choice of X'X in a burst, and we had not timed that.
 the sites refused what prediction asks first.
 
 **Size.** The aim was that the planner, the driver and the accuracy check together be shorter than their 9,602 lines at `da25af2`. The graph did not do that:
-with the other work of the time they stood at 9,743. These went to get below it, and `b63197e` has both.
+with the other work of the time they stood at 9,743. These went to get below it, and `b63197e` has all three.
 
 | Removed | Lines | What is lost |
 |---|---|---|
-| The smallest site's table as a probe before a costly transfer (`0160`) | about 90 | PROBE |
-| `explain`'s upper bound on a secret count (`0182`) | about 90 | nothing that could be acted on: it said 82 GB beside a product of 11 GB. A sentence now gives the usual cost |
+| The smallest site's table as a probe before a costly transfer (`0160`) | 81 | nothing at 1 Gbps, where it never ran. At 20 Mbit/s, 100 iterations over rare categories went from 1.08 to 1.26 times the best plan, and at 30 Mbit/s 25 of them take 1.63 (`0221`) |
+| `explain`'s upper bound on a secret count (`0182`) | 83 | nothing that could be acted on: it said 82 GB beside a product of 11 GB. A sentence now gives the usual cost |
+| `KeepGramAtSites`, a pattern beside the algebra of `0118` | 73 | nothing that we found. It also priced a product with computed columns as needing no pass, though no site keeps such a table |
 
 COUNT
 

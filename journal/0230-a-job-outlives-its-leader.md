@@ -22,7 +22,7 @@ goes astray finds nothing, and asks the sites. It cannot be given a wrong value.
 - *A bounded ledger.* Large tables are left out, since the sites cache them. A job risks a fiftieth of the time that it has run, so a job of two days has some hundreds of pieces.
 
 **Measured** with `python3 -m verification.benchmarks.failover`, on 8 cores of an AMD EPYC: three coordinators, three sites of 3,000 rows by 400 columns, 80 ms, and
-`loops=step`. Every answer was within 1e-15 of NumPy, and every job ended in its first attempt.
+`loops=step`. Every answer was within 2e-15 of NumPy, and every job ended in its first attempt.
 
 | 300 iterations, leader killed at 270 | Undisturbed, s | Killed, s | Ratio; the target is 1.3 |
 |---|---|---|---|
@@ -31,7 +31,10 @@ goes astray finds nothing, and asks the sites. It cannot be given a wrong value.
 
 The killed runs made 4 to 8 more round trips, which is under a second. We take the rest to be the election and the sites' dialling in, and did not time those apart.
 
-REPEATED
+| 64 such jobs, and a leader killed every 15 s | Leaders killed | Seconds | Completed, and right | Round trips of a job |
+|---|---|---|---|---|
+| logistic descent | 5 | 87 | 64 | 314 to 325 |
+| a carried vector | 9 | 147 | 64 | 338 to 347 |
 
 **Broken on purpose**, with `python3 -m verification.faults.breaks resume-version resume-stamps resume-replay`:
 

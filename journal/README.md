@@ -29,16 +29,18 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 ## Planning
 
 - [0051](0051-plan-by-rehearsal.md) The planner rehearses the script
-- [0052](0052-carried-vectors.md) A carried vector is fused away if it can be, and kept if not
+- [0052](0052-carried-vectors.md) A carried vector is fused away if it can be, and kept if not (chosen for each vector since 0220)
 - [0055](0055-the-chosen-plan-against-the-forced.md) The chosen plan against the forced ones
 - [0118](0118-a-residual-around-a-kept-gram.md) A residual around an X'X that stays at the sites
 - [0119](0119-scripts-in-other-styles.md) Scripts in other modellers' styles
 - [0120](0120-the-forced-plans-again.md) The chosen plan against the forced ones, again
 - [0163](0163-cliffs-beside-the-stacked-scan.md) Cliffs beside the stacked scan
 - [0164](0164-scripts-written-blind.md) Scripts written blind
-- [0159](0159-planning-the-rest-anew.md) The rest of a script is planned anew when a size is known
-- [0160](0160-a-scout-for-a-dear-table.md) The smallest site scouts a table that is dear to send
+- [0159](0159-planning-the-rest-anew.md) The rest of a script is planned anew when a size is known (now part of 0220)
+- [0160](0160-a-scout-for-a-dear-table.md) The smallest site scouts a table that is dear to send (removed by 0220)
 - [0161](0161-the-forced-plans-on-the-stand-in.md) The forced plans on the whole stand-in
+- [0220](0220-the-plan-is-a-graph.md) The plan is a graph that everything walks
+- [0221](0221-pairs-that-the-prices-had-not-seen.md) Three vectors, and pairs that the prices had not seen
 
 ## Accuracy
 
@@ -161,6 +163,9 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0143](0143-a-turn-for-everyone.md) A turn for everyone
 - [0144](0144-rot-that-a-start-finds.md) Rot that a start finds
 - [0191](0191-check-every-read.md) Check every read, and nothing afterwards
+- [0230](0230-a-job-outlives-its-leader.md) A job outlives its leader; supersedes the rejection of resuming in 0006
+- [0231](0231-limits-at-admission.md) What is certain to pass a limit is refused at admission
+- [0232](0232-protocol-versions-and-silent-faults.md) Protocol versions, reused request ids and dead threads
 
 ## Checking the promises
 
