@@ -40,7 +40,8 @@ with the other work of the time they stood at 9,743. These went to get below it,
 | `explain`'s upper bound on a secret count (`0182`) | 83 | nothing that could be acted on: it said 82 GB beside a product of 11 GB. A sentence now gives the usual cost |
 | `KeepGramAtSites`, a pattern beside the algebra of `0118` | 73 | nothing that we found. It also priced a product with computed columns as needing no pass, though no site keeps such a table |
 
-COUNT
+With some smaller cuts that gave 9,552 at `7f9a2f0`. Mending wrong answers then grew the accuracy check, and at `5c1b7933` the three have 7,506, 602 and 1,568 lines, or
+**9,676, which misses the aim**. These counts leave out `TableProduct` and `PassPrices`, but include the plan's choice of a loop's strategy. Package `recovery` is in none of them.
 
 **Left.**
 - `explain` lists no `Guard`, and gives a scan's row operators no seconds of their own.
