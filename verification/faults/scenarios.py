@@ -20,6 +20,7 @@ NEAR_MISS_SECONDS = 110
 LEADER_CHANGE_SECONDS = 60
 MINORITY_SECONDS = 20
 ROT_SECONDS = 10
+SECONDS_TO_BE_SEEN = 0.5  # for every predicted loop to be asked how far it has got
 ANSWER_SECONDS = 3  # for a site to answer all the open steps
 WITNESS_SECONDS = 3  # for its peers to hear that a coordinator has moved on since its backup
 
@@ -141,8 +142,10 @@ def predicted(stage: Stage) -> None:
     ):
         node = node or saboteur.leader()
         orders = stage.predictions_under_way()
-        # A cut takes longer than a few passes, so the loops are held up meanwhile.
-        delay = saboteur.strike("pause", lender) if kind == "cut" else None
+        # A cut takes longer than a few passes, and a leader that is struck shows no progress. So the loops are held up.
+        delay = saboteur.strike("pause", lender) if kind == "cut" or node != lender else None
+        if delay:
+            time.sleep(SECONDS_TO_BE_SEEN)
         fault = saboteur.strike(kind, node)
         fault.aimed_at_prediction = True
         if delay:
