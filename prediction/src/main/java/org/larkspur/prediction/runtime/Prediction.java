@@ -83,6 +83,7 @@ final class Prediction implements PredictedRun.Answers {
 
     Optional<Accepted> run() throws InterruptedException {
         try {
+            trips.turn().take();
             PredictedRun run = firstRun();
             while (true) {
                 Map<Surrogate, Double> errors = new LinkedHashMap<>();
@@ -106,6 +107,7 @@ final class Prediction implements PredictedRun.Answers {
             LOG.info("stepping a loop after {} passes of prediction: {}", excesses.size(), reason.getMessage());
             return Optional.empty();
         } finally {
+            trips.turn().giveUp();
             MemoryAccount.current().hold(this, 0);
         }
     }

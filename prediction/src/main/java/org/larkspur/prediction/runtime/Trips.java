@@ -17,6 +17,7 @@ final class Trips {
     private final ReplySource sites;
     private final Round round;
     private final Map<Round.Request, Combined> replies = new IdentityHashMap<>();
+    private final ComputeTurn turn = new ComputeTurn();
     private Round waiting;
 
     /** @param answeredHere the requests that are not to be sent */
@@ -26,6 +27,11 @@ final class Trips {
         this.waiting = round.without(answeredHere);
     }
 
+    /** Once taken, it is given up for the length of each round trip. */
+    ComputeTurn turn() {
+        return turn;
+    }
+
     List<Combined> ask(List<Question> questions) throws InterruptedException {
         List<Round.Request> requests = new ArrayList<>(waiting == null ? List.of() : waiting.requests());
         int first = requests.size();
@@ -33,7 +39,11 @@ final class Trips {
             return List.of();
         }
         questions.forEach(question -> requests.add(new Round.Request(question, Asker.PROBE)));
+        boolean computing = turn.giveUp();
         List<Combined> all = sites.answer(round.with(requests, waiting == null ? List.of() : waiting.answered()));
+        if (computing) {
+            turn.take();
+        }
         IntStream.range(0, first).forEach(i -> replies.put(requests.get(i), all.get(i)));
         waiting = null;
         return all.subList(first, all.size());
