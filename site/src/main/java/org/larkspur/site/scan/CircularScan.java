@@ -43,7 +43,7 @@ final class CircularScan {
         return name;
     }
 
-    /** The time that all threads together have worked for it. */
+    /** The time that all threads together have worked for it, over its class's weight. */
     long served() {
         return served;
     }
@@ -103,7 +103,7 @@ final class CircularScan {
 
     /** The thread has worked on a turn between two times, and spent so long of that on reading. */
     void charge(int thread, long began, long ended, long read) {
-        served += ended - began;
+        served += (ended - began) / name.service().weight();
         lastTurns[thread] = new LastTurn(began, read);
     }
 }

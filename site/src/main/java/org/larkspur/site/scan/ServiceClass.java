@@ -3,7 +3,7 @@ package org.larkspur.site.scan;
 import org.larkspur.algebra.rows.Cohort;
 
 /**
- * Consumers that share their passes. Each class has a circular scan of its own and an equal share of the threads' time,
+ * Consumers that share their passes. Each class has a circular scan of its own and a share of the threads' time,
  * so a consumer never waits for a pass that far costlier ones have slowed down ({@code journal/0240}).
  */
 public enum ServiceClass {
@@ -30,6 +30,11 @@ public enum ServiceClass {
     /** How far a pass may be stretched, in times that reading the rows takes. A loop pays that in every iteration. */
     int mostReadsPerPass() {
         return mostReadsPerPass;
+    }
+
+    /** Its share of the threads' time when others compete. A job leaves the first class soon, so none starves for it. */
+    int weight() {
+        return this == SHORT ? 4 : 1;
     }
 
     /** Where the rows are taken to be in memory. */
