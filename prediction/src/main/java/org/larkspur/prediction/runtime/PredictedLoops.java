@@ -17,6 +17,9 @@ public final class PredictedLoops implements LoopPredictor {
     /** In a shorter loop, a prediction would have to evaluate nearly every iterate. */
     private static final int FEWEST_ROUND_TRIPS = 16;
 
+    /** A try that fails may add this share to a loop's round trips. One that could add more is priced as if it would. */
+    private static final double MOST_AT_RISK = 0.25;
+
     private final SiteGroups groups;
     private final Conditions conditions;
 
@@ -52,7 +55,8 @@ public final class PredictedLoops implements LoopPredictor {
                     double ratio =
                             (prices.surveying() + prices.predicting(rounds, LoopPrices.USUAL_PASSES, evaluations))
                                     / prices.stepping(rounds);
-                    return Estimate.of(trips, trips, ratio * stepped.seconds())
+                    double ifItFails = trips > MOST_AT_RISK * rounds ? 1 : 0;
+                    return Estimate.of(trips, trips, (ratio + ifItFails) * stepped.seconds())
                             .plus(Estimate.ofTraffic(
                                     (long) (share * stepped.bytesFromSites()),
                                     (long) (share * stepped.bytesToSites()),
