@@ -107,6 +107,24 @@ class PredictedLoopsTest {
         assertThat(failures).hasSizeBetween(1, 10).containsOnly(ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "while (size > 1e-3) { STEP }",
+                "i = 0; while (i < 1000 & size > 1e-3) { STEP; i = i + 1 }",
+                "done = FALSE; while (!done) { STEP; done = size < 1e-3 }",
+                "for (i in 1:1000) { if (size > 1e-3) { STEP } }",
+                "for (i in 1:(n / 4 + round(mean(y)))) { STEP }",
+                "for (k in 1:3) { for (i in 1:100) { STEP; B = B * (1 - 0.001 / k) } }"
+            })
+    void thePlannerPredictsALongLoopOfUnknownLength(String loop) throws InterruptedException {
+        String step = "g = t(X) %*% (sigmoid(X %*% B) - y) / n; B = B - 0.1 * g; size = sqrt(sum(g ^ 2))";
+        String script = "size = 1; " + loop.replace("STEP", step);
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script, RunOptions.DEFAULT)))
+                .isLessThan(1e-10);
+        assertThat(consortium.roundTrips).as(loop).isLessThanOrEqualTo(FEW_ROUND_TRIPS);
+    }
+
     @Test
     void aSecondLoopIsPredictedToo() throws InterruptedException {
         assertRight(loop(DESCENT) + "; B = B[1:8, ]\n" + loop("B = B - 0.05 * t(X) %*% (exp(X %*% B) - counts) / n"));
