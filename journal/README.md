@@ -177,6 +177,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0145](0145-two-checks-read-again.md) Two checks, read again
 - [0179](0179-claims-that-had-no-check.md) Claims that had no check
 - [0180](0180-slow-after-a-new-leader.md) Short jobs are slow after a new leader
+- [0292](0292-faults-against-predicted-loops.md) Faults against predicted loops
 - [0134](0134-two-new-releases.md) Two new things that a site releases
 - [0183](0183-changed-fault-tests-read-again.md) Changed fault tests, read by someone else
 
