@@ -17,7 +17,7 @@ runs predicted ones without pause. The new scenario `predicted` aims every kind 
 | `joins` and `memory`, small | `freed` | An attempt that ended across a failover was never closed at the sites, and held its version for three minutes | A site drops an attempt that its leader has not named for 30 s |
 | `outages`, `stand-in-slowly`, at `fc19b56` | `fails-by-130-s`, 10 times; the three that were printed at 130.9 s | 80 predictions computed at once on the new leader. Plain API requests took up to 4.8 s | `ComputeTurn`: no more compute at once than there are cores |
 | the same run | `others-proceed`, 7 times | Before the leader's death a light step took 6 to 21 s at the largest lender, whose threads were shared equally with the predictions' passes | Short jobs have four times the share |
-| `leader-lost`, full | `stays-up`, and with it `resumes` and `carries-on` | Three coordinators that had each led held 8.0, 7.5 and 6.7 GB, and the kernel killed one on a 32 GB machine | An idle coordinator collects every 10 s |
+| `leader-lost`, full | `stays-up`, and with it `resumes` and `carries-on` | Three coordinators that had each led held 8.0, 7.5 and 6.7 GB, and the kernel killed one on a 32 GB machine | **None yet.** With `G1PeriodicGCInterval` a second run passed, but two coordinators still held 7.9 and 7.3 GB to the end, so the flag was taken out again |
 
 Lowering the job threads' priority was the other cure for the second. It was not built: where the nodes share a machine and the kernel does not
 group them, it would put every job behind every scan. What the second and third cures do to the burst's p99 was not measured by itself.

@@ -86,8 +86,6 @@ public final class JavaCommand {
         flags.addAll(List.of("-XX:+UseG1GC", "-Xms512m", "-Xmx" + Math.clamp(memory / 4 / MIB, 1024, 16_384) + "m"));
         // Left alone, the young space grows to gigabytes in a burst, and every new page must be fetched and cleared.
         flags.add("-XX:MaxNewSize=384m");
-        // A deposed leader allocates next to nothing, and so would never give back the heap of its jobs.
-        flags.add("-XX:G1PeriodicGCInterval=10000");
         flags.addAll(operatorFlags("LARKSPUR_COORDINATOR_JAVA_OPTIONS"));
         return command(flags, "coordinator", "org.larkspur.coordinator.CoordinatorMain", file);
     }
