@@ -31,3 +31,5 @@ the later commit is 12 s later. But before the leader's death the two were level
 At size `full` the scenario passed on this commit, and so did `absences`, in which the leader stays up.
 
 **On 32 cores.** `outages --size stand-in` then ran once on the same commit, and passed (`docs/verification.md`). The failure on eight cores stands.
+
+**Mended later.** `0292` has the cure, and the run that passed on eight cores.

@@ -26,3 +26,11 @@ An earlier run of `outages` was stopped without a verdict. Its disk had 2.3 GB f
 
 **Runs.** All 21 scenarios passed at size `small` or `full` between the first cure and the second, but for that run of `leader-lost`, which passed at `small`.
 All 12 deliberate breaks were caught by their claims.
+
+`outages` at `stand-in-slowly` then ran once more on eight cores, with its limits unchanged, and **passed**. That build had the second and third cures, and also
+the scan's new pacing and a cheaper perturbation, so the credit cannot be divided. Its 670 answers were within 2.5e-11, and 78 predicted loops were struck between passes.
+
+    without partner-1, 38 waiting jobs failed between 125.8 and 126.0 s; it was back 3.5 s after the cut had healed
+    meanwhile 34 other jobs came and completed, in a median of 1.2 s
+    without lender-14, 122 waiting jobs failed between 125.3 and 125.4 s; it was back 1.2 s after the cut had healed
+    meanwhile 29 other jobs came and completed, in a median of 2.6 s
