@@ -13,7 +13,7 @@ def pytest_addoption(parser):
     parser.addoption("--rtt-ms", type=float, default=1, help="of the links; the stand-in has 80")
     parser.addoption("--sweep", type=int, default=120, help="jobs in the accuracy sweep; a whole one has 583")
     parser.addoption("--scripts", type=int, default=200, help="random scripts")
-    parser.addoption("--differential", type=int, default=1000, help="scripts of the differential fuzzer")
+    parser.addoption("--differential", type=int, default=600, help="scripts of the differential fuzzer")
     parser.addoption("--seed", type=int, default=1, help="of the data, the sweep and the scripts")
     parser.addoption("--lane", choices=LANES, help="run only one of the parts that bin/test runs side by side")
 

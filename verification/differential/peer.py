@@ -9,6 +9,7 @@ from ..harness import systemds
 from . import books
 from .arithmetic import Double
 from .campaign import script_of
+from .functions import Undefined
 from .interpreter import Interpreter
 from .syntax import Node, parse
 from .verdict import Reference, distance
@@ -22,15 +23,23 @@ def _differs(node: Node) -> bool:
     return node.kind == "call" and (node.value in ("eigen", "svd") or node.value == "cov" and len(node.children) == 3)
 
 
+class _Ordinary(Interpreter):
+    """SystemDS skips zeros, so that 0 / 0 and 0 * NaN are 0 there. And it gives an empty cohort one row of zeros."""
+
+    def _run(self, node: Node):
+        value = super()._run(node)
+        if isinstance(value, (np.ndarray, np.floating)) and not (np.size(value) and (np.abs(value) < 1e20).all()):
+            raise Undefined("a value that is empty, huge or missing")
+        return value
+
+
 def is_comparable(script: str) -> bool:
-    """SystemDS skips zeros, so that zero times NaN is zero there. Only data of ordinary sizes are compared."""
-    is_ordinary = all((np.abs(books.read(dataset)) < 1e20).all() for dataset in books.datasets_of(script))
     program = parse(script)
-    if not is_ordinary or any(map(_differs, program.walk())) or not Reference(script).is_stable:
+    try:
+        _Ordinary(books.read, Double()).run(program)
+    except Undefined:
         return False
-    # There an empty cohort has one row of zeros.
-    (interpreter := Interpreter(books.read, Double())).run(program)
-    return all(np.size(value) for value in interpreter.variables.values() if np.shape(value) != (0, 0))
+    return not any(map(_differs, program.walk())) and Reference(script).is_stable
 
 
 def sample(family: str, first: int, count: int) -> dict[str, str]:

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.linear.GramTable;
@@ -158,13 +159,17 @@ final class NodeExecutor {
                     .orElseGet(() -> fail(Failure.lackOfDigits(arrived)));
         }
 
-        /** The tables are taken about their pivots, and so are more exact than the value's own last digit. */
+        /**
+         * The tables are taken about their pivots, and so are more exact than the value's own last digit. A plain sum moves
+         * by more than its coefficients' errors could undo, or the mean of a constant column would often stay as it was.
+         */
         private Matrix rounded(Matrix exact) {
             Rounding own = rounding.of(demand.fragment());
+            int units = demand.fragment() instanceof Fragment.Sums ? 3 : 1;
             double[] cells = Arrays.stream(exact.values())
                     .map(cell -> cell == Math.rint(cell) && Math.abs(cell) < 0x1p40
                             ? cell
-                            : own.disturb(cell, Math.abs(cell)))
+                            : own.disturb(cell, units * Math.abs(cell)))
                     .toArray();
             return new Matrix(exact.rows(), exact.cols(), cells);
         }

@@ -81,9 +81,16 @@ final class Combine {
             cancelled.add(likelySizes(heaviest.cells()));
         }
         toldSizes(parts).ifPresent(cancelled::add);
-        Total total = Total.of(
-                parts.stream().map(part -> aboutPivotsOf(heaviest, part)).toList(), cancelled);
-        return new Combined.Tabled(heaviest.leftPivot(), heaviest.rightPivot(), total);
+        List<Matrix> moved = parts.stream().map(part -> aboutPivotsOf(heaviest, part)).toList();
+        // A site whose pivot was far off has rounded its cells at that size.
+        double[] before = new double[heaviest.cells().values().length];
+        for (int site = 0; site < parts.size(); site++) {
+            double[] sent = parts.get(site).cells().values();
+            double[] kept = moved.get(site).values();
+            Arrays.setAll(before, i -> before[i] + (Math.abs(sent[i]) > 64 * Math.abs(kept[i]) ? Math.abs(sent[i]) : 0));
+        }
+        cancelled.add(Matrix.row(before));
+        return new Combined.Tabled(heaviest.leftPivot(), heaviest.rightPivot(), Total.of(moved, cancelled));
     }
 
     /** What each cell of an unweighted X'X would be if the signs of its terms were random. The diagonal tells. */
