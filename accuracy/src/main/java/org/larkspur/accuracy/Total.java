@@ -44,6 +44,15 @@ public record Total(Matrix sum, double[] magnitudes) {
         return new Total(new Matrix(first.rows(), first.cols(), sums), magnitudes);
     }
 
+    /** With the larger errors that a mean must have. */
+    public Total ofPlainSums() {
+        return new Total(
+                sum,
+                Arrays.stream(magnitudes)
+                        .map(size -> Rounding.UNITS_OF_A_SUM * size)
+                        .toArray());
+    }
+
     /** A magnitude is disturbed by about its last place, so an absolute error is as good as a larger magnitude. */
     Total withError(double[] absolute) {
         double[] larger = new double[magnitudes.length];

@@ -9,6 +9,12 @@ import org.larkspur.algebra.fragment.Fragment;
 public interface Rounding {
     Rounding NONE = (value, magnitude) -> value;
 
+    /**
+     * A plain sum over rows is disturbed so many times further than other values. A constant column's mean must move by more
+     * than its own rounding, or the column's variance, which is only that rounding squared, could stay as it was.
+     */
+    int UNITS_OF_A_SUM = 3;
+
     /** @param magnitude the size of the terms that were added up to give {@code value} */
     double disturb(double value, double magnitude);
 

@@ -159,13 +159,10 @@ final class NodeExecutor {
                     .orElseGet(() -> fail(Failure.lackOfDigits(arrived)));
         }
 
-        /**
-         * The tables are taken about their pivots, and so are more exact than the value's own last digit. A plain sum moves
-         * by more than its coefficients' errors could undo, or the mean of a constant column would often stay as it was.
-         */
+        /** The tables are taken about their pivots, and so are more exact than the value's own last digit. */
         private Matrix rounded(Matrix exact) {
             Rounding own = rounding.of(demand.fragment());
-            int units = demand.fragment() instanceof Fragment.Sums ? 3 : 1;
+            int units = demand.fragment() instanceof Fragment.Sums ? Rounding.UNITS_OF_A_SUM : 1;
             double[] cells = Arrays.stream(exact.values())
                     .map(cell -> cell == Math.rint(cell) && Math.abs(cell) < 0x1p40
                             ? cell

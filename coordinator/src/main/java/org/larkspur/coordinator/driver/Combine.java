@@ -44,7 +44,10 @@ final class Combine {
             return new Combined.Exact(new Reply.Refused(refusal.get()));
         }
         return switch (partials.fragment()) {
-            case Fragment.Sums _, Fragment.Cross _, Fragment.KeptGramProduct _ ->
+            case Fragment.Sums _ ->
+                new Combined.Summed(
+                        Total.of(partials.cells(), partials.cancelled()).ofPlainSums());
+            case Fragment.Cross _, Fragment.KeptGramProduct _ ->
                 new Combined.Summed(Total.of(partials.cells(), partials.cancelled()));
             case Fragment.Extremes extremes ->
                 new Combined.Exact(
@@ -78,16 +81,21 @@ final class Combine {
         List<Matrix> cancelled = new ArrayList<>();
         // Weights of zero and one add up to a count of rows, and the sites tell no sizes for them.
         if (moments.symmetric() && weightOf(heaviest) == Math.rint(weightOf(heaviest))) {
-            cancelled.add(likelySizes(heaviest.cells()));
+            cancelled.add(parts.stream()
+                    .map(part -> likelySizes(part.cells()))
+                    .reduce((one, other) -> Cellwise.zip(BinaryOp.MAX, one, other))
+                    .orElseThrow());
         }
         toldSizes(parts).ifPresent(cancelled::add);
-        List<Matrix> moved = parts.stream().map(part -> aboutPivotsOf(heaviest, part)).toList();
+        List<Matrix> moved =
+                parts.stream().map(part -> aboutPivotsOf(heaviest, part)).toList();
         // A site whose pivot was far off has rounded its cells at that size.
         double[] before = new double[heaviest.cells().values().length];
         for (int site = 0; site < parts.size(); site++) {
             double[] sent = parts.get(site).cells().values();
             double[] kept = moved.get(site).values();
-            Arrays.setAll(before, i -> before[i] + (Math.abs(sent[i]) > 64 * Math.abs(kept[i]) ? Math.abs(sent[i]) : 0));
+            Arrays.setAll(
+                    before, i -> before[i] + (Math.abs(sent[i]) > 64 * Math.abs(kept[i]) ? Math.abs(sent[i]) : 0));
         }
         cancelled.add(Matrix.row(before));
         return new Combined.Tabled(heaviest.leftPivot(), heaviest.rightPivot(), Total.of(moved, cancelled));

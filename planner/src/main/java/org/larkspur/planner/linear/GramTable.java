@@ -77,7 +77,7 @@ public final class GramTable {
         }
     }
 
-    /** Whether a line takes nearly all off a value that the script has rounded by then. No table knows those errors. */
+    /** Whether a line's terms cancel in a typical row. The script has rounded each, and no table knows those errors. */
     boolean exposesRounding(LinearColumn[] first, LinearColumn[] second) {
         return Arrays.stream(first).anyMatch(left::cancels)
                 || Arrays.stream(second).anyMatch(right::cancels);
@@ -129,7 +129,11 @@ public final class GramTable {
         }
 
         boolean cancels(LinearColumn line) {
-            return SafeRange.cancels(offsetOf(line), Math.abs(line.offset()));
+            double terms = Math.abs(line.offset());
+            for (int e = 0; e < line.index().length; e++) {
+                terms += Math.abs(line.coef()[e] * (pivot[position[line.index()[e]]] - line.shift()[e]));
+            }
+            return SafeRange.cancels(offsetOf(line), terms);
         }
 
         /** The line's value in a row that equals the pivots. */
