@@ -12,8 +12,8 @@ public final class CellEvidence {
     private long contributing;
     private long solid;
     private long undefined;
-    private long aboveAll;
-    private long belowAll;
+    private long positiveInfinities;
+    private long negativeInfinities;
     private double mass;
     private double largest;
     private double second;
@@ -49,9 +49,9 @@ public final class CellEvidence {
         } else if (Double.isNaN(term)) {
             undefined++;
         } else if (term > 0) {
-            aboveAll++;
+            positiveInfinities++;
         } else {
-            belowAll++;
+            negativeInfinities++;
         }
     }
 
@@ -69,8 +69,8 @@ public final class CellEvidence {
         contributing += other.contributing;
         solid += other.solid;
         undefined += other.undefined;
-        aboveAll += other.aboveAll;
-        belowAll += other.belowAll;
+        positiveInfinities += other.positiveInfinities;
+        negativeInfinities += other.negativeInfinities;
         mass += other.mass;
         rank(other.largest);
         rank(other.second);
@@ -95,7 +95,7 @@ public final class CellEvidence {
     }
 
     public boolean finite() {
-        return undefined + aboveAll + belowAll == 0;
+        return undefined + positiveInfinities + negativeInfinities == 0;
     }
 
     /** How large the sum would be if its terms' signs were random. Its rounding errors are in proportion to that. */
@@ -116,11 +116,11 @@ public final class CellEvidence {
         return undefined;
     }
 
-    long aboveAll() {
-        return aboveAll;
+    long positiveInfinities() {
+        return positiveInfinities;
     }
 
-    long belowAll() {
-        return belowAll;
+    long negativeInfinities() {
+        return negativeInfinities;
     }
 }

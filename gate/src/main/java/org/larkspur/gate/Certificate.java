@@ -8,6 +8,17 @@ import org.larkspur.kernels.scan.RunningSums;
  * Proves that cells of a stacked product obey rules 3 to 5, from bounds that cost next to nothing. A cell's terms are
  * {@code (x - shift) * r}. Where the operand shifts the dataset's column, the unshifted cell must obey rules 3 and 4 too,
  * since the one follows from the other. A certificate never refuses: a cell that it cannot prove is counted exactly.
+ *
+ * <p>The vector {@code r}, such as a gradient's residuals, is called the <em>weights</em>, and its evidence is exact. A
+ * number is <em>faint</em> if it is so small that a product with it might vanish, and otherwise <em>solid</em>. <em>Raw</em>
+ * means without the shift. Rows are summed in <em>batches</em> of consecutive rows.
+ *
+ * <ul>
+ *   <li>Rule 3: each row in which both factors are solid contributes, and so does one row of each batch whose sum is not zero.
+ *   <li>Rule 4: no term exceeds the column's largest magnitude times its weight, and the terms' magnitudes add up to at
+ *       least those of the batches' sums.
+ *   <li>Rule 5: of two unequal terms, at least one is not the commonest value. So enough such pairs show variety.
+ * </ul>
  */
 public final class Certificate {
     /** In place of a number of rows: nothing could be proved. */
@@ -98,7 +109,7 @@ public final class Certificate {
             return rawProved ? ofConstant(scale * (ranges.least(col) - shift)) : IN_DOUBT;
         }
         RunningSums sums = stack.sums();
-        if (!spread(col, shift, sums.mass(col), margin)) {
+        if (!isUndominated(col, shift, sums.mass(col), margin)) {
             return IN_DOUBT;
         } else if (shift == rawShift) {
             return ofUnshifted(col);
@@ -106,7 +117,7 @@ public final class Certificate {
             return IN_DOUBT;
         }
         boolean rawProved =
-                rawContributing(col) >= rules.threshold() && spread(col, rawShift, sums.rawMass(col), margin);
+                rawContributing(col) >= rules.threshold() && isUndominated(col, rawShift, sums.rawMass(col), margin);
         return rawProved && provablyVaried(col) ? rules.threshold() : IN_DOUBT;
     }
 
@@ -150,12 +161,13 @@ public final class Certificate {
     }
 
     /** Rule 4: the two largest terms are at most the column's reach times the two largest weights. */
-    private boolean spread(int col, double shift, double batchMass, double margin) {
+    private boolean isUndominated(int col, double shift, double batchMass, double margin) {
         double twoLargest = reach(col, shift) * weights.twoLargest() * (1 + ROUNDING);
         double noise = (reach(col, 0) + Math.abs(shift)) * weights.mass() * ROUNDING;
         return twoLargest >= Lanes.FAINT && !Rules.dominated(margin * twoLargest, batchMass - noise);
     }
 
+    /** The largest magnitude in the shifted column. */
     private double reach(int col, double shift) {
         return Math.max(Math.abs(ranges.least(col) - shift), Math.abs(ranges.greatest(col) - shift));
     }

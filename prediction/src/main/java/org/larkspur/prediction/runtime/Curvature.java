@@ -19,7 +19,7 @@ import org.larkspur.prediction.surrogate.Vectors;
  * A bound on the Jacobians of one design's gradients. Each is X'DX, where D holds the link's slope in each row, and lies
  * between zero and the gradient's slope times this matrix.
  */
-record Curvature(Design design, Matrix matrix, Map<Model, Double> slopes) {
+record Curvature(Design design, Matrix matrix, Map<AggregateModel, Double> slopes) {
     /** For the slopes between the iterates at which they are measured. */
     private static final double MARGIN = 1.2;
 
@@ -29,7 +29,7 @@ record Curvature(Design design, Matrix matrix, Map<Model, Double> slopes) {
     private static final double NEGLIGIBLE = 1e-6;
 
     /** From the steepest slope that each link has anywhere, which for the sigmoid is a quarter. It costs no pass. */
-    static Optional<Curvature> ofLinks(Design design, List<Model> gradients) {
+    static Optional<Curvature> ofLinks(Design design, List<AggregateModel> gradients) {
         return gradients.stream().allMatch(model -> model.steepestSlope().isPresent())
                 ? Optional.of(new Curvature(
                         design,
@@ -39,8 +39,8 @@ record Curvature(Design design, Matrix matrix, Map<Model, Double> slopes) {
     }
 
     /** No bound, but what the prior expects along a path. A loop that fails with this is not worth measuring. */
-    static Curvature expected(Design design, List<Model.Point> path) {
-        Map<Model, Double> slopes = new LinkedHashMap<>();
+    static Curvature expected(Design design, List<AggregateModel.Point> path) {
+        Map<AggregateModel, Double> slopes = new LinkedHashMap<>();
         spreadOver(path)
                 .forEach(point -> slopes.merge(
                         point.model(),
@@ -54,17 +54,17 @@ record Curvature(Design design, Matrix matrix, Map<Model, Double> slopes) {
      * It costs a table of moments. The sites confirm that the slopes all have one sign.
      */
     static Optional<Curvature> measured(
-            Design design, List<Model.Point> path, DesignSurvey survey, RowConditions premises, Trips trips)
+            Design design, List<AggregateModel.Point> path, DesignSurvey survey, RowConditions conditions, SiteTrips trips)
             throws InterruptedException {
         Curvature expected = expected(design, path);
         List<RowExpr> powers = new ArrayList<>();
-        for (Model.Point point : spreadOver(path)) {
-            Model model = point.model();
+        for (AggregateModel.Point point : spreadOver(path)) {
+            AggregateModel model = point.model();
             double usual = expected.slopes.get(model) * model.aggregate.orientation() / model.aggregate.sideFactor();
             RowExpr slope = model.aggregate
                     .slopeOf(point.instance(), model.survey.scale() / 1024)
                     .zip(BinaryOp.DIVIDE, RowExpr.constant(usual));
-            premises.add(model, slope.zip(BinaryOp.GREATER_OR_EQUAL, RowExpr.constant(-NEGLIGIBLE)));
+            conditions.add(model, slope.zip(BinaryOp.GREATER_OR_EQUAL, RowExpr.constant(-NEGLIGIBLE)));
             powers.add(slope.zip(BinaryOp.POWER, RowExpr.constant(16)));
         }
         // A norm is at least the maximum, and has no kink that the gate would take for a filter.
@@ -72,17 +72,17 @@ record Curvature(Design design, Matrix matrix, Map<Model, Double> slopes) {
                 .reduce((one, other) -> one.zip(BinaryOp.ADD, other))
                 .orElseThrow()
                 .zip(BinaryOp.POWER, RowExpr.constant(1.0 / 16));
-        List<Model> gradients = List.copyOf(expected.slopes.keySet());
+        List<AggregateModel> gradients = List.copyOf(expected.slopes.keySet());
         return survey.weightedBound(gradients.getFirst().aggregate, weight, trips)
                 .map(bound -> new Curvature(
                         design, bound, slopesOf(gradients, model -> MARGIN * expected.slopes.get(model))));
     }
 
     /** For each gradient, its first and last points, and some at equal distances along the way. */
-    private static List<Model.Point> spreadOver(List<Model.Point> path) {
-        List<Model.Point> chosen = new ArrayList<>();
+    private static List<AggregateModel.Point> spreadOver(List<AggregateModel.Point> path) {
+        List<AggregateModel.Point> chosen = new ArrayList<>();
         path.stream()
-                .collect(Collectors.groupingBy(Model.Point::model, LinkedHashMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(AggregateModel.Point::model, LinkedHashMap::new, Collectors.toList()))
                 .forEach((model, points) -> {
                     double[] way = new double[points.size()];
                     for (int i = 1; i < way.length; i++) {
@@ -101,8 +101,8 @@ record Curvature(Design design, Matrix matrix, Map<Model, Double> slopes) {
         return chosen;
     }
 
-    private static Map<Model, Double> slopesOf(List<Model> gradients, ToDoubleFunction<Model> slope) {
-        Map<Model, Double> slopes = new LinkedHashMap<>();
+    private static Map<AggregateModel, Double> slopesOf(List<AggregateModel> gradients, ToDoubleFunction<AggregateModel> slope) {
+        Map<AggregateModel, Double> slopes = new LinkedHashMap<>();
         gradients.forEach(model -> slopes.put(model, slope.applyAsDouble(model)));
         return slopes;
     }

@@ -43,7 +43,7 @@ final class DesignSurvey {
     }
 
     /** @param aggregates of one design and cohort, the first being a gradient */
-    Optional<Design> of(List<ScoreAggregate> aggregates, Trips trips) throws InterruptedException {
+    Optional<Design> of(List<ScoreAggregate> aggregates, SiteTrips trips) throws InterruptedException {
         ScoreAggregate first = aggregates.getFirst();
         Cohort cohort = first.cohort();
         RowExpr columns = withOnes(first.design());
@@ -86,14 +86,14 @@ final class DesignSurvey {
     }
 
     /** An upper bound on the design's X'X with a weight on each row. */
-    Optional<Matrix> weightedBound(ScoreAggregate gradient, RowExpr weight, Trips trips) throws InterruptedException {
+    Optional<Matrix> weightedBound(ScoreAggregate gradient, RowExpr weight, SiteTrips trips) throws InterruptedException {
         RowExpr columns = withOnes(gradient.design());
         return tableOf(product(gradient.cohort(), columns, columns.zip(BinaryOp.MULTIPLY, weight)), gradient, trips)
                 .flatMap(CohortGram::of)
                 .map(gram -> CohortGram.withoutOnes(gram.bound()));
     }
 
-    private Optional<CohortGram> narrowed(CohortGram allRows, ScoreAggregate gradient, Trips trips)
+    private Optional<CohortGram> narrowed(CohortGram allRows, ScoreAggregate gradient, SiteTrips trips)
             throws InterruptedException {
         RowExpr columns = withOnes(gradient.design());
         Matrix directions = allRows.leadingDirections(LEADING_DIRECTIONS);
@@ -127,12 +127,12 @@ final class DesignSurvey {
         return TableProduct.of(new Fragment.Cross(cohort, left, right), groups);
     }
 
-    private static Optional<Matrix> tableOf(Optional<TableProduct> product, ScoreAggregate gradient, Trips trips)
+    private static Optional<Matrix> tableOf(Optional<TableProduct> product, ScoreAggregate gradient, SiteTrips trips)
             throws InterruptedException {
         return cellsOf(product, ask(gradient, product.map(TableProduct::tables).orElse(List.of()), trips));
     }
 
-    private static Map<Lineage, Reply> ask(ScoreAggregate gradient, List<? extends Fragment> fragments, Trips trips)
+    private static Map<Lineage, Reply> ask(ScoreAggregate gradient, List<? extends Fragment> fragments, SiteTrips trips)
             throws InterruptedException {
         List<Combined> replies = trips.ask(fragments.stream().map(gradient::ask).toList());
         Map<Lineage, Reply> byFragment = new HashMap<>();

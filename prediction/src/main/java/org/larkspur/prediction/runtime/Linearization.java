@@ -19,7 +19,7 @@ import org.larkspur.prediction.surrogate.RowDistribution;
 import org.larkspur.prediction.surrogate.Vectors;
 
 /**
- * Answers a perturbed run at an iterate that a {@link StabilityTest} has cleared: with the own run's reply, plus what the
+ * Answers a perturbed run at an iterate that a {@link StabilityCheck} has cleared: with the own run's reply, plus what the
  * prior makes of the difference in the coefficients.
  *
  * <p>A perturbed run's rows differ too, in their rounding and in any constants that the script has computed. The effect of
@@ -33,13 +33,13 @@ final class Linearization {
     /** The difference is stretched by this much, so that the prior's own rounding does not show in it. */
     private static final double STRETCH = 256;
 
-    private final Map<Model, Prediction.Predicted> anchors = new HashMap<>();
+    private final Map<AggregateModel, Prediction.Predicted> anchors = new HashMap<>();
     private final Map<Lineage, double[]> measured = new HashMap<>();
-    private final Map<Model, Map<Asker, double[]>> errors = new HashMap<>();
+    private final Map<AggregateModel, Map<Asker, double[]>> errors = new HashMap<>();
 
     /** A perturbed run's request, and the own run's point in the same round that it is near to. */
-    record Neighbour(Round.Request request, ScoreAggregate.Instance instance, Model.Point own) {
-        static Optional<Neighbour> of(Round.Request request, Model.Point own) {
+    record Neighbour(Round.Request request, ScoreAggregate.Instance instance, AggregateModel.Point own) {
+        static Optional<Neighbour> of(Round.Request request, AggregateModel.Point own) {
             double limit = NEAR * Vectors.norm(own.coefficients());
             return own.model()
                     .aggregate
@@ -63,12 +63,12 @@ final class Linearization {
     }
 
     /** Measures what has not been measured yet, and returns those of the neighbours that can then be answered. */
-    List<Neighbour> measure(List<Neighbour> neighbours, Trips trips) throws InterruptedException {
+    List<Neighbour> measure(List<Neighbour> neighbours, SiteTrips trips) throws InterruptedException {
         Map<Lineage, Question> open = new LinkedHashMap<>();
-        Map<Lineage, Model> models = new HashMap<>();
+        Map<Lineage, AggregateModel> models = new HashMap<>();
         List<Lineage> variants = new ArrayList<>();
         for (Neighbour neighbour : neighbours) {
-            Model model = neighbour.own.model();
+            AggregateModel model = neighbour.own.model();
             Question variant = model.aggregate.withCoefficientsOf(
                     neighbour.instance, anchors.get(model).point().instance());
             Lineage name = variant.fragment().lineage();
@@ -94,7 +94,7 @@ final class Linearization {
             Neighbour neighbour = neighbours.get(i);
             double[] difference = measured.get(variants.get(i));
             if (difference != null) {
-                Model model = neighbour.own.model();
+                AggregateModel model = neighbour.own.model();
                 errors.computeIfAbsent(model, _ -> new HashMap<>())
                         .compute(
                                 neighbour.request.asker(),
@@ -107,7 +107,7 @@ final class Linearization {
     }
 
     Combined answer(Neighbour neighbour, Combined.Summed own) {
-        Model model = neighbour.own.model();
+        AggregateModel model = neighbour.own.model();
         double[] coefficients = neighbour.own.coefficients();
         double[] deviation = Vectors.plus(neighbour.instance.coefficients(), -1, coefficients);
         double[] here = model.prior.at(coefficients).cells();

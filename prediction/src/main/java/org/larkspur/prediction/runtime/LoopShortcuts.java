@@ -35,7 +35,7 @@ import org.larkspur.prediction.model.ScoreAggregate;
  *   <li>The loop may be <em>predicted</em>. The script's own run then takes a reply from the {@link Prediction} for
  *       exactly the questions on the checked path, and asks the sites any other.
  *   <li>Predicted or stepped, its perturbed runs are answered by {@link Linearization} for as long as a
- *       {@link StabilityTest} clears it.
+ *       {@link StabilityCheck} clears it.
  * </ul>
  *
  * <p>Either way the accuracy check runs as ever, and carries the errors that were measured through to every output and
@@ -65,7 +65,7 @@ final class LoopShortcuts implements ReplySource {
     private final Map<CallSite, List<ScoreAggregate>> tried = new HashMap<>();
 
     /** The own run's points at which the loop is known to be stable. */
-    private final Map<Lineage, Prediction.Predicted> cleared = new HashMap<>();
+    private final Map<Lineage, Prediction.Predicted> stableReplies = new HashMap<>();
 
     /** A perturbed run that starts late asks again what an earlier one did. */
     private final Map<Lineage, Combined> linearized = new HashMap<>();
@@ -77,7 +77,7 @@ final class LoopShortcuts implements ReplySource {
     private long cells;
 
     /** A loop that is being stepped, and has been stable so far. */
-    private record Stepped(Loop loop, StabilityTest test) {}
+    private record Stepped(SmoothLoop loop, StabilityCheck test) {}
 
     LoopShortcuts(Function<Rounding, PlannedRun> start, ShortcutRunner job, double tolerance, boolean mayPredict) {
         this.start = start;
@@ -124,11 +124,13 @@ final class LoopShortcuts implements ReplySource {
         List<Question> questions = own.stream().map(Round.Request::question).toList();
         boolean isNew = !own.isEmpty() && ownRounds++ == context.past().size() && cells < MOST_CELLS;
 
+
+        // The own run gets the replies that a prediction has ready. A stepped gradient needs its rows' conditions confirmed.
         Map<Round.Request, Combined> replies = new IdentityHashMap<>();
-        List<Model.Point> points = new ArrayList<>();
-        RowConditions premises = new RowConditions();
+        List<AggregateModel.Point> points = new ArrayList<>();
+        RowConditions conditions = new RowConditions();
         for (Round.Request request : own) {
-            Prediction.Predicted known = cleared.get(nameOf(request));
+            Prediction.Predicted known = stableReplies.get(nameOf(request));
             if (known != null) {
                 replies.put(request, known.reply());
                 points.add(known.point());
@@ -136,21 +138,22 @@ final class LoopShortcuts implements ReplySource {
                 stepped.flatMap(loop -> loop.loop.ownPoint(request.question()))
                         .filter(point -> point.model().isGradient())
                         .ifPresent(point -> {
-                            premises.add(point);
+                            conditions.add(point);
                             points.add(point);
                         });
             }
         }
         List<Linearization.Neighbour> neighbours = neighboursIn(round, points, replies);
+        // All else goes to the sites in one round trip, with the survey of any loop that has just been recognized.
         Set<Round.Request> here = Collections.newSetFromMap(new IdentityHashMap<>());
         here.addAll(replies.keySet());
         neighbours.forEach(neighbour -> here.add(neighbour.request()));
-        Trips trips = new Trips(job.sites(), round, here::contains);
+        SiteTrips trips = new SiteTrips(job.sites(), round, here::contains);
 
         List<ScoreAggregate> found = isNew ? untried(questions) : List.of();
-        List<Question> confirmations = premises.questions();
+        List<Question> confirmations = conditions.questions();
         boolean confirmed = confirmations.isEmpty() || RowConditions.hold(trips.ask(confirmations));
-        Optional<Loop> loop = found.isEmpty() ? Optional.empty() : Loop.of(found, context.survey(), trips);
+        Optional<SmoothLoop> loop = found.isEmpty() ? Optional.empty() : SmoothLoop.of(found, context.survey(), trips);
         replies.putAll(trips.replies());
         if (isNew) {
             remember(
@@ -159,6 +162,7 @@ final class LoopShortcuts implements ReplySource {
                             .toList(),
                     confirmed);
         }
+        // Only now is it known at which points the perturbed runs may be answered here.
         linearize(neighbours, trips, replies);
         if (loop.isPresent()) {
             begin(loop.get(), found, trips);
@@ -168,7 +172,7 @@ final class LoopShortcuts implements ReplySource {
 
     /** Answers the accuracy check's requests that were answered before, and finds those that may be now. */
     private List<Linearization.Neighbour> neighboursIn(
-            Round round, List<Model.Point> points, Map<Round.Request, Combined> replies) {
+            Round round, List<AggregateModel.Point> points, Map<Round.Request, Combined> replies) {
         List<Linearization.Neighbour> neighbours = new ArrayList<>();
         for (Round.Request request : round.requests()) {
             if (!(request.asker() instanceof Asker.Own) && !(points.isEmpty() && linearized.isEmpty())) {
@@ -219,7 +223,7 @@ final class LoopShortcuts implements ReplySource {
         return LoopPrices.of(gradient.fragment(), job.groups(), job.conditions());
     }
 
-    /** @param confirmed whether the rows meet the premises of the round's stepped points */
+    /** @param confirmed whether the rows meet the conditions of the round's stepped points */
     private void remember(List<AnsweredQuestion> round, boolean confirmed) throws InterruptedException {
         context.past().add(round);
         cells += 2 * round.stream().mapToLong(AnsweredQuestion::cells).sum();
@@ -234,7 +238,7 @@ final class LoopShortcuts implements ReplySource {
                                 .ifPresent(total -> {
                                     Prediction.Predicted truth =
                                             new Prediction.Predicted(point, new Combined.Summed(total));
-                                    cleared.put(answered.question().fragment().lineage(), truth);
+                                    stableReplies.put(answered.question().fragment().lineage(), truth);
                                     linearization.offer(truth);
                                 }));
             }
@@ -243,11 +247,11 @@ final class LoopShortcuts implements ReplySource {
         }
     }
 
-    /** A neighbour whose point was not cleared after all is asked at the sites, in a round trip of its own. */
-    private void linearize(List<Linearization.Neighbour> neighbours, Trips trips, Map<Round.Request, Combined> replies)
+    /** A neighbour whose point was not found stable after all is asked at the sites, in a round trip of its own. */
+    private void linearize(List<Linearization.Neighbour> neighbours, SiteTrips trips, Map<Round.Request, Combined> replies)
             throws InterruptedException {
         Function<Linearization.Neighbour, Prediction.Predicted> base =
-                neighbour -> cleared.get(neighbour.own().question().fragment().lineage());
+                neighbour -> stableReplies.get(neighbour.own().question().fragment().lineage());
         List<Linearization.Neighbour> stable = neighbours.stream()
                 .filter(neighbour -> base.apply(neighbour) != null)
                 .toList();
@@ -266,7 +270,7 @@ final class LoopShortcuts implements ReplySource {
         rest.forEach(request -> replies.put(request, truths.next()));
     }
 
-    private void begin(Loop loop, List<ScoreAggregate> found, Trips trips) throws InterruptedException {
+    private void begin(SmoothLoop loop, List<ScoreAggregate> found, SiteTrips trips) throws InterruptedException {
         stopStepping();
         ScoreAggregate gradient = found.stream()
                 .filter(aggregate -> !aggregate.isPlainSum())
@@ -286,7 +290,7 @@ final class LoopShortcuts implements ReplySource {
                 .flatMap(design -> Curvature.ofLinks(design, loop.gradientsOf(design)).stream())
                 .toList();
         if (bounds.size() == loop.designs().size()) {
-            StabilityTest test = new StabilityTest(loop, bounds, 0, context.start(), context.random());
+            StabilityCheck test = new StabilityCheck(loop, bounds, 0, context.start(), context.random());
             stepped = Optional.of(new Stepped(loop, test));
             for (List<AnsweredQuestion> round : context.past()) {
                 test.follow(round);
@@ -297,7 +301,7 @@ final class LoopShortcuts implements ReplySource {
     private void accept(Prediction.Accepted accepted) {
         accepted.replies()
                 .forEach(
-                        reply -> cleared.put(reply.point().question().fragment().lineage(), reply));
+                        reply -> stableReplies.put(reply.point().question().fragment().lineage(), reply));
         accepted.anchors().forEach(linearization::offer);
         predictedIterations += accepted.iterations();
         context.progress().predicted(predictedIterations);

@@ -39,7 +39,7 @@ record PredictedRun(
 
     private static final long MOST_CELLS = 12 << 20;
 
-    record Iterate(int round, Model.Point point, Combined.Summed reply) {}
+    record Iterate(int round, AggregateModel.Point point, Combined.Summed reply) {}
 
     /** Where a run's replies come from, once the true ones are used up. */
     interface Answers {
@@ -100,13 +100,13 @@ record PredictedRun(
         return new PredictedRun(rounds, iterates, placeholders, result);
     }
 
-    List<Iterate> iteratesOf(Model model) {
+    List<Iterate> iteratesOf(AggregateModel model) {
         return iterates.stream()
                 .filter(iterate -> iterate.point.model() == model)
                 .toList();
     }
 
-    List<Model.Point> gradientsOf(Design design) {
+    List<AggregateModel.Point> gradientsOf(Design design) {
         return iterates.stream()
                 .map(Iterate::point)
                 .filter(point -> point.model().design == design && point.model().isGradient())

@@ -45,19 +45,24 @@ final class Prediction implements PredictedRun.Answers {
     private static final double LEAST_DEVIATIONS = 3;
 
     private final LoopShortcuts.Context context;
-    private final Loop loop;
+    private final SmoothLoop loop;
     private final Optional<LoopPrices> prices;
-    private final Trips trips;
-    private final Map<Model, Surrogate> surrogates = new LinkedHashMap<>();
+    private final SiteTrips trips;
+    private final Map<AggregateModel, Surrogate> surrogates = new LinkedHashMap<>();
     private final Map<Lineage, Combined> known = new HashMap<>();
     private final Map<Design, Curvature> curvatures = new LinkedHashMap<>();
-    private final Map<Model, Double> tolerable = new HashMap<>();
+
+    /** The error that each gradient's surrogate may be left with. */
+    private final Map<AggregateModel, Double> tolerable = new HashMap<>();
+
+    /** For each pass so far, its worst error as a multiple of the tolerable one. */
     private final List<Double> excesses = new ArrayList<>();
+
     private final Repeats repeats = new Repeats();
     private boolean unstable;
 
     /** A predicted reply, which may be off by the errors that it carries. */
-    record Predicted(Model.Point point, Combined.Summed reply) {}
+    record Predicted(AggregateModel.Point point, Combined.Summed reply) {}
 
     /** @param anchors a true evaluation on the path for each model */
     record Accepted(List<Predicted> replies, List<Predicted> anchors, int iterations) {}
@@ -70,7 +75,7 @@ final class Prediction implements PredictedRun.Answers {
     }
 
     /** @param prices empty if the loop is to be predicted whatever that costs */
-    Prediction(LoopShortcuts.Context context, Loop loop, Optional<LoopPrices> prices, Trips trips) {
+    Prediction(LoopShortcuts.Context context, SmoothLoop loop, Optional<LoopPrices> prices, SiteTrips trips) {
         this.context = context;
         this.loop = loop;
         this.prices = prices;
@@ -91,12 +96,12 @@ final class Prediction implements PredictedRun.Answers {
                         .sorted(Comparator.comparing(
                                 surrogate -> !surrogate.model().isGradient()))
                         .forEach(surrogate -> errors.put(surrogate, tolerableErrorOf(surrogate)));
-                Pass pass = new Pass(run, errors, context.random());
+                IterateSample sample = new IterateSample(run, errors, context.random());
                 if (excesses.isEmpty()) {
-                    int rank = pass.rankDownTo(USUAL_NOVELTY, Features.COUNT);
+                    int rank = sample.rankDownTo(USUAL_NOVELTY, Features.COUNT);
                     requireToPay(run, LoopPrices.USUAL_PASSES, EVALUATIONS_PER_RANK * rank);
                 }
-                Optional<Accepted> accepted = evaluate(run, pass);
+                Optional<Accepted> accepted = evaluate(run, sample);
                 if (accepted.isPresent()) {
                     return accepted;
                 }
@@ -144,14 +149,14 @@ final class Prediction implements PredictedRun.Answers {
     }
 
     /** Null if the own run has had no true reply to it. */
-    private Surrogate surrogateOf(Model model) {
+    private Surrogate surrogateOf(AggregateModel model) {
         return truePoints(model)
                 .map(truth -> new Surrogate(truth.point, truth.reply.total()))
                 .findFirst()
                 .orElse(null);
     }
 
-    private Stream<Predicted> truePoints(Model model) {
+    private Stream<Predicted> truePoints(AggregateModel model) {
         return context.past().reversed().stream()
                 .limit(OPENING_ROUNDS)
                 .flatMap(List::stream)
@@ -170,7 +175,7 @@ final class Prediction implements PredictedRun.Answers {
                 run.iterates().stream().allMatch(iterate -> iterate.point().seemsInRange(LEAST_DEVIATIONS)),
                 "its link is not smooth along the path");
         for (Design design : loop.designs()) {
-            List<Model.Point> path = run.gradientsOf(design);
+            List<AggregateModel.Point> path = run.gradientsOf(design);
             require(!path.isEmpty(), "it has ended");
             double size = path.stream()
                     .mapToDouble(point -> design.rows().sizeOf(point.coefficients()))
@@ -207,19 +212,19 @@ final class Prediction implements PredictedRun.Answers {
         return run;
     }
 
-    /** Has the sites evaluate the pass. The path is accepted if that was a check and it held; if not, the surrogates learn. */
-    private Optional<Accepted> evaluate(PredictedRun run, Pass pass) throws InterruptedException, GiveUp {
-        List<PredictedRun.Iterate> iterates = pass.iterates();
-        RowConditions premises = new RowConditions();
-        if (excesses.isEmpty() || pass.isCheck()) {
-            iterates.forEach(iterate -> premises.add(iterate.point()));
+    /** Has the sites evaluate the sample. The path is accepted if that was a check and it held; if not, the surrogates learn. */
+    private Optional<Accepted> evaluate(PredictedRun run, IterateSample sample) throws InterruptedException, GiveUp {
+        List<PredictedRun.Iterate> iterates = sample.iterates();
+        RowConditions conditions = new RowConditions();
+        if (excesses.isEmpty() || sample.isCheck()) {
+            iterates.forEach(iterate -> conditions.add(iterate.point()));
         }
         // By now the path has nearly settled, and little is lost if the curvature turns out too great.
         if (curvatures.isEmpty() && !excesses.isEmpty()) {
-            measureCurvatures(run, premises);
+            measureCurvatures(run, conditions);
         }
         List<Question> questions = Stream.concat(
-                        iterates.stream().map(iterate -> iterate.point().question()), premises.questions().stream())
+                        iterates.stream().map(iterate -> iterate.point().question()), conditions.questions().stream())
                 .toList();
         List<Combined> replies = trips.ask(questions);
         context.progress().evaluated(iterates.size());
@@ -227,7 +232,7 @@ final class Prediction implements PredictedRun.Answers {
                 RowConditions.hold(replies.subList(iterates.size(), replies.size())),
                 "for some rows the link is not smooth, or not monotone");
 
-        Map<Model, List<double[]>> misses = new LinkedHashMap<>();
+        Map<AggregateModel, List<double[]>> misses = new LinkedHashMap<>();
         List<Predicted> truths = new ArrayList<>();
         for (int i = 0; i < iterates.size(); i++) {
             // The script might never reach a point that is refused. Stepping leaves that for the gate to say.
@@ -241,10 +246,10 @@ final class Prediction implements PredictedRun.Answers {
                             -1,
                             iterate.reply().total().sum().values()));
         }
-        excesses.add(excessOf(misses, pass));
+        excesses.add(excessOf(misses, sample));
         LOG.debug(
                 "a pass of {} evaluations missed by {} times the tolerable error", iterates.size(), excesses.getLast());
-        if (pass.isCheck() && excesses.getLast() <= 1) {
+        if (sample.isCheck() && excesses.getLast() <= 1) {
             require(isStable(run, List.copyOf(curvatures.values())), "its final path may amplify errors");
             return Optional.of(accept(run, misses, truths));
         }
@@ -253,34 +258,34 @@ final class Prediction implements PredictedRun.Answers {
         return Optional.empty();
     }
 
-    private void measureCurvatures(PredictedRun run, RowConditions premises) throws InterruptedException, GiveUp {
+    private void measureCurvatures(PredictedRun run, RowConditions conditions) throws InterruptedException, GiveUp {
         for (Design design : loop.designs()) {
             require(!run.gradientsOf(design).isEmpty(), "it has ended");
             curvatures.put(
                     design,
-                    Curvature.measured(design, run.gradientsOf(design), context.survey(), premises, trips)
+                    Curvature.measured(design, run.gradientsOf(design), context.survey(), conditions, trips)
                             .orElseThrow(() -> new GiveUp("its curvature was withheld")));
         }
         require(isStable(run, List.copyOf(curvatures.values())), "its measured curvature may amplify errors");
     }
 
     /** How many times the tolerable error the worst of the misses is. */
-    private double excessOf(Map<Model, List<double[]>> misses, Pass pass) {
+    private double excessOf(Map<AggregateModel, List<double[]>> misses, IterateSample sample) {
         double excess = 0;
         for (Surrogate surrogate : surrogates.values()) {
             OptionalDouble error = misses.getOrDefault(surrogate.model(), List.of()).stream()
                     .mapToDouble(Vectors::norm)
                     .max();
             if (error.isPresent()) {
-                surrogate.noteError(error.getAsDouble(), pass.noveltyFor(surrogate));
+                surrogate.noteError(error.getAsDouble(), sample.noveltyFor(surrogate));
                 excess = Math.max(excess, error.getAsDouble() / tolerableErrorOf(surrogate));
             }
         }
         return excess;
     }
 
-    private Accepted accept(PredictedRun run, Map<Model, List<double[]>> misses, List<Predicted> truths) {
-        Map<Model, double[]> errors = new HashMap<>();
+    private Accepted accept(PredictedRun run, Map<AggregateModel, List<double[]>> misses, List<Predicted> truths) {
+        Map<AggregateModel, double[]> errors = new HashMap<>();
         misses.forEach((model, samples) -> errors.put(model, model.errorBound(samples)));
         List<Predicted> replies = run.iterates().stream()
                 .map(iterate -> new Predicted(
@@ -296,7 +301,7 @@ final class Prediction implements PredictedRun.Answers {
                 .mapToDouble(iterate -> Vectors.norm(iterate.point().coefficients()))
                 .max()
                 .orElseThrow();
-        StabilityTest test = new StabilityTest(loop, bounds, reach, context.start(), context.random());
+        StabilityCheck test = new StabilityCheck(loop, bounds, reach, context.start(), context.random());
         int cleared = 0;
         while (cleared < run.rounds().size() && test.follow(run.rounds().get(cleared))) {
             cleared++;

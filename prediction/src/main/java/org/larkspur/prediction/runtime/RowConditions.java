@@ -28,11 +28,11 @@ final class RowConditions {
     private final Map<Cohort, ScoreAggregate> askers = new HashMap<>();
 
     /** That the survey of its link speaks for the point. */
-    void add(Model.Point point) {
-        point.model().premises(point).forEach(condition -> add(point.model(), condition));
+    void add(AggregateModel.Point point) {
+        point.model().conditions(point).forEach(condition -> add(point.model(), condition));
     }
 
-    void add(Model model, RowExpr condition) {
+    void add(AggregateModel model, RowExpr condition) {
         conditions
                 .computeIfAbsent(model.aggregate.cohort(), _ -> new LinkedHashSet<>())
                 .add(condition);

@@ -17,7 +17,7 @@ final class Surrogate {
     /** Sites' sums are only so exact, relative to what was added up. */
     private static final double ROUNDING = 0x1p-49;
 
-    private final Model model;
+    private final AggregateModel model;
     private final Interpolant interpolant;
     private final double scale;
     private final double[] offset;
@@ -28,7 +28,7 @@ final class Surrogate {
     private double errorPerNovelty = Double.NaN;
 
     /** @param first a true evaluation, at which the prior is made to agree. That restores what is linear in the labels. */
-    Surrogate(Model.Point point, Total first) {
+    Surrogate(AggregateModel.Point point, Total first) {
         this.model = point.model();
         this.interpolant = new Interpolant(model.aggregate.cells());
         this.latest = first;
@@ -39,7 +39,7 @@ final class Surrogate {
         this.offset = Vectors.plus(first.sum().values(), -scale, guess);
     }
 
-    Model model() {
+    AggregateModel model() {
         return model;
     }
 

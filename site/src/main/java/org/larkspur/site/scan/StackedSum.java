@@ -70,7 +70,7 @@ final class StackedSum implements Summation {
         expectedRows = survey.knownRows().orElse(cohort.rows() / SMALL_COHORT);
     }
 
-    /** This, and the exact sums that must share its pass. */
+    /** This, and exact sums of the cells that were hard to certify last time, which would otherwise need a second pass. */
     List<Summation> withWatch() {
         List<Summation> all = new ArrayList<>(List.of(this));
         all.addAll(exactly(watched));

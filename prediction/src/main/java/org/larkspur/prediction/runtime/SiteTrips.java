@@ -13,7 +13,7 @@ import org.larkspur.accuracy.Round;
 import org.larkspur.planner.Question;
 
 /** The round trips that are made on account of one round. The round's own requests go with the first of them. */
-final class Trips {
+final class SiteTrips {
     private final ReplySource sites;
     private final Round round;
     private final Map<Round.Request, Combined> replies = new IdentityHashMap<>();
@@ -21,7 +21,7 @@ final class Trips {
     private Round waiting;
 
     /** @param answeredHere the requests that are not to be sent */
-    Trips(ReplySource sites, Round round, Predicate<Round.Request> answeredHere) {
+    SiteTrips(ReplySource sites, Round round, Predicate<Round.Request> answeredHere) {
         this.sites = sites;
         this.round = round;
         this.waiting = round.without(answeredHere);

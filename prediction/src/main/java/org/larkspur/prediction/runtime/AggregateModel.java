@@ -17,7 +17,7 @@ import org.larkspur.prediction.surrogate.GaussianPrior;
 import org.larkspur.prediction.surrogate.Vectors;
 
 /** One of a loop's aggregates, with all that the centre knows of it before any evaluation. */
-final class Model {
+final class AggregateModel {
     final ScoreAggregate aggregate;
     final Design design;
     final LinkSurvey survey;
@@ -25,7 +25,7 @@ final class Model {
     private final List<Covariate> covariates;
 
     /** One asking of a model's aggregate. */
-    record Point(Model model, ScoreAggregate.Instance instance) {
+    record Point(AggregateModel model, ScoreAggregate.Instance instance) {
         double[] coefficients() {
             return instance.coefficients();
         }
@@ -47,7 +47,7 @@ final class Model {
         }
     }
 
-    private Model(ScoreAggregate aggregate, Design design, LinkSurvey survey, List<Covariate> covariates) {
+    private AggregateModel(ScoreAggregate aggregate, Design design, LinkSurvey survey, List<Covariate> covariates) {
         this.aggregate = aggregate;
         this.design = design;
         this.survey = survey;
@@ -56,7 +56,7 @@ final class Model {
     }
 
     /** Empty unless the aggregate's score is over this design, and its link is smooth. Only a plain sum may have another cohort. */
-    static Optional<Model> of(ScoreAggregate aggregate, Design design) {
+    static Optional<AggregateModel> of(ScoreAggregate aggregate, Design design) {
         List<Covariate> covariates = Stream.concat(
                         aggregate.link().covariates().stream(), Stream.of(aggregate.offset()))
                 .flatMap(value -> design.covariate(value).stream())
@@ -74,7 +74,7 @@ final class Model {
         double centre = aggregate.orientation() * Vectors.dot(design.rows().mean(), coefficients)
                 + covariates.getLast().mean();
         return LinkSurvey.of(aggregate.link(), Covariate.combinations(covariates.subList(0, ofLink)), labels, centre)
-                .map(survey -> new Model(aggregate, design, survey, covariates));
+                .map(survey -> new AggregateModel(aggregate, design, survey, covariates));
     }
 
     /**
@@ -98,15 +98,15 @@ final class Model {
     }
 
     /** What each row must satisfy at this point for the survey of the link to speak for it. */
-    Stream<RowExpr> premises(Point point) {
+    Stream<RowExpr> conditions(Point point) {
         RowExpr score = aggregate.scoreOf(point.instance);
-        Stream.Builder<RowExpr> premises = Stream.<RowExpr>builder()
+        Stream.Builder<RowExpr> conditions = Stream.<RowExpr>builder()
                 .add(score.zip(BinaryOp.GREATER_OR_EQUAL, RowExpr.constant(survey.low())))
                 .add(score.zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(survey.high())));
         for (int k = 0; k < covariates.size() - 1; k++) {
             RowExpr value = aggregate.link().covariates().get(k);
             if (covariates.get(k).isLabel()) {
-                premises.add(value.zip(
+                conditions.add(value.zip(
                                 BinaryOp.SUBTRACT,
                                 RowExpr.constant(covariates.get(k).low()))
                         .zip(
@@ -117,7 +117,7 @@ final class Model {
                         .map(UnaryOp.NOT));
             }
         }
-        return premises.build();
+        return conditions.build();
     }
 
     /** A gradient's own cells of a vector that has one for each of the design's columns. */

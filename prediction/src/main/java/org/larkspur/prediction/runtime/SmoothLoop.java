@@ -11,14 +11,14 @@ import org.larkspur.planner.Question;
 import org.larkspur.prediction.model.ScoreAggregate;
 
 /** The aggregates that one of a script's loops repeats, as far as they are smooth functions of a score. */
-final class Loop {
+final class SmoothLoop {
     private final List<Design> designs = new ArrayList<>();
-    private final List<Model> models = new ArrayList<>();
+    private final List<AggregateModel> models = new ArrayList<>();
 
     /** Surveys the design of each gradient among the aggregates. Empty if none of those has a smooth link. */
-    static Optional<Loop> of(List<ScoreAggregate> aggregates, DesignSurvey survey, Trips trips)
+    static Optional<SmoothLoop> of(List<ScoreAggregate> aggregates, DesignSurvey survey, SiteTrips trips)
             throws InterruptedException {
-        Loop loop = new Loop();
+        SmoothLoop loop = new SmoothLoop();
         for (ScoreAggregate gradient : aggregates) {
             if (!gradient.isPlainSum()
                     && loop.designs.stream().noneMatch(design -> isOver(gradient, design.cohort(), design.columns()))) {
@@ -26,7 +26,7 @@ final class Loop {
                         .filter(other -> isOver(other, gradient.cohort(), gradient.design()))
                         .toList();
                 survey.of(related, trips)
-                        .filter(design -> Model.of(gradient, design).isPresent())
+                        .filter(design -> AggregateModel.of(gradient, design).isPresent())
                         .ifPresent(loop.designs::add);
             }
         }
@@ -39,7 +39,7 @@ final class Loop {
         if (ownPoint(aggregate.template()).isEmpty()) {
             designs.stream()
                     .sorted(Comparator.comparing(design -> !design.cohort().equals(aggregate.cohort())))
-                    .flatMap(design -> Model.of(aggregate, design).stream())
+                    .flatMap(design -> AggregateModel.of(aggregate, design).stream())
                     .findFirst()
                     .ifPresent(models::add);
         }
@@ -49,20 +49,20 @@ final class Loop {
         return designs;
     }
 
-    List<Model> gradientsOf(Design design) {
+    List<AggregateModel> gradientsOf(Design design) {
         return models.stream()
                 .filter(model -> model.design == design && model.isGradient())
                 .toList();
     }
 
     /** Empty unless the question differs from one of the loop's aggregates in nothing but the coefficients. */
-    Optional<Model.Point> ownPoint(Question question) {
+    Optional<AggregateModel.Point> ownPoint(Question question) {
         return models.stream()
                 .flatMap(model -> model
                         .aggregate
                         .match(question)
                         .filter(ScoreAggregate.Instance::isOwn)
-                        .map(instance -> new Model.Point(model, instance))
+                        .map(instance -> new AggregateModel.Point(model, instance))
                         .stream())
                 .findFirst();
     }

@@ -39,7 +39,7 @@ import org.larkspur.prediction.surrogate.Vectors;
  * <p>The third run also gets the loop's other aggregates, such as its loss, with a much larger error. So the test fails if
  * those steer the coefficients, since nothing bounds their part in the feedback.
  */
-final class StabilityTest {
+final class StabilityCheck {
     /** The errors' size, relative to the greatest gradient that coefficients of their size could have. */
     private static final double ERROR = 1e-13;
 
@@ -59,15 +59,15 @@ final class StabilityTest {
         ALTERNATING
     }
 
-    private final Loop loop;
+    private final SmoothLoop loop;
     private final Map<Kind, Replay> runs = new EnumMap<>(Kind.class);
     private final Map<Design, Probe> probes = new LinkedHashMap<>();
     private final SplittableRandom random;
     private boolean failed;
 
     /** @param reach how large the coefficients are known to get */
-    StabilityTest(
-            Loop loop, List<Curvature> curvatures, double reach, Supplier<PlannedRun> start, SplittableRandom random) {
+    StabilityCheck(
+            SmoothLoop loop, List<Curvature> curvatures, double reach, Supplier<PlannedRun> start, SplittableRandom random) {
         this.loop = loop;
         this.random = random;
         curvatures.forEach(curvature -> probes.put(curvature.design(), new Probe(curvature, reach)));
@@ -81,7 +81,7 @@ final class StabilityTest {
 
     /** Takes the own run's next round. Returns whether the loop is stable up to its questions; once not, never again. */
     boolean follow(List<AnsweredQuestion> round) throws InterruptedException {
-        List<Optional<Model.Point>> points =
+        List<Optional<AggregateModel.Point>> points =
                 round.stream().map(answered -> gradientAt(answered.question())).toList();
         Map<Kind, List<Question>> asked = new EnumMap<>(Kind.class);
         runs.forEach((kind, run) -> asked.put(kind, run.questions()));
@@ -89,7 +89,7 @@ final class StabilityTest {
                 !failed && !runs.isEmpty() && asked.values().stream().allMatch(questions -> isLike(round, questions));
         Map<Design, Map<Kind, double[]>> errors = new HashMap<>();
         for (int i = 0; inStep && i < round.size(); i++) {
-            Model.Point own = points.get(i).orElse(null);
+            AggregateModel.Point own = points.get(i).orElse(null);
             if (own != null && !errors.containsKey(own.model().design)) {
                 Map<Kind, double[]> deviations = deviations(own, asked, i);
                 inStep = deviations.size() == asked.size();
@@ -117,8 +117,9 @@ final class StabilityTest {
      * The norm of the errors in a gradient that leave the coefficients, and the outputs if the run has them, well within
      * a tolerance. The accuracy check has the last word, and this is what should satisfy it.
      */
-    double tolerableError(Model gradient, double tolerance, int iterations, Optional<Progress.Finished> result) {
+    double tolerableError(AggregateModel gradient, double tolerance, int iterations, Optional<Progress.Finished> result) {
         Probe probe = probes.get(gradient.design);
+        // 90 is three times the margin by which the accuracy check multiplies a perturbed run's distance.
         double drift = probe.furthest / probe.reach * Math.max(3, 90 / Math.sqrt(iterations));
         Optional<Progress.Finished> disturbed =
                 Optional.ofNullable(runs.get(Kind.RANDOM)).flatMap(Replay::result);
@@ -147,14 +148,14 @@ final class StabilityTest {
         runs.clear();
     }
 
-    private Optional<Model.Point> gradientAt(Question question) {
+    private Optional<AggregateModel.Point> gradientAt(Question question) {
         return loop.ownPoint(question)
                 .filter(point ->
                         probes.get(point.model().design).curvature.slopes().containsKey(point.model()));
     }
 
     /** How far each run's coefficients are from the own run's, for those that are still on its path. */
-    private Map<Kind, double[]> deviations(Model.Point own, Map<Kind, List<Question>> asked, int position) {
+    private Map<Kind, double[]> deviations(AggregateModel.Point own, Map<Kind, List<Question>> asked, int position) {
         double limit = ASTRAY * Math.max(probes.get(own.model().design).reach, Vectors.norm(own.coefficients()));
         Map<Kind, double[]> deviations = new EnumMap<>(Kind.class);
         asked.forEach((kind, questions) -> own.model()
@@ -180,7 +181,7 @@ final class StabilityTest {
         return one.fragment().lineage().equals(other.fragment().lineage());
     }
 
-    private Reply gradientWith(AnsweredQuestion own, Model model, double[] error) {
+    private Reply gradientWith(AnsweredQuestion own, AggregateModel model, double[] error) {
         if (!(own.reply().reply() instanceof Reply.Value(Matrix cells))) {
             return own.reply().reply();
         }
@@ -224,7 +225,7 @@ final class StabilityTest {
         }
 
         /** Judges the deviations that the errors so far have led to, and returns the next errors. */
-        Map<Kind, double[]> errors(Model.Point own, Map<Kind, double[]> deviations) {
+        Map<Kind, double[]> errors(AggregateModel.Point own, Map<Kind, double[]> deviations) {
             reach = Math.max(reach, Vectors.norm(own.coefficients()));
             furthest = Math.max(furthest, Vectors.norm(deviations.get(Kind.STEADY)));
             failed |= !(Vectors.norm(deviations.get(Kind.RANDOM)) <= 2 * furthest + ROUNDING * reach);

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import org.larkspur.prediction.surrogate.Novelty;
 import org.larkspur.prediction.surrogate.RowDistribution;
 
-/** The iterates of one predicted path that the sites are to evaluate together. No surrogate has seen any of them. */
-final class Pass {
+/** The iterates of one predicted path that the sites are to evaluate in one pass. No surrogate has seen any of them. */
+final class IterateSample {
     /** A pass takes iterates until the greatest novelty has shrunk by this much. The path moves too much for more to pay. */
     private static final double SHRINKAGE = 0.04;
 
@@ -41,7 +41,7 @@ final class Pass {
     }
 
     /** @param tolerable the error that each surrogate may be left with, gradients first */
-    Pass(PredictedRun run, Map<Surrogate, Double> tolerable, SplittableRandom random) {
+    IterateSample(PredictedRun run, Map<Surrogate, Double> tolerable, SplittableRandom random) {
         tolerable.forEach((surrogate, error) -> {
             List<PredictedRun.Iterate> path = run.iteratesOf(surrogate.model());
             if (!path.isEmpty()) {
@@ -103,7 +103,7 @@ final class Pass {
         }
     }
 
-    private static void chooseChecks(Model model, Choice choice, Set<Integer> rounds, SplittableRandom random) {
+    private static void chooseChecks(AggregateModel model, Choice choice, Set<Integer> rounds, SplittableRandom random) {
         RowDistribution rows = model.design.rows();
         for (int i = 0; i < MOST_NOVEL_IN_A_CHECK; i++) {
             choice.choose(choice.remaining.furthestPoint());
