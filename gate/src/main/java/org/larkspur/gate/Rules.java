@@ -42,7 +42,10 @@ public record Rules(int threshold) {
 
     /** Rules 3 and 4. An infinite or undefined sum is the work of its non-finite terms alone. */
     public Optional<Refusal> judgeTerms(CellEvidence cell) {
-        if (few(cell.contributing()) || few(cell.undefined()) || few(cell.positiveInfinities()) || few(cell.negativeInfinities())) {
+        if (few(cell.contributing())
+                || few(cell.undefined())
+                || few(cell.positiveInfinities())
+                || few(cell.negativeInfinities())) {
             return Optional.of(Refusal.FEW_ROWS_IN_CELL);
         }
         return cell.finite() && dominated(cell.twoLargest(), cell.mass())

@@ -54,7 +54,11 @@ record Curvature(Design design, Matrix matrix, Map<AggregateModel, Double> slope
      * It costs a table of moments. The sites confirm that the slopes all have one sign.
      */
     static Optional<Curvature> measured(
-            Design design, List<AggregateModel.Point> path, DesignSurvey survey, RowConditions conditions, SiteTrips trips)
+            Design design,
+            List<AggregateModel.Point> path,
+            DesignSurvey survey,
+            RowConditions conditions,
+            SiteTrips trips)
             throws InterruptedException {
         Curvature expected = expected(design, path);
         List<RowExpr> powers = new ArrayList<>();
@@ -101,7 +105,8 @@ record Curvature(Design design, Matrix matrix, Map<AggregateModel, Double> slope
         return chosen;
     }
 
-    private static Map<AggregateModel, Double> slopesOf(List<AggregateModel> gradients, ToDoubleFunction<AggregateModel> slope) {
+    private static Map<AggregateModel, Double> slopesOf(
+            List<AggregateModel> gradients, ToDoubleFunction<AggregateModel> slope) {
         Map<AggregateModel, Double> slopes = new LinkedHashMap<>();
         gradients.forEach(model -> slopes.put(model, slope.applyAsDouble(model)));
         return slopes;

@@ -86,7 +86,8 @@ final class DesignSurvey {
     }
 
     /** An upper bound on the design's X'X with a weight on each row. */
-    Optional<Matrix> weightedBound(ScoreAggregate gradient, RowExpr weight, SiteTrips trips) throws InterruptedException {
+    Optional<Matrix> weightedBound(ScoreAggregate gradient, RowExpr weight, SiteTrips trips)
+            throws InterruptedException {
         RowExpr columns = withOnes(gradient.design());
         return tableOf(product(gradient.cohort(), columns, columns.zip(BinaryOp.MULTIPLY, weight)), gradient, trips)
                 .flatMap(CohortGram::of)

@@ -103,7 +103,8 @@ final class IterateSample {
         }
     }
 
-    private static void chooseChecks(AggregateModel model, Choice choice, Set<Integer> rounds, SplittableRandom random) {
+    private static void chooseChecks(
+            AggregateModel model, Choice choice, Set<Integer> rounds, SplittableRandom random) {
         RowDistribution rows = model.design.rows();
         for (int i = 0; i < MOST_NOVEL_IN_A_CHECK; i++) {
             choice.choose(choice.remaining.furthestPoint());

@@ -124,8 +124,8 @@ final class LoopShortcuts implements ReplySource {
         List<Question> questions = own.stream().map(Round.Request::question).toList();
         boolean isNew = !own.isEmpty() && ownRounds++ == context.past().size() && cells < MOST_CELLS;
 
-
-        // The own run gets the replies that a prediction has ready. A stepped gradient needs its rows' conditions confirmed.
+        // The own run gets the replies that a prediction has ready. A stepped gradient needs its rows' conditions
+        // confirmed.
         Map<Round.Request, Combined> replies = new IdentityHashMap<>();
         List<AggregateModel.Point> points = new ArrayList<>();
         RowConditions conditions = new RowConditions();
@@ -238,7 +238,8 @@ final class LoopShortcuts implements ReplySource {
                                 .ifPresent(total -> {
                                     Prediction.Predicted truth =
                                             new Prediction.Predicted(point, new Combined.Summed(total));
-                                    stableReplies.put(answered.question().fragment().lineage(), truth);
+                                    stableReplies.put(
+                                            answered.question().fragment().lineage(), truth);
                                     linearization.offer(truth);
                                 }));
             }
@@ -248,10 +249,11 @@ final class LoopShortcuts implements ReplySource {
     }
 
     /** A neighbour whose point was not found stable after all is asked at the sites, in a round trip of its own. */
-    private void linearize(List<Linearization.Neighbour> neighbours, SiteTrips trips, Map<Round.Request, Combined> replies)
+    private void linearize(
+            List<Linearization.Neighbour> neighbours, SiteTrips trips, Map<Round.Request, Combined> replies)
             throws InterruptedException {
-        Function<Linearization.Neighbour, Prediction.Predicted> base =
-                neighbour -> stableReplies.get(neighbour.own().question().fragment().lineage());
+        Function<Linearization.Neighbour, Prediction.Predicted> base = neighbour ->
+                stableReplies.get(neighbour.own().question().fragment().lineage());
         List<Linearization.Neighbour> stable = neighbours.stream()
                 .filter(neighbour -> base.apply(neighbour) != null)
                 .toList();
@@ -300,8 +302,8 @@ final class LoopShortcuts implements ReplySource {
 
     private void accept(Prediction.Accepted accepted) {
         accepted.replies()
-                .forEach(
-                        reply -> stableReplies.put(reply.point().question().fragment().lineage(), reply));
+                .forEach(reply ->
+                        stableReplies.put(reply.point().question().fragment().lineage(), reply));
         accepted.anchors().forEach(linearization::offer);
         predictedIterations += accepted.iterations();
         context.progress().predicted(predictedIterations);

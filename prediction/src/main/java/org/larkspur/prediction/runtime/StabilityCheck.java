@@ -67,7 +67,11 @@ final class StabilityCheck {
 
     /** @param reach how large the coefficients are known to get */
     StabilityCheck(
-            SmoothLoop loop, List<Curvature> curvatures, double reach, Supplier<PlannedRun> start, SplittableRandom random) {
+            SmoothLoop loop,
+            List<Curvature> curvatures,
+            double reach,
+            Supplier<PlannedRun> start,
+            SplittableRandom random) {
         this.loop = loop;
         this.random = random;
         curvatures.forEach(curvature -> probes.put(curvature.design(), new Probe(curvature, reach)));
@@ -117,7 +121,8 @@ final class StabilityCheck {
      * The norm of the errors in a gradient that leave the coefficients, and the outputs if the run has them, well within
      * a tolerance. The accuracy check has the last word, and this is what should satisfy it.
      */
-    double tolerableError(AggregateModel gradient, double tolerance, int iterations, Optional<Progress.Finished> result) {
+    double tolerableError(
+            AggregateModel gradient, double tolerance, int iterations, Optional<Progress.Finished> result) {
         Probe probe = probes.get(gradient.design);
         // 90 is three times the margin by which the accuracy check multiplies a perturbed run's distance.
         double drift = probe.furthest / probe.reach * Math.max(3, 90 / Math.sqrt(iterations));
