@@ -130,6 +130,11 @@ record PredictedRun(
     private static Combined placeholder(Question question, Map<CallSite, Combined> latest) {
         Matrix ones = Matrix.filled(
                 question.fragment().resultRows(), question.fragment().resultCols(), 1);
-        return latest.getOrDefault(question.origin(), new Combined.Exact(new Reply.Value(ones)));
+        // The counts that confirm an aggregate's premises have its call site, and other shapes.
+        return Optional.ofNullable(latest.get(question.origin()))
+                .filter(last -> last.reply() instanceof Reply.Value(Matrix cells)
+                        && cells.rows() == ones.rows()
+                        && cells.cols() == ones.cols())
+                .orElseGet(() -> new Combined.Exact(new Reply.Value(ones)));
     }
 }
