@@ -36,3 +36,8 @@ Confined to eight crowded cores, the first version took 2.0 to 3.4 times the wir
 **Weights are dear.** Under a lender's weight the partner sends 861 columns, and works each out in every pass. At 210,000
 rows on those eight cores it took 115 s, against 25 s of wire time. By the estimate its buffers cannot hold all 14 lenders at once, so such
 builds now queue at the coordinator. That has not been timed again.
+
+**Since,** at `5575030` on one virtual machine of 8 cores. The burst of 200, with its tables built and 100 iterations, had a p99 of 144.8 s alone and 155.7 s during a build. That build
+took 168 s, and was over when the burst ended. Two earlier runs on another such machine gave 132.5 and 132.1 s (`ed37fa8`), and
+163.3 and 188.9 s (`c5783e1`). So a build cost the burst 8%, nothing and 16%. Like bursts on one of these machines differ by as
+much (`0184`), so single runs cannot say more.

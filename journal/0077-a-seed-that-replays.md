@@ -33,4 +33,29 @@ still until it has replied. The only change to the engine is that convoys are gi
   announced ends with `CANCELLED`, which `Attempt` ignores. The simulation did not, and now does, for that code on an
   interrupted thread only.
 
-The figures are in `docs/simulation.md`.
+## What it printed
+
+At `5575030` seeds 1 to 1,000 had **no violation**, in 16 minutes on one core. On an earlier commit, where they were also counted, they held 5,021 right results, 383 attempts
+that failed in the 87 long cuts, 804 site restarts, 1,470 changes of leader, 1,792 publications, 232 replies that a kept
+value was lost, and 1,602 requests from a deposed leader. Seeds 1 to 390, run again in other JVMs, gave the same traces.
+
+Each safeguard below was then taken out of a copy of the engine.
+
+| Break | Seeds of the first 24 that fail | With |
+|---|---|---|
+| A try takes a reply with any stamp | 22 | "sent a reply that does not fit the request" |
+| A try is not repeated when a link comes back | 20 | "jobs that never end" |
+| A site computes on its newest version | 5 | "is off by 3.4e-01 against the pooled run" |
+| A site serves a deposed leader | 2 | "replies of lender-1 to a deposed leader" |
+| An ended lease keeps its vectors | 8 | "intermediates and old versions at lender-1" |
+| An ended lease keeps its pin | 24 | the same |
+| A pin never lapses | 3 | the same |
+| A restarted site drops old versions before its pins are back | **none, nor of the first 200** | |
+
+**Elections.** At `5575030` seeds 1 to 1,000 had no violation.
+
+| Break | Seeds of the first 200 that fail |
+|---|---|
+| A node votes before it has caught up | 40 |
+| A mark is believed though a peer has seen a later one | 8 |
+| A node votes again in a term in which it may have voted | 7 |

@@ -26,7 +26,7 @@ the later commit is 12 s later. But before the leader's death the two were level
 | Let a light job take laps of its own beside the convoys | more passes, which the main job pays for |
 | Have a new leader begin the jobs that had cost least first | it spares at most the 18 s, and was not tried |
 | Allow a job more time if its attempt was lost | a weaker check, fitted to a failure: **not done** |
-| Run it at size `stand-in` on 32 cores, which the issue means | not run |
+| Run it at size `stand-in` on 32 cores, which is the size that was asked for | not run |
 
 At size `full` the scenario passed on this commit, and so did `absences`, in which the leader stays up.
 

@@ -3,7 +3,7 @@
 **Problem.** An outside reader found the modules clean and the vocabulary private: convoys, riders, laps and berths each had
 to be learned before a file made sense, and 29 class names were used twice.
 
-**Decision.** One mechanical sweep, made before the round's other changes so that they start from the new names. Words inside
+**Decision.** One mechanical sweep, made before any other change, so that new code starts from the new names. Words inside
 identifiers and comments went with the classes: rider became consumer, lap became pass, convoy became batch, and rot became
 corruption. Nothing that is stored or sent changed, except two metrics' names and the API's `rates.consumers`.
 

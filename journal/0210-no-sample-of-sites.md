@@ -10,7 +10,7 @@ swing in the script's own aggregates. The loss was convex in all these jobs, and
 
 **Options.** Only the last was built.
 - *One more safeguard.* The sample had five classes of them already, and each rested on an argument about lenders that nobody had seen.
-- *Evaluate the perturbed run at every site, always.* **Chosen.** Speed is to be won back by a bound, which predicted loops have (`0007`).
+- *Evaluate the perturbed run at every site, always.* **Chosen.** Speed is to be won back by a bound, which predicted loops have (`0272`).
 
 **What went** in `b823aa3`: `SampleSites`, `Descent`, `Push`, `Trail`, `Series`, `Gradient` and `SlopeTrial`, 855 lines. `twin=full` is still
 accepted, and does nothing.

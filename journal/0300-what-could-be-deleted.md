@@ -1,6 +1,6 @@
 # What could be deleted, and what could not
 
-**Problem.** The aim was to end the round with no more Java outside the tests than the 61,872 lines of `da25af2`, by
+**Problem.** The aim was to end with no more Java outside the tests than the 61,872 lines of `da25af2`, by
 deleting mechanisms. There were about 66,000 before predicted loops, which added about 3,800. **The aim was missed.** This entry
 records what went and what was examined and kept, so that the next search can start further on.
 
@@ -31,7 +31,7 @@ Lines are rounded, and include the code that calls the mechanism.
 
 | Mechanism | Lines, about | Why it stays |
 |---|---|---|
-| X'X kept at the sites | 800 | `DESIGN.md` promises it for slow links |
+| X'X kept at the sites | 800 | it is the best plan on a slow link, and where the gate withholds cells of X'X (0118) |
 | Warm-up of sites and coordinators, with the plain evaluator that it runs on | 700 | the first jobs after a start would run uncompiled code (0027, 0042, 0091) |
 | The script's parser | 750 | a generated one needs a grammar, a tree builder and the same error messages |
 | The ledger's own transport for Ratis | 650 | the reasons of 0040 still hold |

@@ -2,7 +2,7 @@
 
 The partition depends on the cohort and the variable alone, never on what it is wanted for. Every tool reports unions of
 its bins, so any two counts differ by whole bins, each of which has no rows at a site or enough. Candidates are tried by
-probes, which send no count, and a bin is only ever divided, never moved. journal/0260 has the reasons.
+probes, which send no count, and a bin is only ever divided, never moved. journal/0254 has the reasons.
 """
 
 import math
