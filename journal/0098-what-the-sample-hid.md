@@ -1,5 +1,7 @@
 # What the smallest sites hid from the twin
 
+*Superseded by [0210](0210-no-sample-of-sites.md): the perturbed run is evaluated at every site.*
+
 **Problem.** `0053` named a blind spot of the sampled twin, and `0079` another. Three scripts were written to use them
 (`SampledTwinTest`). In each, one direction of the model tumbles at the largest lender, at a millionth of the scale of the
 rest. One more unit in the step's last place moves the pooled answer by over 1e-8. All three were returned.

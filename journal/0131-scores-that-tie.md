@@ -1,5 +1,7 @@
 # Scores that tie
 
+*Superseded by [0212](0212-rounding-within-rows.md): sites now perturb the arithmetic within rows.*
+
 **Problem.** `sum(C %*% (points / 10) > 1012.3)` on whole-number codes was returned 1.2% off NumPy (`0099`). Many rows tie with
 the threshold, and the order of the product's terms decides each. A twin got the same weights, and so the same ties.
 

@@ -1,5 +1,7 @@
 # Rot that a start finds
 
+*Superseded by [0191](0191-check-every-read.md): each block is checked before it is used.*
+
 **Problem.** A site read a rotten block, answered from it, and died before any check came to it. At its next start it
 rebuilt the table and told nobody. The job's closing check then found a sound table, and the job returned a wrong
 answer (`0106`). With this change taken out, the scenario `rot-then-death` returned two that were wrong, one by 3.5e-7.

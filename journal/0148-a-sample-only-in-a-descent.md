@@ -1,5 +1,7 @@
 # The smallest sites stand in only in a descent
 
+*Superseded by [0210](0210-no-sample-of-sites.md): the perturbed run is evaluated at every site.*
+
 **Problem.** `0098` left a blind spot, with no script. `HiddenModeTest` has them now. Two columns are equal at the small lenders. At
 the largest they differ, but each row has its mirror image, so the two coefficients stay equal but for rounding. That rounding
 grows steadily there, under the loop's own progress. One unit in the last place of the start moves the pooled answer by over 1e-9.

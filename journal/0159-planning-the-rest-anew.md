@@ -1,5 +1,7 @@
 # The rest of a script is planned anew when a size is known
 
+*Superseded in part by [0220](0220-the-plan-is-a-graph.md): this is now one case of `Replanner`.*
+
 **Problem.** A rehearsal knows no aggregate, so it takes a size or a `for` loop's count that rests on the data as 1 (`0051`). The loop then ran
 on a plan for one iteration. The only remedy was to build X'X at the centre once the passes had cost as much. That may take twice the best
 time. It never kept X'X at the sites, and never fused a carried score away. We saw it by reading, and six of the seven cases of

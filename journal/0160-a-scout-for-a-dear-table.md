@@ -1,5 +1,7 @@
 # The smallest site scouts a table that is dear to send
 
+*Superseded by [0220](0220-the-plan-is-a-graph.md): the probe was removed.*
+
 **Problem.** The planner cannot know that the gate will withhold a cell of X'X (`0118`). Where it chooses the centre and a cell is withheld, 9 MB have crossed
 the link for nothing, and the loop then runs on the sites' own tables after all. At 1 Gbps that is 0.07 s. At 20 Mbit/s, 100 iterations over rare
 categories took 9.93 s against 6.44 s with `gram=sites`: **1.54 times the best** (pair 20 of `0161`, before this change).

@@ -1,5 +1,7 @@
 # A seam is not a filter, and a label may have signs
 
+*Superseded in part by [0281](0281-a-proof-in-place-of-probes.md): continuity is now proved, and not probed.*
+
 **Problem.** Seven of 82 scripts written blind (`0164`) were refused although no rule of `0004` demands it. Six had a
 comparison with a few rows on one side: three stable sigmoids, a clip by `ifelse`, Huber's weights and a probit. As a fit
 leaves zero, some lender always has between 1 and 49 positive scores for a while. So a stable sigmoid failed on ordinary data,

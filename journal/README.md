@@ -1,8 +1,32 @@
 # The journal
 
-Each entry is one decision: the problem, what was tried, the numbers, and what went wrong. Start with the first six, which
-were written before the code. An entry tells how things stood then, and [`docs/`](../docs) how they stand now. The numbers
-have gaps. A commit that an entry names is on `main`, so `git show` finds [a design that lost](0177-designs-that-lost.md).
+Each entry is one decision: the problem, what was tried, the numbers, and what went wrong. An entry tells how things stood then, and
+[`docs/`](../docs) how they stand now.
+
+## Start here
+
+These decisions explain the system as it is.
+
+| Entry | Decision |
+|---|---|
+| [0001](0001-main-job-and-target.md) | The goal is the p99 wait of 200 scripts at once, measured against NumPy on the pooled data. |
+| [0010](0010-a-machine-that-can-wait.md) | A script runs on a machine that can wait, so that aggregates share round trips and nothing of row length is computed at the centre. |
+| [0220](0220-the-plan-is-a-graph.md) | The planner rehearses the script, and builds one graph that costing, `explain`, approvals and execution all walk. |
+| [0002](0002-share-the-scan.md) | All the jobs at a site share each pass over its rows. |
+| [0270](0270-predicted-loops.md) | A smooth loop runs at the centre against a surrogate, which the sites correct and check. |
+| [0003](0003-what-1e-9-takes.md) | Careful sums do not give nine digits, so each script is run again under other roundings, and refused if it moves. |
+| [0210](0210-no-sample-of-sites.md) | That run is evaluated at every site. A sample of sites was cheaper, and returned wrong answers. |
+| [0211](0211-the-reply-log.md) | A run is a function of its replies. The accuracy check, prediction and recovery all replay it from them. |
+| [0004](0004-what-50-rows-means.md) | "At least 50 rows" becomes seven rules, which each site applies for itself, and which cannot stop differencing. |
+| [0017](0017-certificates.md) | The gate proves most cells from cheap bounds, and counts exactly only where those fail. |
+| [0030](0030-the-boundary-log.md) | Nothing leaves a site until its line is in the log, on two disks. |
+| [0005](0005-partner-columns.md) | Columns of two sites are multiplied under one-time masks, and only if both owners opt in. |
+| [0028](0028-a-store-that-can-be-lost.md) | A site's store is only a cache, so an empty, old or corrupt disk is one case. |
+| [0230](0230-a-job-outlives-its-leader.md) | A job outlives its leader, because its replies are stored in the Raft log. |
+
+The rest of this page lists every entry by topic. The numbers have gaps. A superseded entry is kept for its measurements and its mistakes, and says so at its top.
+Entries before 0185 use older names, such as *twin* for a perturbed run and *lap* for a pass: [0185](0185-names-in-the-fields-terms.md) and [0300](0300-what-could-be-deleted.md) translate them. A commit that an
+entry names is on `main`, so `git show` finds [a design that lost](0177-designs-that-lost.md).
 
 ## What Larkspur is for
 
@@ -11,7 +35,7 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0003](0003-what-1e-9-takes.md) Summing correctly is not enough for 1e-9
 - [0004](0004-what-50-rows-means.md) What "at least 50 rows" means
 - [0005](0005-partner-columns.md) Products of a lender's and a partner's columns
-- [0006](0006-planning-and-lineage.md) What earlier work says about planning and lineage
+- [0006](0006-planning-and-lineage.md) What earlier work says about planning and lineage *(superseded in part by 0230)*
 
 ## Predicted loops
 
@@ -29,15 +53,15 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 ## Planning
 
 - [0051](0051-plan-by-rehearsal.md) The planner rehearses the script
-- [0052](0052-carried-vectors.md) A carried vector is fused away if it can be, and kept if not (chosen for each vector since 0220)
+- [0052](0052-carried-vectors.md) A carried vector is fused away if it can be, and kept if not *(superseded in part by 0220)*
 - [0055](0055-the-chosen-plan-against-the-forced.md) The chosen plan against the forced ones
 - [0118](0118-a-residual-around-a-kept-gram.md) A residual around an X'X that stays at the sites
 - [0119](0119-scripts-in-other-styles.md) Scripts in other modellers' styles
 - [0120](0120-the-forced-plans-again.md) The chosen plan against the forced ones, again
 - [0163](0163-cliffs-beside-the-stacked-scan.md) Cliffs beside the stacked scan
 - [0164](0164-scripts-written-blind.md) Scripts written blind
-- [0159](0159-planning-the-rest-anew.md) The rest of a script is planned anew when a size is known (now part of 0220)
-- [0160](0160-a-scout-for-a-dear-table.md) The smallest site scouts a table that is dear to send (removed by 0220)
+- [0159](0159-planning-the-rest-anew.md) The rest of a script is planned anew when a size is known *(superseded in part by 0220)*
+- [0160](0160-a-scout-for-a-dear-table.md) The smallest site scouts a table that is dear to send *(superseded by 0220)*
 - [0161](0161-the-forced-plans-on-the-stand-in.md) The forced plans on the whole stand-in
 - [0220](0220-the-plan-is-a-graph.md) The plan is a graph that everything walks
 - [0221](0221-pairs-that-the-prices-had-not-seen.md) Three vectors, and pairs that the prices had not seen
@@ -46,17 +70,17 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 
 - [0025](0025-pivots.md) Pivots that tell nothing
 - [0050](0050-testing-nine-digits.md) How promise 1 is tested
-- [0053](0053-the-twin-at-the-smallest-sites.md) The twin of a loop that scans runs at the smallest sites (superseded by 0210)
+- [0053](0053-the-twin-at-the-smallest-sites.md) The twin of a loop that scans runs at the smallest sites *(superseded by 0210)*
 - [0096](0096-the-rows-outside-a-mask.md) The rows outside a mask must be finite
 - [0097](0097-a-difference-of-exactly-zero.md) A difference of exactly zero
-- [0098](0098-what-the-sample-hid.md) What the smallest sites hid from the twin (superseded by 0210)
+- [0098](0098-what-the-sample-hid.md) What the smallest sites hid from the twin *(superseded by 0210)*
 - [0099](0099-the-edges-of-arithmetic.md) The edges of arithmetic
-- [0100](0100-the-suites-again.md) The suites again, and the sweep with the full twin
+- [0100](0100-the-suites-again.md) The suites again, and the sweep with the full twin *(superseded in part by 0210)*
 - [0130](0130-close-calls.md) Close calls are taken the other way
-- [0131](0131-scores-that-tie.md) Scores that tie (superseded by 0212)
+- [0131](0131-scores-that-tie.md) Scores that tie *(superseded by 0212)*
 - [0132](0132-cells-that-cancel-in-a-table.md) Cells that cancel within a site, in any table
-- [0148](0148-a-sample-only-in-a-descent.md) The smallest sites stand in only in a descent (superseded by 0210)
-- [0149](0149-ties-that-the-weights-do-not-foretell.md) Ties that the weights do not foretell (superseded by 0212)
+- [0148](0148-a-sample-only-in-a-descent.md) The smallest sites stand in only in a descent *(superseded by 0210)*
+- [0149](0149-ties-that-the-weights-do-not-foretell.md) Ties that the weights do not foretell *(superseded by 0212)*
 - [0150](0150-a-test-that-has-sunk-into-rounding.md) A stopping test that has sunk into rounding
 - [0151](0151-sizes-of-masked-and-signed-cells.md) The sizes of masked cells, and of cells under signed weights
 - [0152](0152-fresh-seeds.md) Fresh seeds, and a long diagonal
@@ -107,12 +131,12 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0102](0102-a-second-hostile-reader.md) Closing what the readers left open
 - [0103](0103-slices-and-products.md) A site's whole range, and a product over rows
 - [0104](0104-fuzzing-with-coverage.md) Fuzzing with coverage
-- [0162](0162-a-seam-is-not-a-filter.md) A seam is not a filter, and a label may have signs
+- [0162](0162-a-seam-is-not-a-filter.md) A seam is not a filter, and a label may have signs *(superseded in part by 0281)*
 - [0280](0280-a-module-for-the-gate.md) A module for the gate, and one for masked exchange
-- [0281](0281-a-proof-in-place-of-probes.md) A proof in place of probes; supersedes the test of continuity in 0162 and 0182
+- [0281](0281-a-proof-in-place-of-probes.md) A proof in place of probes
 - [0282](0282-refusals-that-a-job-survives.md) Refusals that a job survives
 - [0155](0155-a-tiny-lenders-count.md) A tiny lender's row count
-- [0182](0182-seams-and-the-secret-count-reviewed.md) Seams, moved weights and the secret count, reviewed
+- [0182](0182-seams-and-the-secret-count-reviewed.md) Seams, moved weights and the secret count, reviewed *(superseded in part by 0281)*
 
 ## Partners' columns
 
@@ -156,14 +180,14 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0040](0040-what-ratis-needed.md) Ratis keeps the log and the elections, but not the wire
 - [0041](0041-what-the-ledger-keeps.md) What the ledger keeps, and whom to believe
 - [0074](0074-a-disk-that-was-once-full.md) A disk that was once full
-- [0106](0106-rot-under-a-running-site.md) No result rests on a block that has rotted
+- [0106](0106-rot-under-a-running-site.md) No result rests on a block that has rotted *(superseded by 0191)*
 - [0107](0107-witnesses-and-mending.md) A machine that is restored whole, and a result that rots
 - [0108](0108-one-account-for-the-heap.md) One account for the heap
 - [0109](0109-checkpoints.md) Long chains are replayed in stages
 - [0143](0143-a-turn-for-everyone.md) A turn for everyone
-- [0144](0144-rot-that-a-start-finds.md) Rot that a start finds
+- [0144](0144-rot-that-a-start-finds.md) Rot that a start finds *(superseded by 0191)*
 - [0191](0191-check-every-read.md) Check every read, and nothing afterwards
-- [0230](0230-a-job-outlives-its-leader.md) A job outlives its leader; supersedes the rejection of resuming in 0006
+- [0230](0230-a-job-outlives-its-leader.md) A job outlives its leader
 - [0231](0231-limits-at-admission.md) What is certain to pass a limit is refused at admission
 - [0232](0232-protocol-versions-and-silent-faults.md) Protocol versions, reused request ids and dead threads
 
@@ -176,14 +200,14 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0133](0133-the-checker-on-the-stand-in.md) The checker on the stand-in
 - [0145](0145-two-checks-read-again.md) Two checks, read again
 - [0179](0179-claims-that-had-no-check.md) Claims that had no check
-- [0180](0180-slow-after-a-new-leader.md) Short jobs are slow after a new leader
+- [0180](0180-slow-after-a-new-leader.md) Short jobs are slow after a new leader *(superseded by 0292)*
 - [0292](0292-faults-against-predicted-loops.md) Faults against predicted loops
 - [0134](0134-two-new-releases.md) Two new things that a site releases
 - [0183](0183-changed-fault-tests-read-again.md) Changed fault tests, read by someone else
 
 ## The benchmark and the local cluster
 
-- [0044](0044-a-userland-shaper.md) The local WAN is a proxy of our own
+- [0044](0044-a-userland-shaper.md) The local WAN is a proxy of our own *(superseded in part by 0300)*
 - [0158](0158-no-netem-to-run.md) There is still no netem to run
 - [0045](0045-twenty-jvms-on-one-machine.md) Twenty JVMs on one machine
 - [0047](0047-the-baseline.md) The baseline
@@ -216,4 +240,6 @@ have gaps. A commit that an entry names is on `main`, so `git show` finds [a des
 - [0125](0125-lanes-for-the-tests.md) Lanes for the tests
 - [0176](0176-a-second-reading.md) A second reading
 - [0177](0177-designs-that-lost.md) Designs that lost, and where to find them
+- [0185](0185-names-in-the-fields-terms.md) Classes are named in the field's terms
 - [0300](0300-what-could-be-deleted.md) What could be deleted, and what could not
+- [0320](0320-a-fresh-reading.md) A fresh reading of the planner, a predicted loop and a release

@@ -1,0 +1,111 @@
+package org.larkspur.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Keeps the documents' links, and the names of classes in them, true as the code changes. */
+class DocumentsTest {
+    private static final Path ROOT = Path.of("..");
+    private static final Path JOURNAL = ROOT.resolve("journal");
+    private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)\\s]+)\\)");
+    private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
+    private static final Pattern CLASS_NAME = Pattern.compile("`(?:[a-z]+\\.)*((?:[A-Z][a-z0-9]+)+)(?:\\.\\w+)*`");
+    private static final Pattern DECLARATION = Pattern.compile("\\b(?:class|record|interface|enum) (\\w+)");
+
+    /** The pages that walk through the code. The others also name Python's classes and DML's constants. */
+    private static final List<String> GUIDES = List.of(
+            "CONTRIBUTING.md",
+            "docs/accuracy.md",
+            "docs/architecture.md",
+            "docs/glossary.md",
+            "docs/limits.md",
+            "docs/partners.md",
+            "docs/planner.md",
+            "docs/prediction.md",
+            "docs/recovery.md",
+            "docs/rewrites.md",
+            "docs/security.md",
+            "docs/simulation.md");
+
+    @Test
+    void everyLinkLeadsToAFileAndItsHeading() throws IOException {
+        List<String> broken = new ArrayList<>();
+        for (String folder : List.of(".", "docs", "examples", "journal", "verification")) {
+            for (Path page : pagesIn(ROOT.resolve(folder))) {
+                for (String link : matches(LINK, page)) {
+                    if (!resolves(page, link)) {
+                        broken.add(page + ": " + link);
+                    }
+                }
+            }
+        }
+        assertThat(broken).isEmpty();
+    }
+
+    @Test
+    void theGuidesNameOnlyClassesThatExist() throws IOException {
+        Set<String> declared = new HashSet<>();
+        for (String module : matches(Pattern.compile("<module>(.*)</module>"), ROOT.resolve("pom.xml"))) {
+            try (Stream<Path> files = Files.walk(ROOT.resolve(module).resolve("src"))) {
+                for (Path source :
+                        files.filter(file -> file.toString().endsWith(".java")).toList()) {
+                    declared.addAll(matches(DECLARATION, source));
+                }
+            }
+        }
+        for (String guide : GUIDES) {
+            assertThat(matches(CLASS_NAME, ROOT.resolve(guide)).stream().filter(name -> !declared.contains(name)))
+                    .as(guide)
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void theJournalsIndexListsEveryEntry() throws IOException {
+        List<String> listed = matches(LINK, JOURNAL.resolve("README.md"));
+        assertThat(pagesIn(JOURNAL).stream()
+                        .map(entry -> entry.getFileName().toString())
+                        .filter(entry -> !listed.contains(entry)))
+                .containsExactly("README.md");
+    }
+
+    private static boolean resolves(Path page, String link) throws IOException {
+        String[] parts = link.split("#", 2);
+        Path target = parts[0].isEmpty() ? page : page.resolveSibling(parts[0]);
+        if (!Files.exists(target)) {
+            return false;
+        }
+        return parts.length == 1
+                || matches(HEADING, target).stream()
+                        .map(DocumentsTest::anchorOf)
+                        .anyMatch(parts[1]::equals);
+    }
+
+    private static String anchorOf(String heading) {
+        return heading.toLowerCase(Locale.ROOT).replaceAll("[^\\w\\- ]", "").replace(' ', '-');
+    }
+
+    private static List<Path> pagesIn(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(".md")).toList();
+        }
+    }
+
+    private static List<String> matches(Pattern pattern, Path file) throws IOException {
+        return pattern.matcher(Files.readString(file))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+}
