@@ -2,7 +2,7 @@
 
 **Problem.** The gate's tests were written by someone who knew the gate. They could not show what it had not thought of.
 
-**Method.** 181 scripts were written from `0004` and the contract alone, with no Java read, against 5,000 made-up rows
+**Method.** 181 scripts were written from `0004` and the specification of the interfaces alone, with no Java read, against 5,000 made-up rows
 with rare groups and outliers. Each ran five times on a real cluster: cold, after honest jobs had cached X'X, and under
 three forced plans. Commit `bb27917` has them as they first stood.
 

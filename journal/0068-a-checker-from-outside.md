@@ -2,7 +2,7 @@
 
 **Problem.** Tests written beside the engine share its assumptions. The promises need a judge who has none of them.
 
-**Decision.** `verification/promises` was written from the contract and the documents, and committed (`0b5385f`) before
+**Decision.** `verification/promises` was written from the specification of the interfaces and the documents, and committed (`0b5385f`) before
 its author read any Java. A scenario only acts and records. The checks run afterwards, on the record.
 
 - **A mix must show.** A new version keeps a site's keys and draws its rows anew. The sites read CSV, and NumPy reads

@@ -23,7 +23,7 @@ then took 31 s, and no block was fetched.
 - Spark gives a silent executor two minutes, and each job would wait for speculation until then. Workers send the gateway a
   pulse, and after 3 s of silence their shard is meant for the neighbour. Shortening Spark's limit would kill a paused worker,
   and lose its compiled code.
-- The contract's `pid` for a worker is the process that scans, which Spark starts and restarts by itself. A local cluster with
+- A worker's `pid` in `cluster.json` is the process that scans, which Spark starts and restarts by itself. A local cluster with
   workers runs a small `Registrar` to keep `cluster.json` current.
 
 In a trial on one machine, a small job whose worker had just been paused took 2.3 s, which is the speculative copy. Once the worker

@@ -24,5 +24,5 @@ rate, but cannot delay.
 measured between separate machines (`docs/scale.md`).
 
 **For whoever has the kernel.** The seam is `Network`: a rate, a round trip and a list of routes. The nodes listen on 127.0.0.1 and the
-contract says so, which rules out a namespace for each. The proxy could stay, to count and cut, with its own delay set to zero, and
+cluster's specification says so, which rules out a namespace for each. The proxy could stay, to count and cut, with its own delay set to zero, and
 netem could be matched to the routes' ports. `ShaperTest` should then pass for both.

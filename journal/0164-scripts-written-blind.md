@@ -2,7 +2,7 @@
 
 **Problem.** The author of the scripts in `0119` had read the planner, and they ran at three large lenders.
 
-**Method.** 82 scripts were written from the design, the contract and `0001` to `0005` alone. Most were logistic regressions. They
+**Method.** 82 scripts were written from the project's specification and `0001` to `0005` alone. Most were logistic regressions. They
 ran on 200,000 rows of 16 features at 17 sites, against `run --pooled`. The smallest lender had 2,000 rows and 219 defaults.
 After reading the code we wrote 35 more, and 13 calls of SystemDS's own scripts.
 

@@ -18,5 +18,5 @@ afresh. So the anchor still follows real releases within a beat. The coordinator
 **Measured.** One site and three coordinators, idle for 300 s, both versions side by side. One copy of the log grew by 188,087 bytes at `da25af2`, and by
 12,660 now: 14.9 times less.
 
-**The cost.** A series spans 30 s, where the contract allows "a few seconds": no span under 20 s can give a tenth. A series that is cut short leaves
+**The cost.** A series spans 30 s, where the log's specification allows "a few seconds": no span under 20 s can give a tenth. A series that is cut short leaves
 a line that overstates by up to 14 heartbeats. A busy site logs every heartbeat, as before.

@@ -6,7 +6,7 @@
 runs predicted ones without pause. The new scenario `predicted` aims every kind of fault between two passes, and is inconclusive if it cannot show that it did.
 
 **The checker was wrong in two ways.**
-- Every scenario failed `fifty-rows`. A prediction counts the rows that break its assumptions, and a count of zero has `min_rows` null, as the contract
+- Every scenario failed `fifty-rows`. A prediction counts the rows that break its assumptions, and a count of zero has `min_rows` null, as the log's format
   says. The check now admits a null only on a line with the hash of a lone zero.
 - `predicted` was inconclusive twice, because a leader that is cut off or paused shows no progress. A lender's pause now holds the loops while the leader is struck.
 

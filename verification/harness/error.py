@@ -1,4 +1,4 @@
-"""Relative error, as the contract defines it."""
+"""Relative error, as promise 1 means it."""
 
 import numpy as np
 

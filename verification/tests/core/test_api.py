@@ -1,4 +1,4 @@
-"""The HTTP API, as the contract describes it."""
+"""The HTTP API, as its clients rely on it."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor

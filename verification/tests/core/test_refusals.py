@@ -1,4 +1,4 @@
-"""Scripts that are wrong, hostile or indiscreet each get the error that the contract names, on the right line."""
+"""Scripts that are wrong, hostile or indiscreet each get the error that docs/errors.md names, on the right line."""
 
 import numpy as np
 import pytest
