@@ -83,9 +83,13 @@ public final class JavaCommand {
         long memory =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         List<String> flags = nodeFlags();
-        flags.addAll(List.of("-XX:+UseG1GC", "-Xms512m", "-Xmx" + Math.clamp(memory / 4 / MIB, 1024, 16_384) + "m"));
-        // Left alone, the young space grows to gigabytes in a burst, and every new page must be fetched and cleared.
-        flags.add("-XX:MaxNewSize=384m");
+        long heap = Math.clamp(memory / 4 / MIB, 1024, 16_384);
+        flags.addAll(List.of("-XX:+UseG1GC", "-Xms512m", "-Xmx" + heap + "m"));
+        // A predicted path lives for a second or so. It should die young, or at least not make the heap grow.
+        flags.add("-XX:MaxNewSize=" + Math.max(384, heap / 8) + "m");
+        flags.addAll(List.of("-XX:GCTimeRatio=3", "-XX:InitiatingHeapOccupancyPercent=25", "-XX:-G1UseAdaptiveIHOP"));
+        // A deposed leader allocates next to nothing, and would otherwise never collect what its jobs left.
+        flags.add("-XX:G1PeriodicGCInterval=10000");
         flags.addAll(operatorFlags("LARKSPUR_COORDINATOR_JAVA_OPTIONS"));
         return command(flags, "coordinator", "org.larkspur.coordinator.CoordinatorMain", file);
     }
