@@ -64,7 +64,7 @@ SPELLINGS = re.compile(r""""(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`(?P<name>[^`]*)`
 
 @dataclass(frozen=True)
 class Term:
-    """`operator` is "column", "constant", "fold" or one of OPERATORS. The first three have plain values as operands."""
+    """`operator` is "column", "constant", "fold", "site" or one of OPERATORS. The first four have plain operands."""
 
     operator: str
     operands: tuple[Any, ...]
@@ -73,13 +73,17 @@ class Term:
     def kind(self) -> str:
         if self.operator == "column":
             return str(self.operands[0].kind)
-        return "boolean" if self.operator in LOGICAL else "number"
+        return "boolean" if self.operator in (*LOGICAL, "site") else "number"
 
     def terms(self) -> list["Term"]:
         return [self, *(term for operand in self.operands if isinstance(operand, Term) for term in operand.terms())]
 
     def columns(self) -> list[Column]:
         return [term.operands[0] for term in self.terms() if term.operator == "column"]
+
+    def conjuncts(self) -> list["Term"]:
+        """The conditions that `and` joins."""
+        return [part for side in self.operands for part in side.conjuncts()] if self.operator == "And" else [self]
 
     def dml(self, column: Callable[[str], str], rows: Callable[[], str]) -> str:
         """`column` gives a column's DML, and `rows` the DML of the dataset that is divided into folds."""
@@ -90,6 +94,8 @@ class Term:
                 return _dml.number(value)
             case "fold", (k, seed):
                 return f"fold({k}, {seed}, {rows()})"
+            case "site", _:
+                raise ValueError("site(...) belongs in a filter, once, alone or joined to the rest by `and`")
         return OPERATORS[self.operator][0].format(*(operand.dml(column, rows) for operand in self.operands))
 
     def values(self, columns: Mapping[str, Matrix]) -> Any:
@@ -114,7 +120,7 @@ def parse(text: str, find: Callable[[str], Column]) -> Term:
             f"""'{text}' is neither a column nor an expression such as '`age in years` <= 30 and home == "rent"'"""
         ) from None
     term = _Parser(find).term(tree)
-    if not any(part.operator in ("column", "fold") for part in term.terms()):
+    if not any(part.operator in ("column", "fold", "site") for part in term.terms()):
         raise ValueError(f"'{text}' names no column")
     return term
 
@@ -142,6 +148,8 @@ class _Parser:
                 return Term("column", (self._find(f"{dataset}.{column}"),))
             case ast.Call(func=ast.Name(id="fold")):
                 return _fold(node)
+            case ast.Call(func=ast.Name(id="site"), args=[ast.Constant(value=str() as name)], keywords=[]):
+                return Term("site", (name,))
             case ast.Call(func=ast.Name(id=name), args=args, keywords=[]) if name in FUNCTIONS:
                 return self._call(name, args)
             case ast.UnaryOp(op=ast.Not() | ast.USub() as op, operand=operand):
@@ -149,12 +157,12 @@ class _Parser:
             case ast.BinOp(left=left, op=op, right=right) if type(op).__name__ in OPERATORS:
                 return Term(type(op).__name__, (self._number(left), self._number(right)))
             case ast.BoolOp(op=op, values=values):
-                return _chain(type(op).__name__, [self._number(value) for value in values])
+                return chain(type(op).__name__, [self._number(value) for value in values])
             case ast.Compare(left=left, ops=ops, comparators=rights):
-                return _chain("And", [self._comparison(*parts) for parts in zip([left, *rights], ops, rights)])
+                return chain("And", [self._comparison(*parts) for parts in zip([left, *rights], ops, rights)])
         raise ValueError(
             f"a filter cannot hold '{ast.unparse(node)}': use columns, numbers, arithmetic, comparisons, in, and, or, "
-            f"not, fold, {', '.join(FUNCTIONS)}"
+            f"not, fold, site, {', '.join(FUNCTIONS)}"
         )
 
     def _number(self, node: ast.expr) -> Term:
@@ -175,7 +183,7 @@ class _Parser:
     def _comparison(self, left: ast.expr, op: ast.cmpop, right: ast.expr) -> Term:
         name = type(op).__name__
         if name in ("In", "NotIn") and isinstance(right, ast.Tuple | ast.List | ast.Set) and right.elts:
-            found = _chain("Or", [self._comparison(left, ast.Eq(), member) for member in right.elts])
+            found = chain("Or", [self._comparison(left, ast.Eq(), member) for member in right.elts])
             return found if name == "In" else Term("Not", (found,))
         if name not in COMPARISONS:
             raise ValueError("a filter compares with <, <=, >, >=, == or !=, or tests as in 'grade in (1, 2)'")
@@ -214,9 +222,9 @@ def _fold(call: ast.Call) -> Term:
     raise ValueError(f"fold takes a number of folds, 2 or more, and a seed, as in fold(5, 7), not {ast.unparse(call)}")
 
 
-def _chain(operator: str, operands: list[Term]) -> Term:
+def chain(operator: str, operands: list[Term]) -> Term:
     """Balanced, so that a long list of levels does not nest too deeply for a script."""
     if len(operands) == 1:
         return operands[0]
     middle = len(operands) // 2
-    return Term(operator, (_chain(operator, operands[:middle]), _chain(operator, operands[middle:])))
+    return Term(operator, (chain(operator, operands[:middle]), chain(operator, operands[middle:])))

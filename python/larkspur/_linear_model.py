@@ -114,6 +114,15 @@ class LinearModel(Estimator):
         with in_own_terms(self._survey(X, where).selection):
             return float(self.evaluate(script, X, y, where=where)["right"].item())
 
+    def log_likelihood(self, X: str, y: str, *, where: str | None = None) -> float:
+        """Of a label of two classes, for AIC or a likelihood-ratio test. Rows are not weighted."""
+        self._require_classes("log_likelihood")
+        self._require_fit()
+        survey = self._survey(X, where)
+        label = survey.run(binary_label(survey, y))
+        log_loss, _ = survey.run(validation.losses(self._predictions(survey.selection), label, probability=True))
+        return -log_loss
+
     def psi(
         self,
         X: str,
@@ -129,9 +138,19 @@ class LinearModel(Estimator):
         return stability.compare(surveys, None, self._predictions, bins)
 
     def evaluate(
-        self, script: str, X: str, y: str, *, where: str | None = None, args: Arguments | None = None
+        self,
+        script: str,
+        X: str,
+        y: str,
+        *,
+        where: str | None = None,
+        columns: Mapping[str, str] | None = None,
+        args: Arguments | None = None,
     ) -> Result:
-        """Runs DML in which the features `X`, the label `y`, and each row's `score` and `prediction` are defined."""
+        """Runs DML in which the features `X`, the label `y`, and each row's `score` and `prediction` are defined.
+
+        `columns` defines further names on the same rows, as in {"exposure": "Amount"}.
+        """
         self._require_fit()
         survey = self._survey(X, where)
         selection = survey.selection
@@ -142,7 +161,11 @@ class LinearModel(Estimator):
             "score": self._scores(selection),
             "prediction": self._predictions(selection),
         }
-        lines = "".join(f"{name} = {dml}\n" for name, dml in values.items())
+        further = {name: selection.values(selection.variable(column)) for name, column in (columns or {}).items()}
+        for name in further:
+            if not name.isidentifier() or name in values or selection.defines(name):
+                raise ValueError(f"'{name}' cannot name a column in the script: choose another word")
+        lines = "".join(f"{name} = {dml}\n" for name, dml in (values | further).items())
         text = f"# Evaluates a fitted {type(self).__name__}.\n{selection.script()}{lines}{script}"
         return survey.client.run(text, args, tolerance=self.tolerance)
 

@@ -4,8 +4,8 @@ import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
-from ._expressions import Term, parse, spelled
-from .catalog import Column, Dataset, suggestion
+from ._expressions import Term, chain, parse, spelled
+from .catalog import Column, Dataset, Holding, suggestion
 
 Columns = str | Sequence[str] | None
 
@@ -55,7 +55,12 @@ class Selection:
         self.where = where
         self._catalog = catalog
         self._names: dict[str, str] = {}
-        self._cohort = None if where is None else self._define(self._dml(self._filter(where)), "cohort")
+        conditions = [] if where is None else self._filter(where).conjuncts()
+        site = next((condition for condition in conditions if condition.operator == "site"), None)
+        self.holdings = self.dataset.federation_map if site is None else [self._holding(*site.operands)]
+        self._range = "" if site is None else _range_of(self.holdings[0])
+        conditions = [condition for condition in conditions if condition is not site]
+        self._cohort = self._define(self._dml(chain("And", conditions)), "cohort") if conditions else None
 
     def variable(self, name: str) -> Variable:
         """Where a derived column is infinite, as after a division by zero, it counts as missing."""
@@ -98,6 +103,9 @@ class Selection:
     def define(self, dml: str) -> str:
         return self._define(dml, "value")
 
+    def defines(self, name: str) -> bool:
+        return name in self._names.values()
+
     def script(self) -> str:
         """Defines every name that has been given out."""
         return "".join(f"{name} = {dml}\n" for dml, name in self._names.items())
@@ -112,11 +120,17 @@ class Selection:
             raise ValueError(f"where must be a condition such as 'age <= 30' or 'fold(5, 7) != 1', not '{where}'")
         return term
 
+    def _holding(self, site: str) -> Holding:
+        holdings = {held.site: held for held in self.dataset.federation_map if held.rows > 0}
+        if site not in holdings:
+            raise ValueError(f"'{self.dataset.name}' has no rows at a site '{site}'{suggestion(site, holdings)}")
+        return holdings[site]
+
     def _define(self, dml: str, prefix: str) -> str:
         return self._names.setdefault(dml, f"{prefix}{len(self._names) + 1}")
 
     def _read(self, dataset: str) -> str:
-        return self._define(f"read({json.dumps(dataset, ensure_ascii=False)})", "data")
+        return self._define(f"read({json.dumps(dataset, ensure_ascii=False)}){self._range}", "data")
 
     def _dml(self, term: Term) -> str:
         for column in term.columns():
@@ -154,3 +168,8 @@ class Selection:
             holder = self._catalog[dataset]
         holder.position(column)
         return holder.name, column
+
+
+def _range_of(held: Holding) -> str:
+    """A site's whole range is the only one that a script may take by position."""
+    return f"[{held.first_row + 1}:{held.first_row + held.rows}, ]"

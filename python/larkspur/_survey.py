@@ -93,8 +93,8 @@ class Survey:
     @property
     def least_bin(self) -> float:
         """How many rows a bin is likely to need in all, to have enough at the smallest site."""
-        dataset = self.selection.dataset
-        return THRESHOLD * dataset.rows / min(held.rows for held in dataset.federation_map if held.rows > 0)
+        sizes = [held.rows for held in self.selection.holdings if held.rows > 0]
+        return THRESHOLD * sum(sizes) / min(sizes)
 
     def run(self, task: Task[T]) -> T:
         answers: Any = None

@@ -84,17 +84,23 @@ def means(
     dataset: str,
     columns: Columns,
     *,
-    by: str,
+    by: str | None = None,
     bins: Bins = 10,
     where: str | None = None,
 ) -> Any:
-    """Each column's mean in each bin of `by`, without the missing cells.
+    """Each column's mean in each bin of `by`, or else in the whole cohort, without the missing cells.
 
     If a site would refuse one of a column's means they are all NaN, since the rest would give that one away.
     """
     check_bins(bins)
     survey = Survey(client, dataset, where)
-    variables, group = _numeric(survey, columns), survey.selection.variable(by)
+    variables = _numeric(survey, columns)
+    if by is None:
+        found = survey.run(together(_mean(survey, variable) for variable in variables))
+        return table({"count": [survey.rows]} | {v.name: [mean] for v, mean in zip(variables, found)}, ["all"])
+    if isinstance(by, list | tuple):
+        raise TypeError("`by` takes one column: for a table by two, call this with each level of the other in `where`")
+    group = survey.selection.variable(by)
     keys, values = survey.selection.values(group), [survey.selection.values(variable) for variable in variables]
     cells = survey.run(partition(survey, keys, group.levels))
     merges = survey.run(together(_bins_for_mean(survey, keys, cells, column) for column in values))
@@ -152,6 +158,15 @@ def _pairwise(x: str, y: str, complete: bool) -> Task[float]:
             return math.nan
         rows = f'removeEmpty(target = {rows}, margin = "rows", select = {patterns[-1]})'
     return float((yield from ask(optional(f"cor({rows})[1, 2]")))[0])
+
+
+def _mean(survey: Survey, variable: Variable) -> Task[float]:
+    """NaN where the missing cells may not be counted, since a mean would give their count away."""
+    values = survey.selection.values(variable)
+    if np.isnan((yield from ask(probe(f"is.nan({values})", 1)))[0]):
+        return math.nan
+    total = f"sum(replace(target = {values}, pattern = NaN, replacement = 0))"
+    return float((yield from ask(optional(f"{total} / sum(!is.nan({values}))")))[0])
 
 
 def _bins_for_mean(survey: Survey, keys: str, cells: Sequence[Cell], values: str) -> Task[list[Bin]]:

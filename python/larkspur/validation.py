@@ -87,9 +87,9 @@ def of_scores(
         classed_across_sites(scores, cells, outcome) if across else classed(survey, scores, cells, outcome)
     )
     member = indicators(scores, fine.bins)
-    tasks = [_ranking.concordance(survey, scores, cells, fine, outcome), _losses(scores, outcome, probability)]
+    tasks = [_ranking.concordance(survey, scores, cells, fine, outcome), losses(scores, outcome, probability)]
     tasks.append(ask(Question(f"ifRefused(colSums({member} * {scores}), NaN)", len(fine.bins))))
-    within, losses, totals = survey.run(together(tasks))
+    within, (log_loss, brier), totals = survey.run(together(tasks))
     auc, ks = _ranking.auc(fine, within), _ranking.ks(fine, within)
     return Validation(
         rows=survey.rows,
@@ -98,8 +98,8 @@ def of_scores(
         auc_bounds=auc.bounds,
         ks=ks.value,
         ks_bounds=ks.bounds,
-        log_loss=losses[0] / survey.rows,
-        brier=losses[1] / survey.rows,
+        log_loss=log_loss / survey.rows,
+        brier=brier / survey.rows,
         calibration=_calibration(fine, totals, bins),
         roc=_roc(fine),
     )
@@ -114,7 +114,7 @@ def of_predictions(survey: Survey, predictions: str, target: str) -> RegressionV
     return RegressionValidation(survey.rows, r2, math.sqrt(squares), mae, observed, predicted)
 
 
-def _losses(p: str, label: Label, probability: bool) -> Task[list[float]]:
+def losses(p: str, label: Label, probability: bool) -> Task[list[float]]:
     if not probability:
         return [math.nan, math.nan]
     # Each is linear in the label, so that it can be a masked product.

@@ -278,4 +278,21 @@ def test_the_recipes_in_the_reference_run(lenders, pooled, frame):
     assert doctest.DocTestRunner().run(recipes, clear_globs=False).failed == 0
     approved = recipes.globs["model"].predict_proba(frame)[:, 1] <= 0.3
     assert recipes.globs["policy"]["bad_rate"].item() == pytest.approx(frame.late[approved].mean(), rel=1e-9)
-    assert recipes.globs["by_lender"]["lender-02"].item() == pytest.approx(frame.late[pooled.lender == 2].mean())
+    assert recipes.globs["by_lender"]["lender-02"][BAD].item() == pytest.approx(frame.late[pooled.lender == 2].mean())
+
+
+def test_a_model_is_back_tested_at_one_lender(lenders, pooled, frame):
+    model = LogisticRegression(client=lenders).fit("credit_data", BAD, NUMBERS)
+    where, rows = 'Age > 30 and site("lender-02")', frame[(pooled.lender == 2) & (frame.Age > 30)]
+    p = model.predict_proba(rows)[:, 1]
+    found = model.validate("credit_data", "extras.late", where=where)
+    assert (found.rows, found.events) == (len(rows), rows.late.sum())
+    assert found.auc_bounds[0] <= metrics.roc_auc_score(rows.late, p) <= found.auc_bounds[1]
+    likelihood = -metrics.log_loss(rows.late, p, normalize=False)
+    assert model.log_likelihood("credit_data", BAD, where=where) == pytest.approx(likelihood, rel=1e-9)
+    script = 'write(sum(prediction * exposure), "loss")'
+    loss = model.evaluate(script, "credit_data", BAD, where=where, columns={"exposure": "Amount"})["loss"]
+    assert loss.item() == pytest.approx(p @ rows.Amount, rel=1e-9)
+    for taken in ("score", "data1"):
+        with pytest.raises(ValueError, match="cannot name a column"):
+            model.evaluate(script, "credit_data", BAD, columns={taken: "Amount"})

@@ -139,6 +139,24 @@ def test_means_by_bin_and_correlations(lenders, pooled):
     assert_allclose(lenders.correlation("credit_data", columns), frame[columns].corr(), 1e-9)
 
 
+def test_means_of_a_whole_cohort_are_withheld_where_they_would_count_a_few_missing_cells(lenders, pooled):
+    frame, rare = pooled["credit_data"], "Age / (Age < 68)"
+    assert fewest(pooled, frame.Age >= 68) < 50
+    found = lenders.means("credit_data", [BAD, "Income", rare]).loc["all"]
+    assert_allclose(found, [len(frame), (frame.Status == "bad").mean(), frame.Income.mean(), np.nan], rtol=1e-9)
+
+
+def test_a_filter_may_name_one_site_whose_rules_still_bind(lenders, pooled):
+    assert lenders.count("credit_data", where='site("lender-03")') == np.sum(pooled.lender == 3)
+    with pytest.raises(errors.TooFewRows, match="lender-04"):
+        lenders.count("credit_data", where='site("lender-04") and Age >= 68')
+    with pytest.raises(ValueError, match="did you mean 'lender-0"):
+        lenders.count("credit_data", where='site("lender-3")')
+    for where in ('not site("lender-01")', 'site("lender-01") or Age > 30', 'site("lender-01") & site("lender-02")'):
+        with pytest.raises(ValueError, match="belongs in a filter"):
+            lenders.count("credit_data", where=where)
+
+
 @pytest.mark.parametrize("column", ["Amount", "Job"])
 def test_population_stability(lenders, pooled, column):
     frame = pooled["credit_data"]
