@@ -19,10 +19,11 @@ final class AbsentJobs {
         lastPassEnded.put(attempt, now);
     }
 
-    int count(long now) {
+    /** Those that might come back to a pass of one class. A short job is not held up for long loops. */
+    int count(ServiceClass service, long now) {
         lastPassEnded.entrySet().removeIf(entry -> entry.getKey().closed() || now - entry.getValue() >= BACK_WITHIN);
         return (int) lastPassEnded.keySet().stream()
-                .filter(KeptValues::isBetweenSteps)
+                .filter(attempt -> attempt.isBetweenSteps() && service.isOpenTo(attempt.steps()))
                 .count();
     }
 }

@@ -37,6 +37,11 @@ public enum ServiceClass {
         return this == SHORT ? 4 : 1;
     }
 
+    /** Whether the next step of a job that has made so many can be of this class. */
+    boolean isOpenTo(long earlierSteps) {
+        return this != (earlierSteps < STEPS_OF_A_SHORT_JOB ? ITERATING : SHORT);
+    }
+
     /** Where the rows are taken to be in memory. */
     public static ServiceClass of(Request request, Cohort cohort, ScanConsumer consumer) {
         long readFlops = (long) FLOPS_PER_CELL_IN_MEMORY * request.widestRow(cohort);

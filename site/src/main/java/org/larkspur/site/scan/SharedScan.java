@@ -144,10 +144,10 @@ public final class SharedScan implements Scan {
             while (ended.isEmpty()) {
                 admission.admit(this::join);
                 long now = System.nanoTime();
-                int absent = absentJobs.count(now);
                 long pause = Long.MAX_VALUE;
                 CircularScan next = null;
                 for (CircularScan circularScan : circularScans.values()) {
+                    int absent = absentJobs.count(circularScan.name().service(), now);
                     long pauseLeft = circularScan.pauseLeft(thread, absent, now);
                     if (pauseLeft > 0) {
                         pause = Math.min(pause, pauseLeft);

@@ -186,13 +186,14 @@ class SharedScanTest {
         KeptValues.Drafts step = attempt.newDrafts();
 
         absent.passEnded(attempt, 0);
-        assertThat(absent.count(1)).isZero();
+        assertThat(absent.count(ServiceClass.SHORT, 1)).isZero();
         step.settle(Set.of(), Set.of());
-        assertThat(absent.count(1)).isOne();
-        assertThat(absent.count(AbsentJobs.BACK_WITHIN)).isZero();
+        assertThat(absent.count(ServiceClass.SHORT, 1)).isOne();
+        assertThat(absent.count(ServiceClass.ITERATING, 1)).isZero();
+        assertThat(absent.count(ServiceClass.SHORT, AbsentJobs.BACK_WITHIN)).isZero();
         absent.passEnded(attempt, 0);
         attempt.close();
-        assertThat(absent.count(1)).isZero();
+        assertThat(absent.count(ServiceClass.SHORT, 1)).isZero();
     }
 
     @Test
