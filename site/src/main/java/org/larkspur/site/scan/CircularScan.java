@@ -80,8 +80,8 @@ final class CircularScan {
         if (last == null) {
             return 0;
         }
-        double reads = Math.min(absentJobs, name.service().mostReadsPerPass())
-                * tasks.getLast().shareToGo();
+        int mostReads = tasks.stream().mapToInt(task -> task.mostReads).reduce(absentJobs, Math::min);
+        double reads = mostReads * tasks.getLast().shareToGo();
         return Math.min(LONGEST_PAUSE, last.began + (long) (reads * last.read) - now);
     }
 

@@ -13,6 +13,7 @@ final class ScanTask {
     final CircularScan.Name circularScan;
     final Membership membership;
     final long flopsPerRow;
+    final int mostReads;
     final boolean countsFlopsExactly;
     final Optional<DerivedTable> derivedTable;
 
@@ -74,6 +75,7 @@ final class ScanTask {
         circularScan = new CircularScan.Name(
                 cohort.unfiltered(),
                 ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()));
+        mostReads = circularScan.service().mostReadsPerPass(request);
         bytesPerLane =
                 consumer.bytesPerLane() + filters.map(RowProgram::bytesPerFrame).orElse(0L);
         ScanAdmission.checkLimits(flopsPerRow, bytesPerLane);

@@ -27,9 +27,13 @@ public enum ServiceClass {
         this.mostReadsPerPass = mostReadsPerPass;
     }
 
-    /** How far a pass may be stretched, in times that reading the rows takes. A loop pays that in every iteration. */
-    int mostReadsPerPass() {
-        return mostReadsPerPass;
+    /**
+     * How far a pass may be stretched, in times that reading the rows takes. A loop pays that in every iteration. A job's
+     * first step is often its only one, and a table that jobs share is often all that they wait for.
+     */
+    int mostReadsPerPass(Request request) {
+        boolean pressing = request.kept().steps() == 0 || !request.cancellable();
+        return pressing ? Math.min(mostReadsPerPass, ITERATING.mostReadsPerPass) : mostReadsPerPass;
     }
 
     /** Its share of the threads' time when others compete. A job leaves the first class soon, so none starves for it. */

@@ -173,10 +173,10 @@ class SharedScanTest {
 
         block.run();
         assertThat(pass.pauseLeft(0, 0, 1500)).isNegative();
-        assertThat(pass.pauseLeft(0, 10, 1500)).isBetween(5000L, 10_000L);
+        assertThat(pass.pauseLeft(0, 4, 1500)).isBetween(1000L, 3000L);
         assertThat(pass.pauseLeft(0, 1000, 1500)).isEqualTo(pass.pauseLeft(0, 100, 1500));
         IntStream.range(2, BLOCKS).forEach(_ -> block.run());
-        assertThat(pass.pauseLeft(0, 10, 1500)).isNegative();
+        assertThat(pass.pauseLeft(0, 4, 1500)).isNegative();
     }
 
     @Test
