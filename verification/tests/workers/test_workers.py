@@ -47,12 +47,12 @@ def test_the_master_and_each_worker_tell_how_they_are(spark):
         }
 
 
-def test_the_models_match_numpy_and_the_workers_take_the_laps(spark, book):
+def test_the_models_match_numpy_and_the_workers_make_the_passes(spark, book):
     outcomes = spark.cluster.run_all([(example(name), EXAMPLES[name][0]) for name in MODELS])
 
     for name, outcome in zip(MODELS, outcomes):
         expect.matches(outcome, **EXAMPLES[name][1](book))
-    assert spark.count("laps") > 20 * spark.count("laps_missed")
+    assert spark.count("passes") > 20 * spark.count("passes_missed")
 
 
 def test_the_gate_refuses_a_few_rows_that_lie_on_several_workers(spark, book):
@@ -69,9 +69,9 @@ def test_a_paused_worker_and_a_killed_one_cost_time_only(spark, book):
         os.kill(paused, signal.SIGSTOP)
         try:
             load.goes_on()
-            laps = spark.count("laps")
+            passes = spark.count("passes")
             load.goes_on()
-            assert spark.count("laps") > laps
+            assert spark.count("passes") > passes
         finally:
             os.kill(paused, signal.SIGCONT)
         spark.await_ready()
@@ -131,6 +131,6 @@ def test_a_restarted_master_and_gateway_say_nothing_readable(spark, book, monkey
 
     cells = book["loans"][0, :4].tobytes()
     assert any(cells in copy.read_bytes() for copy in spark.copies(WORKERS[0]))
-    assert spark.count("laps") > 0 and len(overheard) > spark.count("fetched_bytes") > 10e6
+    assert spark.count("passes") > 0 and len(overheard) > spark.count("fetched_bytes") > 10e6
     for telltale in (cells, bytes(64), b"larkspur", b"org.apache.spark", b"analyst"):
         assert telltale not in overheard
