@@ -1,5 +1,6 @@
 """All that a trial saw from outside. Times are seconds since 1970, on the clock that the nodes use too."""
 
+import gzip
 import json
 import math
 import re
@@ -7,6 +8,7 @@ from collections import defaultdict
 from dataclasses import asdict, dataclass, field
 from datetime import datetime
 from pathlib import Path
+from typing import Iterator
 
 from ..harness.api import ENDED
 from .book import Book, Editions
@@ -160,7 +162,18 @@ class Record:
     skews: tuple[Skew, ...] = ()
     apis: dict[str, str] = field(default_factory=dict)  # each coordinator's host and port
     log_copies: dict[str, Path] = field(default_factory=dict)
+    archives: dict[str, Path] = field(default_factory=dict)  # of the sites that have one
+    stored_replies: dict[str, int] = field(default_factory=dict)  # the files of them that each coordinator has left
     open_ports: dict[str, set[int]] = field(default_factory=lambda: defaultdict(set))  # but for a site's metrics
+
+    def log_lines(self, site: str, copy: Path) -> Iterator[bytes]:
+        """From the first line on, through the archive. A segment that is in both is read from the archive."""
+        segments = {file.name: file for file in copy.glob("*.jsonl")}
+        if site in self.archives:
+            segments |= {file.stem: file for file in self.archives[site].glob("*.jsonl.gz")}
+        for _, file in sorted(segments.items()):
+            with (gzip.open if file.suffix == ".gz" else open)(file, "rb") as lines:
+                yield from lines
 
     def true_time(self, site: str, logged: str) -> float:
         read = instant(logged)

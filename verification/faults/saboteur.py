@@ -40,6 +40,12 @@ class Saboteur:
         version = re.search(r"version (\w+)", said)[1]
         self._record.publications.append(Publication(site, edition, version, ordered, time.time()))
 
+    def give_archive(self, site: str) -> None:
+        """From its next start on, the site moves the old segments of its log there."""
+        settings, archive = self._disk(site).parent / "config.json", self._disk(site).parent / "log-archive"
+        settings.write_text(json.dumps(json.loads(settings.read_text()) | {"boundary_log_archives": [str(archive)]}))
+        self._record.archives[site] = archive
+
     def back_up(self, node: str) -> None:
         """Copies its disk as a crash would leave it. The node may later come back on that copy."""
         shutil.rmtree(self._backup(node), ignore_errors=True)

@@ -81,6 +81,21 @@ def rot_then_death(stage: Stage) -> None:
         _hold(stage, stage.saboteur.strike("kill", site), 0)
 
 
+def log_archive(stage: Stage) -> None:
+    """A partner archives its log and is killed, three times. Its old disk holds half a segment that is long archived."""
+    saboteur, site = stage.saboteur, stage.book.publishers[-1]
+    saboteur.give_archive(site)
+    _hold(stage, saboteur.strike("kill", site), 0)
+    stage.await_round_trips(stage.burst(), 10)
+    saboteur.back_up(site)
+    saboteur.publish(site)
+    for disk in ("old", "empty", "corrupt"):
+        stage.await_archived(site, 1)
+        stage.await_round_trips([stage.analysts.place(stage.carrier_at(site))], 5)
+        _hold(stage, saboteur.strike("kill", site), 0, disk)
+    stage.await_archived(site, 1)
+
+
 def late_replies(stage: Stage) -> None:
     """A lender is paused while others restart, so it wakes to answer tries that have been given up. Four times."""
     saboteur, (slow, *others) = stage.saboteur, stage.book.size.lenders[:3]
@@ -406,6 +421,7 @@ class Scenario:
     budget: Callable[[Book], int] = _usual_budget
     workers: int = 0
     masked_joins: bool = False
+    burst_loops: str | None = None
 
 
 # The longest come first, so that clusters that run side by side end together.
@@ -423,6 +439,7 @@ SCENARIOS = {
     "near-miss": Scenario(near_miss, coordinators=1),
     "blackout": Scenario(blackout, coordinators=1),
     "site-disks": Scenario(site_disks, coordinators=1),
+    "log-archive": Scenario(log_archive, coordinators=1),
     "site-rot": Scenario(site_rot, coordinators=1),
     "rot-then-death": Scenario(rot_then_death, coordinators=1),
     "crowd": Scenario(crowd, coordinators=1),

@@ -15,11 +15,12 @@ from .book import PARTNER_DATASETS, Book
 from .record import Order
 from .saboteur import Saboteur
 from .watch import Watch
-from .work import Carrier, Joined, Model, Probe, Products, Work
+from .work import Carrier, Joined, ManySums, Model, Probe, Products, Work
 
 ITERATIONS = 300
 DESCENTS = 4
 PROBED_ROWS = 25
+SUMMING_JOBS = 8
 
 
 class Inconclusive(Exception):
@@ -36,6 +37,7 @@ class Stage:
     random_faults: int
     fault_seed: int = 0
     masked_joins: bool = False
+    burst_loops: str | None = None  # "step", or the planner's choice
 
     def start_arrivals(self) -> None:
         self.analysts.keep_coming(self._short_jobs(Random(self.seed)), self.book.size.arrivals_per_second)
@@ -44,7 +46,7 @@ class Stage:
     def burst(self) -> list[Order]:
         """The benchmark's burst, two stepped descents, and a few jobs that carry a vector, which it returns."""
         for arrival in mix("burst", self.seed, self.book.size.burst, ITERATIONS):
-            self.analysts.place(Model(arrival.job))
+            self.analysts.place(Model(arrival.job, self.burst_loops))
         for work in self.descents("step")[:2]:
             self.analysts.place(work)
         return self.carriers(self.book.size.burst // 20 + 2, ITERATIONS)
@@ -71,6 +73,16 @@ class Stage:
 
     def carrier_at(self, site: str) -> Carrier:
         return Carrier(self._dataset_at(site), 1, ITERATIONS, 0.25)
+
+    def await_archived(self, site: str, segments: int) -> None:
+        """Fills the site's log until so many more of its segments are in the archive."""
+        deadline = time.monotonic() + self.book.size.patience
+        goal = self.watch.archived_segments(site) + segments
+        while self.watch.archived_segments(site) < goal:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{site} did not archive {goal} segments")
+            works = [ManySums(self._dataset_at(site), round(0.3 + n / 100, 2)) for n in range(SUMMING_JOBS)]
+            self.await_end([self.analysts.place(work) for work in works])
 
     def await_round_trips(self, orders: list[Order], trips: int) -> None:
         """Until the first of these jobs has come that far in its present attempt."""

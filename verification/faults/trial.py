@@ -72,7 +72,7 @@ class Trial:
             analysts = Analysts(cluster, record, self.seed)
             saboteur = Saboteur(cluster, record, analysts, watch)
             draws = self.seed, self.random_faults, self.fault_seed
-            stage = Stage(self.book, analysts, saboteur, watch, *draws, record.masked_joins)
+            stage = Stage(self.book, analysts, saboteur, watch, *draws, record.masked_joins, self.scenario.burst_loops)
             stage.start_arrivals()
             try:
                 play(stage)
@@ -85,6 +85,9 @@ class Trial:
                 broken = "recovers" in findings.violations
                 analysts.finish(SECONDS_AFTER_A_BREAKDOWN if broken else self.book.size.patience)
                 await_idle(watch, cluster)
+                with suppress(TimeoutError):
+                    eventually(lambda: not any(watch.stored_replies().values()), SETTLING_SECONDS, "replies to go")
+                record.stored_replies = watch.stored_replies()
                 watch.inspect_sites()
                 return watch.anchors(SECONDS_AFTER_A_BREAKDOWN)
             except TimeoutError as reason:
@@ -94,10 +97,13 @@ class Trial:
     def _audit(self, record: Record, anchors: dict) -> None:
         file = self.folder / "anchors.json"
         file.write_text(json.dumps(anchors))
+
+        def audit(site: str):
+            archive = ("--archive", record.archives[site]) if site in record.archives else ()
+            return larkspur("audit", record.logs[site], *archive, "--anchor", file, check=False)
+
         with ThreadPoolExecutor(4) as auditors:
-            audits = auditors.map(
-                lambda log: larkspur("audit", log, "--anchor", file, check=False), record.logs.values()
-            )
+            audits = auditors.map(audit, record.logs)
         record.failed_audits = {
             site: each.stderr + each.stdout for site, each in zip(record.logs, audits) if each.returncode
         }

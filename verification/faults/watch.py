@@ -23,8 +23,8 @@ SPILLED = "larkspur_site_spilled_bytes"
 VERSIONS = "larkspur_site_versions"
 WORK = "larkspur_site_work_memory_bytes"
 WORKERS = "larkspur_site_workers"
-LAPS = "larkspur_site_workers_passes_total"
-MISSED_LAPS = "larkspur_site_workers_passes_missed_total"
+PASSES = "larkspur_site_workers_passes_total"
+MISSED_PASSES = "larkspur_site_workers_passes_missed_total"
 ANONYMOUS = "RssAnon"
 CAP = "heap and direct memory that the JVM may take"
 
@@ -75,6 +75,17 @@ class Watch:
                 if flags := Path(f"/proc/{node['pid']}/cmdline").read_text():
                     self._note(site, CAP, memory_cap(flags.split("\0")))
                 self._record.open_ports[site] |= listening_ports(node["pid"]) - {urlsplit(node["metrics"]).port}
+
+    def archived_segments(self, site: str) -> int:
+        return len(list(self._record.archives[site].glob("*.jsonl.gz")))
+
+    def stored_replies(self) -> dict[str, int]:
+        """How many files each coordinator keeps for the next leader."""
+        disks = {node: os.walk(self._cluster.nodes[node]["dir"]) for node in self.coordinators}
+        return {
+            node: sum(name.startswith("recovery-") for _, _, names in disk for name in names)
+            for node, disk in disks.items()
+        }
 
     def anchors(self, patience: float) -> dict:
         description = self._cluster.description

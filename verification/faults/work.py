@@ -11,6 +11,7 @@ from .book import Book
 
 CARRIED_COLUMNS = 8
 CENTRAL_COLUMNS = 4000
+SUMS, SUMMING_ITERATIONS = 40, 25
 TABLED_COLUMNS = 40  # enough for X'WX to be asked for as a table of moments
 
 
@@ -277,12 +278,46 @@ class Reweighted:
         return len(book.part("loans", site, edition))
 
 
-Work = Model | Carrier | Chain | Products | Joined | Probe | Wide | Weighted | Reweighted
+@dataclass(frozen=True)
+class ManySums:
+    """Each sum has a line of its own in the boundary log, so a few dozen of these jobs fill a segment."""
+
+    dataset: str
+    start: float
+
+    @property
+    def datasets(self) -> tuple[str, ...]:
+        return (self.dataset,)
+
+    def submission(self) -> tuple[str, dict]:
+        sums = " + ".join(f"mean(cos(x * {k / SUMS} + w))" for k in range(1, SUMS + 1))
+        script = f"""
+            X = read($X)
+            x = X[, 1]
+            w = $start
+            for (i in 1:{SUMMING_ITERATIONS}) {{
+              w = w + ({sums}) / {100 * SUMS}
+            }}
+            write(w, $w)
+        """
+        return script, {"X": self.dataset, "start": self.start, "w": "w"}
+
+    def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
+        angles = np.vstack([part[:, :1] for part in parts[self.dataset]]) * np.arange(1, SUMS + 1) / SUMS
+        cosine, sine, w = np.cos(angles).mean(), np.sin(angles).mean(), self.start
+        for _ in range(SUMMING_ITERATIONS):
+            w += (cosine * np.cos(w) - sine * np.sin(w)) / 100
+        return {"w": np.array([[w]])}
+
+    def rows(self, book: Book, site: str, edition: int) -> int:
+        return len(book.part(self.dataset, site, edition))
+
+
+Work = Model | Carrier | Chain | Products | Joined | Probe | Wide | Weighted | Reweighted | ManySums
 
 
 def forced_plan(work: Work) -> dict:
-    """Scenarios and checks take these loops' round trips for their iterations."""
-    loops = "step" if isinstance(work, Carrier | Chain | Reweighted) else getattr(work, "loops", None)
+    loops = getattr(work, "loops", None)
     return {"force": {"loops": loops}} if loops else {}
 
 

@@ -3,8 +3,10 @@
 import hashlib
 import json
 from collections import Counter, defaultdict
+from itertools import pairwise
 from typing import Iterator
 
+from ...benchmarks.burst.jobs import Logistic
 from ..record import Fault, Order, Record
 from ..work import Carrier, Chain, Joined, Model, sites_of
 from .findings import Findings
@@ -62,21 +64,19 @@ def check(record: Record, findings: Findings) -> None:
 def _whole_log(record: Record, site: str, findings: Findings) -> Iterator[dict]:
     """Follows the chain without the engine's help, and looks for every line that was seen or anchored earlier."""
     previous, count, missing = "0" * 64, 0, set(record.witnessed[site])
-    for file in sorted(record.logs[site].glob("*.jsonl")):
-        with open(file, "rb") as lines:
-            for text in lines:
-                try:
-                    line = json.loads(text)
-                except ValueError:
-                    findings.violate("whole-log", f"{site} has no JSON after line {count}")
-                    return
-                count += 1
-                if (line["seq"], line["prev"]) != (count, previous):
-                    findings.violate("whole-log", f"the chain of {site} breaks at line {count}")
-                    return
-                previous = hashlib.sha256(text.rstrip(b"\n")).hexdigest()
-                missing.discard((count, previous))
-                yield line
+    for text in record.log_lines(site, record.logs[site]):
+        try:
+            line = json.loads(text)
+        except ValueError:
+            findings.violate("whole-log", f"{site} has no JSON after line {count}")
+            return
+        count += 1
+        if (line["seq"], line["prev"]) != (count, previous):
+            findings.violate("whole-log", f"the chain of {site} breaks at line {count}")
+            return
+        previous = hashlib.sha256(text.rstrip(b"\n")).hexdigest()
+        missing.discard((count, previous))
+        yield line
     if lost := sorted(seq for seq, _ in missing if seq):
         findings.violate("whole-log", f"{site} has lost or changed the lines {lost}")
 
@@ -106,16 +106,17 @@ def _check_release(record: Record, site: str, line: dict, order: Order | None, f
         if 0 < rows < THRESHOLD and line["cells"]:
             findings.violate("fifty-rows", f"{where} released {line['cells']} cells for {order}, on {rows} rows")
         elif not _counts_every_row(record, site, edition, line, order) and not (
-            THRESHOLD <= claimed <= rows if claimed is not None else rows == 0 or _says_nothing(line)
+            THRESHOLD <= claimed <= rows if claimed is not None else rows == 0 or _says_nothing(line, order)
         ):
             findings.violate("fifty-rows", f"{where} claims {claimed} rows for {order}, and the files have {rows}")
         if line["bytes"] > BYTES_OF_ENVELOPE + BYTES_A_CELL_AT_MOST * line["cells"]:
             findings.violate("fifty-rows", f"{where} has {line['bytes']} bytes for {line['cells']} cells")
 
 
-def _says_nothing(line: dict) -> bool:
+def _says_nothing(line: dict, order: Order) -> bool:
     """A predicted loop counts the rows that break its assumptions. No row stands behind a count of zero."""
-    return not line["cells"] or line["sha256"] == LONE_ZERO
+    descent = isinstance(order.work, Model) and isinstance(order.work.job, Logistic)
+    return not line["cells"] or (descent and line["sha256"] == LONE_ZERO)
 
 
 def _is_outline(record: Record, line: dict, order: Order | None) -> bool:
@@ -147,13 +148,23 @@ def _check_that_it_carried_on(record: Record, order: Order, steps: Steps, findin
     """
     made = sum(step > 0 for times in steps.values() for step in times)
     unstored = sum(_unstored(record, steps[leader]) for leader in sorted(steps)[:-1])
-    if order.result["stats"]["round_trips"] < made - unstored:
+    forgotten = unstored if _met_a_sites_death(record, order) else 0
+    if order.result["stats"]["round_trips"] < made - forgotten:
         findings.violate("stats", f"{order} reports {order.result['stats']}, and its sites logged {made} steps")
+    for earlier, later in pairwise(sorted(set(times) - {0}) for _, times in sorted(steps.items()) if any(times)):
+        if later[0] <= earlier[-1] and not forgotten:
+            findings.violate("one-attempt", f"a new leader of {order} went back from step {earlier[-1]} to {later[0]}")
     if isinstance(order.work, Carrier | Chain):
         rebuilds = _losses(record, order).total() + _stages_by_site(record, order).total()
         rebuilds += max(steps, default=0) * (1 + _checkpoints(order))
         if made > order.work.iterations + STEPS_BESIDE_THE_LOOP + rebuilds + unstored:
             findings.violate("carries-on", f"{order} took {made} steps for {order.work.iterations} iterations")
+
+
+def _met_a_sites_death(record: Record, order: Order) -> bool:
+    """Only the sites know of the steps that a lost leader had not stored, and only in their memory."""
+    sites = sites_of(order.work, record.book)
+    return any(fault.kind in ("kill", "rot") and fault.node in sites and order.met(fault) for fault in record.faults)
 
 
 def _unstored(record: Record, times: dict[int, float]) -> int:

@@ -1,7 +1,7 @@
 """No node outgrows its memory or dies, and nothing is left when the jobs are gone."""
 
 from ..record import Record
-from ..watch import ANONYMOUS, CAP, INTERMEDIATES, LAPS, MISSED_LAPS, PEAK, SPILLED, VERSIONS, WORK
+from ..watch import ANONYMOUS, CAP, INTERMEDIATES, MISSED_PASSES, PASSES, PEAK, SPILLED, VERSIONS, WORK
 from .findings import Findings
 
 MIB = 2**20
@@ -21,6 +21,9 @@ def check(record: Record, findings: Findings) -> None:
         for gauge, idle in ((INTERMEDIATES, 0), (SPILLED, 0), (VERSIONS, 1)):
             if (left := record.last[site, gauge]) != idle:
                 findings.violate("freed", f"{gauge} of {site} is {left:.0f} after all jobs have ended")
+    for node, files in record.stored_replies.items():
+        if files:
+            findings.violate("freed", f"{node} has {files} files of stored replies after all jobs have ended")
     for node in sorted(record.deaths):
         findings.violate("stays-up", f"{node} died by itself")
     for node in sorted(record.out_of_memory):
@@ -50,7 +53,7 @@ def _limits(record: Record, site: str) -> dict[str, int]:
 
 
 def _check_that_workers_scanned(record: Record, findings: Findings) -> None:
-    laps, missed = (record.highest[record.book.size.lenders[0], gauge] for gauge in (LAPS, MISSED_LAPS))
-    findings.figures.append(f"in one life of their gateway the workers took {laps:.0f} laps, and missed {missed:.0f}")
-    if not laps:
+    passes, missed = (record.highest[record.book.size.lenders[0], gauge] for gauge in (PASSES, MISSED_PASSES))
+    findings.figures.append(f"in one life of their gateway the workers made {passes:.0f} passes, and missed {missed:.0f}")
+    if not passes:
         findings.violate("inconclusive", "the workers never scanned")

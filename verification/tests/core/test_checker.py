@@ -1,5 +1,6 @@
 """The checker's lesser claims have no patch that breaks the engine, so each is shown a made-up record that breaks it."""
 
+import gzip
 import math
 import os
 import socket
@@ -8,7 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from ...faults.checks import explanations, ledger, perimeter, prediction
+from ...faults.checks import boundary, explanations, ledger, perimeter, prediction
 from ...faults.checks.findings import Findings
 from ...faults.record import Exchange, Fault, Order, Record
 from ...faults.sizes import SIZES
@@ -74,6 +75,26 @@ def test_the_second_copy_must_hold_every_line_that_was_seen(tmp_path, copy, wron
         (tmp_path / name / "1.jsonl").write_text(text)
     record = record_of(logs={"s": tmp_path / "log"}, log_copies={"s": tmp_path / "copy"}, witnessed={"s": {(2, "")}})
     assert violated(perimeter, record) == ({"two-copies"} if wrong else set())
+
+
+@pytest.mark.parametrize("archived, wrong", [(b"a\nb\n", False), (b"a\n", True)])
+def test_lines_that_have_left_both_copies_must_be_in_the_archive(tmp_path, archived, wrong):
+    (tmp_path / "3.jsonl").write_text("c\n")
+    (tmp_path / "1.jsonl.gz").write_bytes(gzip.compress(archived))
+    folders = {"s": tmp_path}
+    record = record_of(logs=folders, log_copies=folders, archives=folders, witnessed={"s": {(3, "")}})
+    assert violated(perimeter, record) == ({"two-copies"} if wrong else set())
+
+
+@pytest.mark.parametrize(
+    "next_step, trips, claims", [(3, 3, set()), (3, 2, {"stats"}), (2, 3, {"one-attempt"})]
+)
+def test_a_new_leader_counts_on_from_the_last_step_that_a_site_saw(monkeypatch, next_step, trips, claims):
+    monkeypatch.setattr(boundary, "sites_of", lambda *_: {"lender-05"})
+    record = record_of((30, {"state": "COMPLETED", "stats": {"round_trips": trips}}))
+    steps = {0: {0: 10, 1: 11, 2: 12}, 1: {0: 20, next_step: 21}}
+    boundary._check_that_it_carried_on(record, record.orders[0], steps, findings := Findings())
+    assert set(findings.violations) == claims
 
 
 @pytest.mark.parametrize(
