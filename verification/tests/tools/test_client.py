@@ -129,16 +129,21 @@ def test_a_long_job_shows_progress_and_an_interrupt_cancels_it(client, capsys):
         client.jobs(limit=1)[0].result()
 
 
-def test_a_failover_is_invisible(client, named):
-    victims = [named.leader()]
+@pytest.mark.parametrize("iterations, trips_before", [(250, 0), (600, 500)], ids=["at the start", "late"])
+def test_a_failover_is_invisible(client, named, iterations, trips_before):
+    """A job that has stored nothing yet may start a new attempt. A later one must not."""
+    leader = eventually(named.leader, 60, "a leader")
+    victims = [leader]
 
     def kill_the_leader_once(status):
-        if status.stats["round_trips"] >= 500 and victims:
+        if status.state == "RUNNING" and status.stats["round_trips"] >= trips_before and victims:
             named.kill(victims.pop())
 
-    result = client.run(LOOP, {"iterations": 600}, progress=kill_the_leader_once)
+    result = client.run(LOOP, {"iterations": iterations}, progress=kill_the_leader_once)
     w = 0
-    for _ in range(600):
+    for _ in range(iterations):
         w = w + 0.01 + np.sin(OUTCOMES.margin + w).mean() / 1000
     assert result["w"].item() == pytest.approx(w, rel=1e-9)
-    assert not victims and client.job(result.job_id).status().attempt == 1
+    assert not victims
+    assert client.job(result.job_id).status().attempt == 1 or not trips_before
+    named.command("start", leader)

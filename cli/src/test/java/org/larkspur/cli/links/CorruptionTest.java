@@ -19,10 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Work;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 
 /** A bit flips under a running site, and the file's size and time stay as they were. */
@@ -115,9 +113,7 @@ class CorruptionTest {
 
     @Test
     void aLoopIsCheckedInEveryPassAndNotOnlyInItsFirst() throws Exception {
-        // A product, as in any loop. A site remembers a plain sum, and would not scan for it again.
-        Work scored =
-                Questions.sums(RowExpr.source(LOANS, TestSite.COLS).select(0).times(Matrix.scalar(1)));
+        Work scored = Questions.scoreOf(LOANS);
         Federation job = world.open("job", LOANS);
         for (int trip = 0; trip < 4; trip++) {
             assertThat(world.ask(job, scored)).containsExactly(SUM, SUM);

@@ -86,7 +86,7 @@ class GatewayTest {
                 Set.of());
         world.ask(job, mixed);
         world.ask(job, mixed);
-        world.advance(2);
+        world.advance(5);
 
         List<JsonNode> lines = site.lines();
         assertThat(lines)
@@ -94,7 +94,16 @@ class GatewayTest {
                 .contains(
                         "announcement", "heartbeat", "opened", "partial", "confirmation", "NARROW_FILTER", "forgotten");
         List<JsonNode> unmatched = new ArrayList<>(lines);
+        List<ByteString> begunSeries = new ArrayList<>();
         for (ByteString message : world.sentBy.get(site.id)) {
+            ByteString series = ByteString.copyFrom(Collections.nCopies(15, message));
+            if (begunSeries.remove(message)) {
+                continue;
+            }
+            if (unmatched.removeIf(line -> vouchesForStartOf(line, series) && isSeries(line))) {
+                begunSeries.addAll(Collections.nCopies(14, message));
+                continue;
+            }
             for (ByteString rest = message; !rest.isEmpty(); ) {
                 ByteString tail = rest;
                 JsonNode line = unmatched.stream()
@@ -304,6 +313,10 @@ class GatewayTest {
 
     private long intermediates() {
         return site.evaluator.gauges().intermediates();
+    }
+
+    private static boolean isSeries(JsonNode line) {
+        return line.get("what").asText().equals("15 heartbeats");
     }
 
     private static boolean vouchesForStartOf(JsonNode line, ByteString bytes) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.cli.links.Questions.BUREAU;
 import static org.larkspur.cli.links.Questions.LOANS;
-import static org.larkspur.cli.links.Questions.firstColumnOf;
 import static org.larkspur.cli.links.Questions.scalar;
+import static org.larkspur.cli.links.Questions.scoreOf;
 import static org.larkspur.cli.links.Simulation.FIRST;
 import static org.larkspur.cli.links.Simulation.SECOND;
 
@@ -50,20 +50,19 @@ class OutageTest {
         world.started().advance(phase);
         Federation running = world.open("running", LOANS);
         world.cut(LENDER);
-        Future<?> step = world.asking(running, firstColumnOf(LOANS));
+        Future<?> step = world.asking(running, scoreOf(LOANS));
         world.advance(60);
         Future<?> opening = world.opening(FIRST, "opening", LOANS);
         assertThat(world.hub().waitingFor(Questions.attempt("running")).orElseThrow())
                 .startsWith("lender-1, last heard 6");
-        assertThat(world.ask(world.open("other", BUREAU), firstColumnOf(BUREAU)))
-                .containsExactly(SUM);
+        assertThat(world.ask(world.open("other", BUREAU), scoreOf(BUREAU))).containsExactly(SUM);
 
         assertFailsBetween(60, 70, step, opening);
         assertUnreachable(world.opening(FIRST, "later", LOANS));
 
         world.heal(LENDER);
         world.advance(5);
-        assertThat(world.ask(world.open("healed", LOANS), firstColumnOf(LOANS))).containsExactly(SUM, SUM);
+        assertThat(world.ask(world.open("healed", LOANS), scoreOf(LOANS))).containsExactly(SUM, SUM);
     }
 
     @ParameterizedTest(name = "cut {0} s after a beat")
@@ -72,7 +71,7 @@ class OutageTest {
         world.started().advance(phase);
         Federation job = world.open("job", LOANS);
         world.cut(LENDER);
-        Future<List<Answer>> step = world.asking(job, firstColumnOf(LOANS));
+        Future<List<Answer>> step = world.asking(job, scoreOf(LOANS));
         world.lender1.publish(LOANS, 1);
         world.advance(119.75);
         assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
@@ -85,7 +84,7 @@ class OutageTest {
     void aSitePausedFor30SecondsIsNotEvenAskedAgain() throws Exception {
         Federation job = world.started().open("job", LOANS);
         world.setPaused(LENDER, true);
-        Future<List<Answer>> step = world.asking(job, firstColumnOf(LOANS));
+        Future<List<Answer>> step = world.asking(job, scoreOf(LOANS));
         world.advance(30);
         world.setPaused(LENDER, false);
         world.advance(1);
@@ -97,7 +96,7 @@ class OutageTest {
     void aPausedCoordinatorDoesNotBlameTheSites() throws Exception {
         Federation job = world.started().open("job", LOANS);
         world.setPaused(FIRST, true);
-        Future<List<Answer>> step = world.asking(job, firstColumnOf(LOANS));
+        Future<List<Answer>> step = world.asking(job, scoreOf(LOANS));
         world.advance(150);
         world.cut(FIRST);
         world.setPaused(FIRST, false);
@@ -163,7 +162,7 @@ class OutageTest {
         Federation job = world.started().open("job", LOANS);
         world.lender1.log.close();
         int sent = world.sentBy.get(world.lender1.id).size();
-        assertFailsBetween(120, 130, world.asking(job, firstColumnOf(LOANS)));
+        assertFailsBetween(120, 130, world.asking(job, scoreOf(LOANS)));
         assertThat(world.sentBy.get(world.lender1.id)).hasSize(sent);
     }
 

@@ -47,6 +47,11 @@ final class Questions {
         return sums(RowExpr.source(dataset, TestSite.COLS).select(0));
     }
 
+    /** The same sum through a product, as in any loop. A site remembers a plain sum, and would not scan for it again. */
+    static Work scoreOf(DatasetName dataset) {
+        return sums(RowExpr.source(dataset, TestSite.COLS).select(0).times(Matrix.scalar(1)));
+    }
+
     /** Each site's answer to the work's first fragment, in the order of their names. */
     static List<Answer> ask(Federation federation, Work work) throws InterruptedException {
         Map<SiteId, Work> all = new HashMap<>();

@@ -3,8 +3,8 @@ package org.larkspur.cli.links;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.cli.links.Questions.LOANS;
-import static org.larkspur.cli.links.Questions.firstColumnOf;
 import static org.larkspur.cli.links.Questions.scalar;
+import static org.larkspur.cli.links.Questions.scoreOf;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,7 +36,7 @@ class ResumptionTest {
     void start(@TempDir Path root) throws Exception {
         world = new Simulation(root).started();
         first = world.open("job", LOANS);
-        world.ask(first, firstColumnOf(LOANS));
+        world.ask(first, scoreOf(LOANS));
         stored = new Resumption(1, Set.of(LOANS), first.versions(), first.traffic());
         world.lender1.publish(LOANS, 1);
     }
@@ -48,7 +48,7 @@ class ResumptionTest {
 
     @Test
     void stepsAndTrafficGoOnFromWhatTheSitesSawAndNoStampIsUsedTwice() throws Exception {
-        world.ask(first, firstColumnOf(LOANS));
+        world.ask(first, scoreOf(LOANS));
         world.kill(Simulation.FIRST);
         world.hub(Simulation.SECOND).lead(2, List.of(ATTEMPT));
         world.advance(10);
@@ -56,7 +56,7 @@ class ResumptionTest {
 
         Federation second = resume();
 
-        assertThat(world.ask(second, firstColumnOf(LOANS))).containsExactly(SUM, SUM);
+        assertThat(world.ask(second, scoreOf(LOANS))).containsExactly(SUM, SUM);
         assertThat(world.lender1.lines("partial"))
                 .map(line -> line.get("step") + "." + line.get("try"))
                 .containsExactly("1.1", "2.1", "3.100001");
@@ -70,14 +70,14 @@ class ResumptionTest {
         world.hub(Simulation.SECOND).lead(2, List.of(ATTEMPT));
         Federation second = resume();
 
-        Future<List<Answer>> late = world.asking(first, firstColumnOf(LOANS));
+        Future<List<Answer>> late = world.asking(first, scoreOf(LOANS));
         world.advance(2);
         first.close();
         world.advance(1);
 
         assertThat(late).isNotDone();
         assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
-        assertThat(world.ask(second, firstColumnOf(LOANS))).containsExactly(SUM, SUM);
+        assertThat(world.ask(second, scoreOf(LOANS))).containsExactly(SUM, SUM);
     }
 
     @Test

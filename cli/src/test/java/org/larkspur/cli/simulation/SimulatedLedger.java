@@ -139,7 +139,7 @@ final class SimulatedLedger {
 
         @Override
         public void failed(Throwable failure) {
-            if (failure instanceof PinnedVersionLost) {
+            if (failure instanceof PinnedVersionLost && log.isResumed()) {
                 timeline.note(attempt + " is lost: " + failure.getMessage());
                 leader.life().after(0, () -> {
                     if (isCurrent() && open.containsKey(entry.job)) {

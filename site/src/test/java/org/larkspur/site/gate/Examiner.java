@@ -74,11 +74,14 @@ final class Examiner implements AutoCloseable {
         };
     }
 
-    /** Runs the fragments as one step, twice, since the second time the site remembers its evidence. */
+    /** Runs the fragments as one step, three times. The site remembers its evidence the second time, and its answers the third. */
     List<Verdict> examine(List<Fragment> fragments) {
         AttemptId attempt = Lender.attempt(attempts++);
         List<Verdict> verdicts = List.of();
-        for (int round = 0; round < 2; round++) {
+        for (int round = 0; round < 3; round++) {
+            if (round < 2) {
+                lender.forgetSharedAggregates();
+            }
             verdicts = lender.submit(attempt, Set.of(), fragments.toArray(Fragment[]::new))
                     .join();
             for (int i = 0; i < verdicts.size(); i++) {

@@ -48,7 +48,7 @@ class GateAgreementTest {
             }
         }
         assertThat(outcomes).containsOnlyKeys("cleared", "FEW_ROWS_IN_CELL", "DOMINATED_CELL", "NEARLY_CONSTANT");
-        assertThat(outcomes.values()).allMatch(count -> count >= 20, "every outcome is well tried: " + outcomes);
+        assertThat(outcomes.values()).allMatch(count -> count >= 30, "every outcome is well tried: " + outcomes);
     }
 
     private void compare(Lender lender, Random random, String name) {
@@ -67,8 +67,10 @@ class GateAgreementTest {
                 columns.apply(narrow.raw));
         Fragment fragment = new Fragment.Cross(where(filter), wide.expr, narrow.expr);
 
-        // The second time, the side's evidence is remembered and the hard cells are watched.
-        for (Verdict verdict : List.of(lender.ask(fragment), lender.ask(fragment))) {
+        // The second time, the side's evidence is remembered and the hard cells are watched. The third needs no pass.
+        Verdict first = lender.ask(fragment);
+        lender.forgetSharedAggregates();
+        for (Verdict verdict : List.of(first, lender.ask(fragment), lender.ask(fragment))) {
             if (verdict instanceof Cleared cleared) {
                 assertThat(expected.broken()).as(name).isEmpty();
                 assertThat(cleared.minRows().isPresent())

@@ -169,8 +169,10 @@ class KeptValuesTest {
     void oldCohortsMakeRoomForNewOnes() {
         RowMemory small = new RowMemory(64 << 10, 0, folder);
         try (Lender lender = new Lender(data, small)) {
+            // A product, since a site remembers a plain sum and would not scan for it again.
+            RowExpr score = start.times(Matrix.scalar(1));
             for (int i = 0; i < 40; i++) {
-                lender.assertAnswers(new Fragment.Sums(where(zip(start, BinaryOp.LESS, i % 8 / 10.0)), start));
+                lender.assertAnswers(new Fragment.Sums(where(zip(start, BinaryOp.LESS, i % 8 / 10.0)), score));
             }
             assertThat(small.budget().peak()).isBetween(8L << 10, 16L << 10);
         }

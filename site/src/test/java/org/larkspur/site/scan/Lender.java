@@ -3,6 +3,7 @@ package org.larkspur.site.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
@@ -95,6 +97,13 @@ public final class Lender implements AutoCloseable {
 
     public Verdict ask(Fragment fragment) {
         return submit(ATTEMPT, Set.of(), fragment).join().getFirst();
+    }
+
+    /** Makes the site scan again for the plain sums that it would otherwise remember. All its other knowledge stays. */
+    public void forgetSharedAggregates() {
+        assertThat(evaluator)
+                .extracting("aggregates.known", InstanceOfAssertFactories.type(Cache.class))
+                .satisfies(known -> known.invalidateAll());
     }
 
     public Answer answer(Fragment fragment) {
