@@ -1,5 +1,6 @@
 """Reads the nodes while a trial runs: health, gauges, memory as the kernel counts it, and anchors."""
 
+import gzip
 import json
 import math
 import os
@@ -80,12 +81,8 @@ class Watch:
         return len(list(self._record.archives[site].glob("*.jsonl.gz")))
 
     def stored_replies(self) -> dict[str, int]:
-        """How many files each coordinator keeps for the next leader."""
-        disks = {node: os.walk(self._cluster.nodes[node]["dir"]) for node in self.coordinators}
-        return {
-            node: sum(name.startswith("recovery-") for _, _, names in disk for name in names)
-            for node, disk in disks.items()
-        }
+        """How many files each coordinator keeps for the next leader, beside those that its snapshot names."""
+        return {node: _stray_recovery_files(Path(self._cluster.nodes[node]["dir"])) for node in self.coordinators}
 
     def anchors(self, patience: float) -> dict:
         description = self._cluster.description
@@ -126,6 +123,14 @@ class Watch:
         while not self._stopped.is_set():
             reading()
             time.sleep(gap)
+
+
+def _stray_recovery_files(disk: Path) -> int:
+    files, named = list(disk.glob("ledger/*/sm/recovery-*")), b""
+    with suppress(OSError, ValueError):  # There may be no snapshot, or it is just being replaced.
+        snapshot = max(disk.glob("ledger/*/sm/image-*.json.gz"), key=os.path.getmtime)
+        named = gzip.decompress(snapshot.read_bytes())
+    return sum(file.name.encode() not in named for file in files)
 
 
 def process_status(pid: int) -> str:
