@@ -97,7 +97,7 @@ public final class Planner {
     public PlannedRun start(Plan plan, Rounding rounding) {
         Execution execution =
                 script.start(args, catalog, rounding, plan.forcing().speculation());
-        Lowering lowering = new Lowering(groups);
+        Lowering lowering = new Lowering(groups, rounding);
         return new PlannedRun(execution, rounding, lowering, new Replanner(plan, lowering, memory, rounding.isExact()));
     }
 

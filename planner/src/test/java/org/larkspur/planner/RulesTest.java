@@ -19,6 +19,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rehearsal;
+import org.larkspur.language.Rounding;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.rewrite.RewriteRules;
 import org.larkspur.planner.rewrite.RowTraits;
@@ -49,7 +50,7 @@ class RulesTest {
     }
 
     private static Map<String, Rule> rules() {
-        RewriteRules rules = new RewriteRules(RowTraits.memo(), new SiteGroups(CATALOG));
+        RewriteRules rules = new RewriteRules(RowTraits.memo(), new SiteGroups(CATALOG), Rounding.NONE);
         return Stream.of(Stage.values())
                 .flatMap(stage -> rules.of(stage).stream())
                 .collect(Collectors.toMap(rule -> rule.getClass().getSimpleName(), rule -> rule));

@@ -104,6 +104,12 @@ class LuckyAgreementTest {
                 .isZero();
     }
 
+    @Test
+    void aHugeColumnThatCancelsBetweenTwoProductsIsNotForgotten() {
+        assertThat(returned("Z = cbind(X, 1e13 * (9 + x)); B = mean(tanh(Z %*% seq(1, 4) - Z %*% matrix(4, 4, 1)))"))
+                .isZero();
+    }
+
     private static long returned(String script) {
         return IntStream.range(0, TABLES)
                 .filter(seed -> isReturned(on(seed), script))

@@ -13,6 +13,7 @@ import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Demand;
+import org.larkspur.language.Rounding;
 import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.kept.Materialization;
 import org.larkspur.planner.linear.Bilinear;
@@ -38,8 +39,12 @@ public final class Lowering {
     private final SeparateSites separateSites;
 
     public Lowering(SiteGroups groups) {
+        this(groups, Rounding.NONE);
+    }
+
+    public Lowering(SiteGroups groups, Rounding rounding) {
         this.groups = groups;
-        this.rules = new RewriteRules(traits, groups);
+        this.rules = new RewriteRules(traits, groups, rounding);
         this.hoistGram = new HoistGram(traits, groups);
         this.separateSites = new SeparateSites(groups);
     }

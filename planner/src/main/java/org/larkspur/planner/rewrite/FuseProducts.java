@@ -15,6 +15,7 @@ import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.language.Rounding;
 
 /**
  * Turns {@code X %*% a + c * (X %*% b)} into {@code X %*% (a + c * b)}. A score that a loop updates in this way is then
@@ -26,6 +27,11 @@ import org.larkspur.algebra.rows.RowOp;
  */
 public final class FuseProducts implements Rule {
     private final RowMemo<Rewritten> nodes = new RowMemo<>(this::rewrite, Rewritten::cells);
+    private final Rounding rounding;
+
+    public FuseProducts(Rounding rounding) {
+        this.rounding = rounding;
+    }
 
     @Override
     public RowExpr apply(RowExpr expr) {
@@ -141,7 +147,7 @@ public final class FuseProducts implements Rule {
         return linear.filter(sum -> nodes.hasRoom() && sum.isInSafeRange()).orElseGet(() -> Sum.opaque(plain));
     }
 
-    private static Optional<Sum> scaled(RowExpr plain, Sum sum, double by) {
+    private Optional<Sum> scaled(RowExpr plain, Sum sum, double by) {
         if (sum.product == null || !SafeRange.contains(by)) {
             return Optional.empty();
         }
@@ -149,7 +155,7 @@ public final class FuseProducts implements Rule {
         return Optional.of(build(plain, plus(null, sum.product, by), rest, sum.fused));
     }
 
-    private static Optional<Sum> added(RowExpr written, RowExpr plain, Sum left, Sum right, double sign) {
+    private Optional<Sum> added(RowExpr written, RowExpr plain, Sum left, Sum right, double sign) {
         boolean both = left.product != null && right.product != null;
         boolean fits = Stream.of(left.product, right.product)
                 .allMatch(product -> product == null || product.factor.cols() == plain.cols());
@@ -173,12 +179,15 @@ public final class FuseProducts implements Rule {
         return Optional.of(build(plain, product, rest, both || left.fused || right.fused));
     }
 
-    private static Product plus(Product left, Product right, double scale) {
+    private Product plus(Product left, Product right, double scale) {
         double[] added = right.factor.values();
         double[] cells =
                 left == null ? new double[added.length] : left.factor.values().clone();
         for (int i = 0; i < cells.length; i++) {
+            double terms = Math.abs(cells[i]) + Math.abs(scale * added[i]);
             cells[i] += scale * added[i];
+            // The script's rows keep the rounding of both terms, which may outweigh all the other columns.
+            cells[i] = SafeRange.cancels(cells[i], terms) ? rounding.disturb(cells[i], terms) : cells[i];
         }
         double[] peaks = new double[right.peaks.length];
         Arrays.setAll(peaks, col -> Math.max(left == null ? 0 : left.peaks[col], Math.abs(scale) * right.peaks[col]));

@@ -9,17 +9,18 @@ import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.Rounding;
 
 /** The rewrites of one run, in the order in which they apply. */
 public final class RewriteRules {
     private final SiteGroups groups;
     private final Map<Stage, List<Rule>> rules = new EnumMap<>(Stage.class);
 
-    public RewriteRules(RowMemo<RowTraits> traits, SiteGroups groups) {
+    public RewriteRules(RowMemo<RowTraits> traits, SiteGroups groups, Rounding rounding) {
         this.groups = groups;
         rules.put(Stage.LOGICAL, List.of(new PushFilter(traits, groups)));
         rules.put(Stage.SCAN, List.of(new MoveWeights(), new ScaleEachPart()));
-        rules.put(Stage.FUSION, List.of(new FuseProducts()));
+        rules.put(Stage.FUSION, List.of(new FuseProducts(rounding)));
     }
 
     public List<Rule> of(Stage stage) {
