@@ -20,7 +20,8 @@ public record Rules(int threshold) {
 
     /** Rule 4, given the two largest magnitudes added together, and the sum of all the magnitudes. */
     public static boolean dominated(double twoLargest, double mass) {
-        return twoLargest > 0 && !(twoLargest < DOMINANT_SHARE * mass);
+        // A mass that has overflowed is only known to be at least the largest double.
+        return twoLargest > 0 && !(twoLargest < DOMINANT_SHARE * Math.min(mass, Double.MAX_VALUE));
     }
 
     /** Rule 5: a filter takes no rows or enough, and leaves no rows or enough. */
