@@ -106,6 +106,7 @@ final class Prediction implements PredictedRun.Answers {
                     return accepted;
                 }
                 requireProgress(run);
+                surrogates.values().forEach(Surrogate::forgetPath);
                 run = predictedRun();
             }
         } catch (GiveUp reason) {
@@ -148,9 +149,10 @@ final class Prediction implements PredictedRun.Answers {
                         .map(surrogate -> new PredictedRun.Iterate(round, point, surrogate.at(point.coefficients()))));
     }
 
-    /** Null if the own run has had no true reply to it. */
+    /** Null if the own run has had no true reply to it, or the first path did not come by it. */
     private Surrogate surrogateOf(AggregateModel model) {
         return truePoints(model)
+                .filter(_ -> excesses.isEmpty())
                 .map(truth -> new Surrogate(truth.point, truth.reply.total()))
                 .findFirst()
                 .orElse(null);

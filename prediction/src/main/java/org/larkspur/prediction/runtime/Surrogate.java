@@ -66,6 +66,10 @@ final class Surrogate {
         return interpolant.noveltyOf(path.stream().map(features::of).toList());
     }
 
+    void forgetPath() {
+        features.forgetPath();
+    }
+
     int nodes() {
         return interpolant.nodes();
     }

@@ -1,6 +1,8 @@
 package org.larkspur.prediction.surrogate;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.larkspur.algebra.Matrix;
 
@@ -17,8 +19,9 @@ public final class Features {
     private final Matrix rows;
     private final double[] biases;
     private final double scale;
-    private double[] lastCoefficients = {};
-    private double[] lastFeatures;
+
+    /** A path's are needed to predict each of its aggregates, and again to choose among its iterates. */
+    private final Map<Matrix, double[]> ofPath = new HashMap<>();
 
     /**
      * @param origin the coefficients around which the responses bend
@@ -33,13 +36,15 @@ public final class Features {
 
     /** Its length is near 1. */
     public double[] of(double[] coefficients) {
-        if (!Arrays.equals(coefficients, lastCoefficients)) {
+        return ofPath.computeIfAbsent(Matrix.column(coefficients), _ -> {
             double[] scores = Vectors.times(rows, coefficients);
             double unit = 1 / Math.sqrt(COUNT);
             Arrays.setAll(scores, i -> unit / (1 + Math.exp(-scores[i] / scale - biases[i])));
-            lastCoefficients = coefficients;
-            lastFeatures = scores;
-        }
-        return lastFeatures;
+            return scores;
+        });
+    }
+
+    public void forgetPath() {
+        ofPath.clear();
     }
 }
