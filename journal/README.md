@@ -90,6 +90,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0211](0211-the-reply-log.md) A run is a function of its replies
 - [0212](0212-rounding-within-rows.md) Rounding within rows is perturbed at the sites
 - [0213](0213-agreement-by-luck.md) Runs that agree by luck
+- [0214](0214-momentum-that-keeps-swinging.md) Momentum that keeps swinging
 
 ## The shared scan and its kernels
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
@@ -123,6 +124,27 @@ class PredictedLoopsTest {
         assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script, RunOptions.DEFAULT)))
                 .isLessThan(1e-10);
         assertThat(consortium.roundTrips).as(loop).isLessThanOrEqualTo(FEW_ROUND_TRIPS);
+    }
+
+    /** Every fixed curvature damps these errors, and so do Gaussian rows. The rare categories' own curvature does not. */
+    @ParameterizedTest
+    @CsvSource({"1.99, 1.12, 513", "2.2, 1.19, 650"})
+    void momentumThatSwingsIntoChaosIsRefused(double step, double frequency, int iterations) {
+        Matrix rare = table(4, (row, col) -> switch (col) {
+            case 0 -> 1;
+            case 3 -> row % 2;
+            default -> row / 4 % 100 == col ? 1 : 0;
+        });
+        MemoryConsortium slow = new MemoryConsortium().atLenders("D", rare);
+        slow.rates = new SiteRates(0.08, 125e6, 1e6, 1e6, 64L << 20, 0);
+        new Scripts(slow, "D = read('D'); X = D[, 1:3]; y = D[, 4]\n")
+                .assertFails("""
+                        B = matrix("0 3 -2", 3, 1); v = 0 * B; sizes = t(colSums(X))
+                        for (i in 1:%s) {
+                          v = 0.995 * v - %s * (1 + 0.3 * cos(%s * i)) * (t(X) %%*%% (sigmoid(X %%*%% B) - y)) / sizes
+                          B = B + v
+                        }
+                        """.formatted(iterations, step, frequency), ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     @Test

@@ -292,7 +292,8 @@ final class LoopShortcuts implements ReplySource {
                 .flatMap(design -> Curvature.ofLinks(design, loop.gradientsOf(design)).stream())
                 .toList();
         if (bounds.size() == loop.designs().size()) {
-            StabilityCheck test = new StabilityCheck(loop, bounds, 0, context.start(), context.random());
+            StabilityCheck test =
+                    new StabilityCheck(loop, bounds, 0, Swings.OF_A_STEPPED_PATH, context.start(), context.random());
             stepped = Optional.of(new Stepped(loop, test));
             for (List<AnsweredQuestion> round : context.past()) {
                 test.follow(round);

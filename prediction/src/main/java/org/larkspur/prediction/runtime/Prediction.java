@@ -303,7 +303,8 @@ final class Prediction implements PredictedRun.Answers {
                 .mapToDouble(iterate -> Vectors.norm(iterate.point().coefficients()))
                 .max()
                 .orElseThrow();
-        StabilityCheck test = new StabilityCheck(loop, bounds, reach, context.start(), context.random());
+        StabilityCheck test =
+                new StabilityCheck(loop, bounds, reach, Swings.OF_A_PREDICTED_PATH, context.start(), context.random());
         int cleared = 0;
         while (cleared < run.rounds().size() && test.follow(run.rounds().get(cleared))) {
             cleared++;

@@ -36,6 +36,9 @@ import org.larkspur.prediction.surrogate.Vectors;
  *       the limit of 2 is again where a fixed curvature does.
  * </ul>
  *
+ * <p>With momentum, a curvature that keeps changing can do what no fixed one does. So the test also fails if the path has
+ * too many {@link Swings}.
+ *
  * <p>The third run also gets the loop's other aggregates, such as its loss, with a much larger error. So the test fails if
  * those steer the coefficients, since nothing bounds their part in the feedback.
  */
@@ -65,16 +68,20 @@ final class StabilityCheck {
     private final SplittableRandom random;
     private boolean failed;
 
-    /** @param reach how large the coefficients are known to get */
+    /**
+     * @param reach how large the coefficients are known to get
+     * @param mostCrossings the limit on their {@link Swings}
+     */
     StabilityCheck(
             SmoothLoop loop,
             List<Curvature> curvatures,
             double reach,
+            double mostCrossings,
             Supplier<PlannedRun> start,
             SplittableRandom random) {
         this.loop = loop;
         this.random = random;
-        curvatures.forEach(curvature -> probes.put(curvature.design(), new Probe(curvature, reach)));
+        curvatures.forEach(curvature -> probes.put(curvature.design(), new Probe(curvature, reach, mostCrossings)));
         Arrays.stream(Kind.values()).forEach(kind -> runs.put(kind, new Replay(start)));
     }
 
@@ -212,6 +219,7 @@ final class StabilityCheck {
         private final double[] columnSizes;
         private final double[] steady;
         private final double largestEigenvalue;
+        private final Swings swings;
         private double[] alternating;
         private double[] lastDeviation;
         private double reach;
@@ -219,7 +227,7 @@ final class StabilityCheck {
         private double furthest;
         private double amplification = 1;
 
-        Probe(Curvature curvature, double reach) {
+        Probe(Curvature curvature, double reach, double mostCrossings) {
             this.curvature = curvature;
             this.reach = reach;
             this.columnSizes = curvature.design().columnSizes();
@@ -227,6 +235,7 @@ final class StabilityCheck {
             this.alternating =
                     CohortGram.leading(curvature.matrix(), List.of(), 1).getFirst();
             this.largestEigenvalue = Vectors.norm(Vectors.times(curvature.matrix(), alternating));
+            this.swings = new Swings(curvature, mostCrossings);
         }
 
         /** Judges the deviations that the errors so far have led to, and returns the next errors. */
@@ -234,6 +243,13 @@ final class StabilityCheck {
             reach = Math.max(reach, Vectors.norm(own.coefficients()));
             furthest = Math.max(furthest, Vectors.norm(deviations.get(Kind.STEADY)));
             failed |= !(Vectors.norm(deviations.get(Kind.RANDOM)) <= 2 * furthest + ROUNDING * reach);
+
+            // A fit that starts afresh has no errors yet to pump up.
+            if (Vectors.norm(deviations.get(Kind.STEADY)) == 0) {
+                swings.restart();
+            }
+            swings.add(own.coefficients());
+            failed |= swings.areTooMany();
 
             double[] deviation = deviations.get(Kind.ALTERNATING);
             // Coefficients that start at zero give the first error no size.
