@@ -153,6 +153,56 @@ class PredictedLoopsTest {
         assertThat(consortium.roundTrips).isLessThanOrEqualTo(2 * FEW_ROUND_TRIPS);
     }
 
+    /** Gaussian rows would damp these steps. The rare categories, whose scores are where the link is steep, do not. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "parfor (k in 1:2) { w = start; for (i in 1:300) { w = w - (23 * k - 22) * FIT }; B[, k] = w }",
+                "for (i in 1:300) { a = FIT; b = t(X) %*% sigmoid(X %*% w - 8) / sizes; w = w - 24 * (a - b) }; B = w",
+                "for (i in 1:300) { a = FIT; b = t(H) %*% sigmoid(H %*% w - 8) / sizes; w = w - 24 * (a - b) }; B = w"
+            })
+    void aSecondGradientCannotHideChaos(String loop) {
+        Matrix rare = table(5, (row, col) -> switch (col) {
+            case 0 -> 1;
+            case 3 -> row / 4 % 100 < 3 && row % 4 == 0 ? 1 : 0;
+            case 4 -> row % 97;
+            default -> row / 4 % 100 == col ? 1 : 0;
+        });
+        MemoryConsortium slow = new MemoryConsortium().atLenders("D", rare);
+        slow.rates = new SiteRates(0.08, 125e6, 1e6, 1e6, 64L << 20, 0);
+        new Scripts(slow, """
+                D = read('D'); X = D[, 1:3]; y = D[, 4]; H = removeEmpty(target = X, margin = 'rows', select = D[, 5])
+                sizes = t(colSums(X)); start = matrix('-5 3 4', 3, 1); w = start; B = matrix(0, 3, 2)
+                """)
+                .assertFails(
+                        loop.replace("FIT", "(t(X) %*% (sigmoid(X %*% w) - y) / sizes)"),
+                        ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    /** A rare category's score peaks in the middle of the path, where few iterates are evaluated. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aKinkThatFewIteratesReachIsNotMissed(int iterates) throws InterruptedException {
+        Matrix peaking = table(3, (row, col) -> switch (col) {
+            case 0 -> row / 4 % 100 == 0 ? 6 : row % 2 * 2 - 1;
+            case 1 -> row / 4 % 100 == 0 ? 1 : 0;
+            default -> (row / 4 % 100 == 0 ? row % 4 > 0 : row / 2 % 10 < 3 + 4 * (row % 2)) ? 1 : 0;
+        });
+        Scripts clipped = new Scripts(new MemoryConsortium().atLenders("D", peaking), """
+                D = read('D'); X = D[, 1:2]; y = D[, 3]; peaks = matrix(0, 300, 1); B = matrix(0, 2, 1)
+                """);
+        String descent = """
+                for (i in 1:300) {
+                  peaks[i, 1] = 6 * B[1, 1] + B[2, 1]
+                  B = B - matrix('0.1 3', 2, 1) * t(X) %*% (sigmoid(min(X %*% B, CAP)) - y) / nrow(X)
+                }
+                """;
+        double[] peaks =
+                clipped.pooled(descent.replace("CAP", "99") + "B = peaks").values();
+        double cap = Arrays.stream(peaks).sorted().toArray()[peaks.length - 1 - iterates];
+        clipped.assertRight(descent.replace("CAP", Double.toString(cap)));
+    }
+
     @Test
     void aRefusalDuringTheTryDoesNotFailTheJob() throws InterruptedException {
         consortium.refuses = fragment -> consortium.roundTrips == 5 && fragment instanceof Fragment.Cross;

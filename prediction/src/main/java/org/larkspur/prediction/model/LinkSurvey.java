@@ -92,6 +92,31 @@ public final class LinkSurvey {
                 : OptionalDouble.empty();
     }
 
+    /** Whether the link has a step that can change its formula abruptly, as a clip does, within the range or beyond. */
+    public boolean mayHaveKinks() {
+        BitSet ofScore = new BitSet();
+        ofScore.set(0);
+        for (int step = link.firstComputed(); step < link.steps().size(); step++) {
+            ofScore.set(step, Arrays.stream(link.inputsOf(step)).anyMatch(ofScore::get));
+            RowExpr node = link.steps().get(step);
+            boolean analytic = switch (node.op()) {
+                case RowOp.Unary(UnaryOp function) -> !function.jumps() && function != UnaryOp.ABS;
+                case RowOp.Binary(BinaryOp function) ->
+                    switch (function) {
+                        case ADD, SUBTRACT, MULTIPLY, DIVIDE -> true;
+                        case POWER -> isSmallWhole(Score.scalarOf(node.input(1)).orElse(-1));
+                        default -> false;
+                    };
+                case RowOp.Choose _ -> harmless.get(link.inputsOf(step)[0]) || !ofScore.get(link.inputsOf(step)[0]);
+                default -> true;
+            };
+            if (ofScore.get(step) && !analytic && !harmless.get(step)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Bends a score into the range, smoothly, and hardly at all unless it is near an end. */
     public double confine(double score) {
         double distance = score - centre;

@@ -288,12 +288,10 @@ final class LoopShortcuts implements ReplySource {
                 return;
             }
         }
-        List<Curvature> bounds = loop.designs().stream()
-                .flatMap(design -> Curvature.ofLinks(design, loop.gradientsOf(design)).stream())
-                .toList();
-        if (bounds.size() == loop.designs().size()) {
-            StabilityCheck test =
-                    new StabilityCheck(loop, bounds, 0, Swings.OF_A_STEPPED_PATH, context.start(), context.random());
+        Optional<Curvature> bound = Curvature.ofLinks(loop.design(), loop.gradients());
+        if (bound.isPresent()) {
+            StabilityCheck test = new StabilityCheck(
+                    loop, bound.get(), 0, Swings.OF_A_STEPPED_PATH, context.start(), context.random());
             stepped = Optional.of(new Stepped(loop, test));
             for (List<AnsweredQuestion> round : context.past()) {
                 test.follow(round);

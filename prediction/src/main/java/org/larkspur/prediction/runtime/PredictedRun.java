@@ -106,10 +106,10 @@ record PredictedRun(
                 .toList();
     }
 
-    List<AggregateModel.Point> gradientsOf(Design design) {
+    List<AggregateModel.Point> gradients() {
         return iterates.stream()
                 .map(Iterate::point)
-                .filter(point -> point.model().design == design && point.model().isGradient())
+                .filter(point -> point.model().isGradient())
                 .toList();
     }
 

@@ -50,7 +50,6 @@ final class Prediction implements PredictedRun.Answers {
     private final SiteTrips trips;
     private final Map<AggregateModel, Surrogate> surrogates = new LinkedHashMap<>();
     private final Map<Lineage, Combined> known = new HashMap<>();
-    private final Map<Design, Curvature> curvatures = new LinkedHashMap<>();
 
     /** The error that each gradient's surrogate may be left with. */
     private final Map<AggregateModel, Double> tolerable = new HashMap<>();
@@ -59,6 +58,7 @@ final class Prediction implements PredictedRun.Answers {
     private final List<Double> excesses = new ArrayList<>();
 
     private final Repeats repeats = new Repeats();
+    private Optional<Curvature> curvature = Optional.empty();
     private boolean unstable;
 
     /** A predicted reply, which may be off by the errors that it carries. */
@@ -176,31 +176,24 @@ final class Prediction implements PredictedRun.Answers {
         require(
                 run.iterates().stream().allMatch(iterate -> iterate.point().seemsInRange(LEAST_DEVIATIONS)),
                 "its link is not smooth along the path");
-        for (Design design : loop.designs()) {
-            List<AggregateModel.Point> path = run.gradientsOf(design);
-            require(!path.isEmpty(), "it has ended");
-            double size = path.stream()
-                    .mapToDouble(point -> design.rows().sizeOf(point.coefficients()))
-                    .max()
-                    .orElseThrow();
-            double scale = Math.min(2 * size, path.getFirst().model().survey.scale());
-            Features features = new Features(design.rows(), path.getFirst().coefficients(), scale, context.random());
-            surrogates.values().stream()
-                    .filter(surrogate -> surrogate.model().design == design)
-                    .forEach(surrogate -> {
-                        surrogate.use(features);
-                        truePoints(surrogate.model())
-                                .forEach(truth -> surrogate.learn(truth.point.coefficients(), truth.reply.total()));
-                    });
-            Curvature.ofLinks(design, loop.gradientsOf(design)).ifPresent(bound -> curvatures.put(design, bound));
+        Design design = loop.design();
+        List<AggregateModel.Point> path = run.gradients();
+        double size = path.stream()
+                .mapToDouble(point -> design.rows().sizeOf(point.coefficients()))
+                .max()
+                .orElseThrow();
+        double scale = Math.min(2 * size, path.getFirst().model().survey.scale());
+        Features features = new Features(design.rows(), path.getFirst().coefficients(), scale, context.random());
+        for (Surrogate surrogate : surrogates.values()) {
+            surrogate.use(features);
+            truePoints(surrogate.model())
+                    .forEach(truth -> surrogate.learn(truth.point.coefficients(), truth.reply.total()));
         }
-        if (curvatures.size() < loop.designs().size() || !isStable(run, List.copyOf(curvatures.values()))) {
-            curvatures.clear();
+        curvature = Curvature.ofLinks(design, loop.gradients());
+        if (curvature.isEmpty() || !isStable(run, curvature.get())) {
+            curvature = Optional.empty();
             unstable = true;
-            List<Curvature> expected = loop.designs().stream()
-                    .map(design -> Curvature.expected(design, run.gradientsOf(design)))
-                    .toList();
-            require(isStable(run, expected), "it may amplify errors");
+            require(isStable(run, Curvature.expected(design, path)), "it may amplify errors");
         }
         return run;
     }
@@ -222,8 +215,8 @@ final class Prediction implements PredictedRun.Answers {
             iterates.forEach(iterate -> conditions.add(iterate.point()));
         }
         // By now the path has nearly settled, and little is lost if the curvature turns out too great.
-        if (curvatures.isEmpty() && !excesses.isEmpty()) {
-            measureCurvatures(run, conditions);
+        if (curvature.isEmpty() && !excesses.isEmpty()) {
+            measureCurvature(run, conditions);
         }
         List<Question> questions = Stream.concat(
                         iterates.stream().map(iterate -> iterate.point().question()), conditions.questions().stream())
@@ -252,7 +245,8 @@ final class Prediction implements PredictedRun.Answers {
         LOG.debug(
                 "a pass of {} evaluations missed by {} times the tolerable error", iterates.size(), excesses.getLast());
         if (sample.isCheck() && excesses.getLast() <= 1) {
-            require(isStable(run, List.copyOf(curvatures.values())), "its final path may amplify errors");
+            require(isStable(run, curvature.orElseThrow()), "its final path may amplify errors");
+            require(avoidsKinks(run), "some rows reach a kink of its link");
             return Optional.of(accept(run, misses, truths));
         }
         truths.forEach(
@@ -260,15 +254,21 @@ final class Prediction implements PredictedRun.Answers {
         return Optional.empty();
     }
 
-    private void measureCurvatures(PredictedRun run, RowConditions conditions) throws InterruptedException, GiveUp {
-        for (Design design : loop.designs()) {
-            require(!run.gradientsOf(design).isEmpty(), "it has ended");
-            curvatures.put(
-                    design,
-                    Curvature.measured(design, run.gradientsOf(design), context.survey(), conditions, trips)
-                            .orElseThrow(() -> new GiveUp("its curvature was withheld")));
-        }
-        require(isStable(run, List.copyOf(curvatures.values())), "its measured curvature may amplify errors");
+    private void measureCurvature(PredictedRun run, RowConditions conditions) throws InterruptedException, GiveUp {
+        curvature = Curvature.measured(loop.design(), run.gradients(), context.survey(), conditions, trips);
+        require(curvature.isPresent(), "its curvature was withheld");
+        require(isStable(run, curvature.orElseThrow()), "its measured curvature may amplify errors");
+    }
+
+    /** A few rows can pass a kink at a few iterates and leave no trace at any other, so a sample of them will not do. */
+    private boolean avoidsKinks(PredictedRun run) throws InterruptedException {
+        RowConditions conditions = new RowConditions();
+        run.iterates().stream()
+                .map(PredictedRun.Iterate::point)
+                .filter(point -> point.model().survey.mayHaveKinks())
+                .forEach(conditions::add);
+        List<Question> questions = conditions.questions();
+        return questions.isEmpty() || RowConditions.hold(trips.ask(questions));
     }
 
     /** How many times the tolerable error the worst of the misses is. */
@@ -298,13 +298,13 @@ final class Prediction implements PredictedRun.Answers {
     }
 
     /** Also notes how exact each gradient must be. */
-    private boolean isStable(PredictedRun run, List<Curvature> bounds) throws InterruptedException {
+    private boolean isStable(PredictedRun run, Curvature bound) throws InterruptedException {
         double reach = run.iterates().stream()
                 .mapToDouble(iterate -> Vectors.norm(iterate.point().coefficients()))
                 .max()
                 .orElseThrow();
         StabilityCheck test =
-                new StabilityCheck(loop, bounds, reach, Swings.OF_A_PREDICTED_PATH, context.start(), context.random());
+                new StabilityCheck(loop, bound, reach, Swings.OF_A_PREDICTED_PATH, context.start(), context.random());
         int cleared = 0;
         while (cleared < run.rounds().size() && test.follow(run.rounds().get(cleared))) {
             cleared++;
@@ -315,7 +315,7 @@ final class Prediction implements PredictedRun.Answers {
                 .max()
                 .orElseThrow();
         boolean stable = !test.hasFailed() && cleared > needed;
-        for (Curvature bound : stable ? bounds : List.<Curvature>of()) {
+        if (stable) {
             bound.slopes()
                     .keySet()
                     .forEach(model -> tolerable.put(

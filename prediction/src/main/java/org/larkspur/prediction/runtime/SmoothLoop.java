@@ -1,58 +1,63 @@
 package org.larkspur.prediction.runtime;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.Question;
 import org.larkspur.prediction.model.ScoreAggregate;
 
-/** The aggregates that one of a script's loops repeats, as far as they are smooth functions of a score. */
+/**
+ * The aggregates that one of a script's loops repeats, as far as they are smooth functions of one design's score.
+ *
+ * <p>It has one gradient for each of the design's columns. The curvatures of two could offset each other in a
+ * {@link StabilityCheck} and not in the data, so a second is left to the sites like any other aggregate.
+ */
 final class SmoothLoop {
-    private final List<Design> designs = new ArrayList<>();
+    private final Design design;
     private final List<AggregateModel> models = new ArrayList<>();
 
-    /** Surveys the design of each gradient among the aggregates. Empty if none of those has a smooth link. */
-    static Optional<SmoothLoop> of(List<ScoreAggregate> aggregates, DesignSurvey survey, SiteTrips trips)
-            throws InterruptedException {
-        SmoothLoop loop = new SmoothLoop();
-        for (ScoreAggregate gradient : aggregates) {
-            if (!gradient.isPlainSum()
-                    && loop.designs.stream().noneMatch(design -> isOver(gradient, design.cohort(), design.columns()))) {
-                List<ScoreAggregate> related = Stream.concat(Stream.of(gradient), aggregates.stream())
-                        .filter(other -> isOver(other, gradient.cohort(), gradient.design()))
-                        .toList();
-                survey.of(related, trips)
-                        .filter(design -> AggregateModel.of(gradient, design).isPresent())
-                        .ifPresent(loop.designs::add);
-            }
-        }
-        aggregates.forEach(loop::adopt);
-        return loop.designs.isEmpty() ? Optional.empty() : Optional.of(loop);
+    private SmoothLoop(Design design) {
+        this.design = design;
     }
 
-    /** Takes in one more aggregate, if one of the designs fits it. That of its own cohort fits best. */
+    /** Surveys the design of the first gradient among the aggregates. Empty unless that has a smooth link. */
+    static Optional<SmoothLoop> of(List<ScoreAggregate> aggregates, DesignSurvey survey, SiteTrips trips)
+            throws InterruptedException {
+        ScoreAggregate gradient = aggregates.stream()
+                .filter(ScoreAggregate::isNonlinearGradient)
+                .findFirst()
+                .orElseThrow();
+        List<ScoreAggregate> related = Stream.concat(Stream.of(gradient), aggregates.stream())
+                .filter(other -> other.cohort().equals(gradient.cohort())
+                        && other.design().equals(gradient.design()))
+                .toList();
+        Optional<SmoothLoop> loop = survey.of(related, trips)
+                .filter(design -> AggregateModel.of(gradient, design).isPresent())
+                .map(SmoothLoop::new);
+        loop.ifPresent(
+                found -> Stream.concat(Stream.of(gradient), aggregates.stream()).forEach(found::adopt));
+        return loop;
+    }
+
+    /** Takes in one more aggregate, if the design fits it and it is not a second gradient. */
     void adopt(ScoreAggregate aggregate) {
         if (ownPoint(aggregate.template()).isEmpty()) {
-            designs.stream()
-                    .sorted(Comparator.comparing(design -> !design.cohort().equals(aggregate.cohort())))
-                    .flatMap(design -> AggregateModel.of(aggregate, design).stream())
-                    .findFirst()
+            AggregateModel.of(aggregate, design)
+                    .filter(model -> !model.isGradient()
+                            || gradients().stream()
+                                    .noneMatch(other ->
+                                            other.aggregate.firstColumn().equals(aggregate.firstColumn())))
                     .ifPresent(models::add);
         }
     }
 
-    List<Design> designs() {
-        return designs;
+    Design design() {
+        return design;
     }
 
-    List<AggregateModel> gradientsOf(Design design) {
-        return models.stream()
-                .filter(model -> model.design == design && model.isGradient())
-                .toList();
+    List<AggregateModel> gradients() {
+        return models.stream().filter(AggregateModel::isGradient).toList();
     }
 
     /** Empty unless the question differs from one of the loop's aggregates in nothing but the coefficients. */
@@ -65,9 +70,5 @@ final class SmoothLoop {
                         .map(instance -> new AggregateModel.Point(model, instance))
                         .stream())
                 .findFirst();
-    }
-
-    private static boolean isOver(ScoreAggregate aggregate, Cohort cohort, List<RowExpr> columns) {
-        return aggregate.cohort().equals(cohort) && aggregate.design().equals(columns);
     }
 }

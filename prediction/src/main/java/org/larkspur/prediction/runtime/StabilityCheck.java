@@ -2,8 +2,6 @@ package org.larkspur.prediction.runtime;
 
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,7 +62,7 @@ final class StabilityCheck {
 
     private final SmoothLoop loop;
     private final Map<Kind, Replay> runs = new EnumMap<>(Kind.class);
-    private final Map<Design, Probe> probes = new LinkedHashMap<>();
+    private final Probe probe;
     private final SplittableRandom random;
     private boolean failed;
 
@@ -74,14 +72,14 @@ final class StabilityCheck {
      */
     StabilityCheck(
             SmoothLoop loop,
-            List<Curvature> curvatures,
+            Curvature curvature,
             double reach,
             double mostCrossings,
             Supplier<PlannedRun> start,
             SplittableRandom random) {
         this.loop = loop;
         this.random = random;
-        curvatures.forEach(curvature -> probes.put(curvature.design(), new Probe(curvature, reach, mostCrossings)));
+        this.probe = new Probe(curvature, reach, mostCrossings);
         Arrays.stream(Kind.values()).forEach(kind -> runs.put(kind, new Replay(start)));
     }
 
@@ -98,16 +96,19 @@ final class StabilityCheck {
         runs.forEach((kind, run) -> asked.put(kind, run.questions()));
         boolean inStep =
                 !failed && !runs.isEmpty() && asked.values().stream().allMatch(questions -> isLike(round, questions));
-        Map<Design, Map<Kind, double[]>> errors = new HashMap<>();
-        for (int i = 0; inStep && i < round.size(); i++) {
-            AggregateModel.Point own = points.get(i).orElse(null);
-            if (own != null && !errors.containsKey(own.model().design)) {
-                Map<Kind, double[]> deviations = deviations(own, asked, i);
-                inStep = deviations.size() == asked.size();
-                errors.put(
-                        own.model().design,
-                        inStep ? probes.get(own.model().design).errors(own, deviations) : Map.of());
-            }
+        int[] gradients = IntStream.range(0, round.size())
+                .filter(i -> points.get(i).isPresent())
+                .toArray();
+        Map<Kind, double[]> errors = new EnumMap<>(Kind.class);
+        if (inStep && gradients.length > 0) {
+            AggregateModel.Point own = points.get(gradients[0]).orElseThrow();
+            // One path is followed. Nothing would be known of a second, such as another fit of a parfor.
+            failed = !points.stream()
+                    .flatMap(Optional::stream)
+                    .allMatch(point -> Arrays.equals(point.coefficients(), own.coefficients()));
+            Map<Kind, double[]> deviations = deviations(own, asked, gradients[0]);
+            inStep = deviations.size() == asked.size();
+            errors.putAll(inStep ? probe.errors(own, deviations) : Map.of());
         }
         if (!inStep || failed) {
             close();
@@ -115,10 +116,7 @@ final class StabilityCheck {
         }
         runs.forEach((kind, run) -> run.answer(IntStream.range(0, round.size())
                 .mapToObj(i -> points.get(i)
-                        .map(own -> gradientWith(
-                                round.get(i),
-                                own.model(),
-                                errors.get(own.model().design).get(kind)))
+                        .map(own -> gradientWith(round.get(i), own.model(), errors.get(kind)))
                         .orElseGet(() -> other(round.get(i), asked.get(kind).get(i), kind)))
                 .toList()));
         return true;
@@ -130,7 +128,6 @@ final class StabilityCheck {
      */
     double tolerableError(
             AggregateModel gradient, double tolerance, int iterations, Optional<Progress.Finished> result) {
-        Probe probe = probes.get(gradient.design);
         // 90 is three times the margin by which the accuracy check multiplies a perturbed run's distance.
         double drift = probe.furthest / probe.reach * Math.max(3, 90 / Math.sqrt(iterations));
         Optional<Progress.Finished> disturbed =
@@ -161,14 +158,12 @@ final class StabilityCheck {
     }
 
     private Optional<AggregateModel.Point> gradientAt(Question question) {
-        return loop.ownPoint(question)
-                .filter(point ->
-                        probes.get(point.model().design).curvature.slopes().containsKey(point.model()));
+        return loop.ownPoint(question).filter(point -> probe.curvature.slopes().containsKey(point.model()));
     }
 
     /** How far each run's coefficients are from the own run's, for those that are still on its path. */
     private Map<Kind, double[]> deviations(AggregateModel.Point own, Map<Kind, List<Question>> asked, int position) {
-        double limit = ASTRAY * Math.max(probes.get(own.model().design).reach, Vectors.norm(own.coefficients()));
+        double limit = ASTRAY * Math.max(probe.reach, Vectors.norm(own.coefficients()));
         Map<Kind, double[]> deviations = new EnumMap<>(Kind.class);
         asked.forEach((kind, questions) -> own.model()
                 .aggregate
@@ -197,7 +192,7 @@ final class StabilityCheck {
         if (!(own.reply().reply() instanceof Reply.Value(Matrix cells))) {
             return own.reply().reply();
         }
-        double slope = probes.get(model.design).curvature.slopes().get(model);
+        double slope = probe.curvature.slopes().get(model);
         return new Reply.Value(
                 new Matrix(cells.rows(), cells.cols(), Vectors.plus(cells.values(), slope, model.cellsIn(error))));
     }
@@ -213,7 +208,7 @@ final class StabilityCheck {
         return new Reply.Value(Cellwise.zip(BinaryOp.MULTIPLY, cells, Matrix.scalar(factor)));
     }
 
-    /** The test's state for one design. Errors are in units of the curvature's matrix, before a gradient's slope. */
+    /** The test's state. Errors are in units of the curvature's matrix, before a gradient's slope. */
     private final class Probe {
         private final Curvature curvature;
         private final double[] columnSizes;
