@@ -17,6 +17,11 @@ final class Approximations {
                 && (pairs(node.input(1), node.input(2), subject) || pairs(node.input(2), node.input(1), subject));
     }
 
+    /** Not by rounding to floats, since all tiny values would then be equal. */
+    static boolean meet(double one, double other) {
+        return Math.abs(one - other) <= 0x1p-23 * Math.min(Math.abs(one), Math.abs(other));
+    }
+
     /** A distribution function as {@code 1 - tail} and {@code tail}, or a softplus as {@code z} and {@code log(1 + exp(_))}. */
     private static boolean pairs(RowExpr one, RowExpr other, RowExpr subject) {
         boolean reflects = Piecewise.is(one, BinaryOp.SUBTRACT)

@@ -152,7 +152,7 @@ final class Piecewise {
             hasZeroPiece |= flat[k] && values[k] == 0;
         }
         if (Approximations.joinedBy(node, subject)) {
-            Arrays.setAll(values, k -> (float) values[k] == (float) values[at(k)] ? values[at(k)] : values[k]);
+            Arrays.setAll(values, k -> Approximations.meet(values[k], values[at(k)]) ? values[at(k)] : values[k]);
         }
         boolean jumps = (compares || inputs.stream().anyMatch(Folded::jumps))
                 && IntStream.range(0, cases).anyMatch(k -> values[k] != values[at(k)] || Double.isInfinite(values[k]));

@@ -114,6 +114,9 @@ class PiecewiseTest {
         RowExpr dust = zip(z, MULTIPLY, 1e-300);
         assertFilters(above.choose(dust, ONE.zip(SUBTRACT, dust)));
         assertFilters(above.choose(z, zip(z.map(EXP), ADD, 1).map(LOG)));
+        RowExpr tiny = zip(z, MULTIPLY, 1e-60);
+        RowExpr nothing = zip(zip(tiny, SUBTRACT, 1000).map(EXP), ADD, 1).map(LOG);
+        assertFilters(zip(tiny, LESS, 1e-63).choose(tiny, nothing));
     }
 
     /** A tolerance would let this through: the detour by another column hides that the jump is magnified. */
