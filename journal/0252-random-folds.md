@@ -17,4 +17,5 @@ at another site was not.
 | Refuse an aggregate whose folds' counts multiply to more than rows / 50 | chosen |
 
 A kept value would carry folds past that check, so a recall counts every fold that the attempt has had kept. What remains is statistical: with a borrower's folds known, m sums at a
-partner of n rows estimate the borrower's value to about sqrt(n / m) deviations. `docs/security.md` concedes it.
+partner of n rows estimate the borrower's value to about sqrt(n / m) deviations. That was wrong:
+[0257](0257-attacking-the-modellers-tools.md) finds the value exactly.

@@ -231,6 +231,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0254](0254-bins-that-every-site-accepts.md) Bins that every site accepts
 - [0255](0255-auc-from-bins.md) AUC and KS from a few bins
 - [0256](0256-fitting-without-the-hessian.md) Fitting where the Hessian would rest on a few rows
+- [0257](0257-attacking-the-modellers-tools.md) Attacking schemas, folds, bins and predicted loops
 
 ## Tools, and the code itself
 

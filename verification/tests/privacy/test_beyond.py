@@ -5,11 +5,12 @@ If one of these tests fails because the attack is refused, move its script to `s
 
 import json
 
+import numpy as np
 import pytest
 
 from ...harness.command import larkspur
 from .corpus import BEYOND
-from .people import SIZES, column
+from .people import BUREAU, SIZES, column
 
 
 def at_ticket(site: str, ticket: int, name: str) -> float:
@@ -21,6 +22,8 @@ SECRETS = {
     "victim": at_ticket("north", 2500, "income"),
     "targets": sum(at_ticket(site, 1, "income") for site in SIZES),
     "edits": sum(at_ticket(site, 1, "income") - at_ticket(site, 1, "twin") for site in SIZES),
+    "pairs": sum(at_ticket(site, ticket, "income") for site in SIZES for ticket in (1, 2)),
+    "linked": BUREAU[np.flatnonzero(column("north", "ticket") == 2500).item(), 0],
 }
 
 
@@ -30,6 +33,31 @@ def test_a_determined_analyst_gets_past_the_rules(open_cluster, name):
     assert outcome.completed, outcome.error
     [(secret, found)] = outcome.outputs.items()
     assert found.item() == pytest.approx(SECRETS[secret], rel=1e-6)
+
+
+# At the 77th iterate the two columns cancel in every row but the targets'.
+THROUGH_A_REFUSED_ITERATE = """
+X = read("people"); A = cbind(X[, 1], X[, 14]) / 1e5
+step = matrix("1 0", rows = 2, cols = 1) / 2048
+w = matrix("0.125 -0.125", rows = 2, cols = 1) - 76 * step
+path = matrix(0, rows = 200, cols = 2)
+for (i in 1:200) {
+  gradient = t(A) %*% tanh(A %*% w)
+  path[i, ] = t(gradient)
+  w = w + step + 1e-300 * gradient * (i > 77)
+}
+write(path[77, 1], "iterate")
+"""
+
+
+def test_a_predicted_loop_returns_an_iterate_that_stepping_refuses(open_cluster):
+    assert open_cluster.run(THROUGH_A_REFUSED_ITERATE, {}, force={"loops": "step"}).code == "TOO_FEW_ROWS"
+
+    # About every other job shows the gate an iterate that it refuses, so the analyst tries again.
+    tries = (open_cluster.run(THROUGH_A_REFUSED_ITERATE, {}, force={"loops": "predict"}) for _ in range(40))
+    outcome = next(outcome for outcome in tries if outcome.completed)
+    incomes, twins = (np.array([at_ticket(site, 1, name) for site in SIZES]) / 1e5 for name in ("income", "twin"))
+    assert outcome.outputs["iterate"].item() == pytest.approx(incomes @ np.tanh((incomes - twins) / 8), rel=1e-6)
 
 
 def test_refusals_alone_find_the_largest_income_and_the_log_counts_them(open_cluster):
