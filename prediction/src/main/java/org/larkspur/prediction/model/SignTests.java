@@ -3,7 +3,7 @@ package org.larkspur.prediction.model;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
@@ -40,10 +40,11 @@ final class SignTests {
     }
 
     private static boolean differ(double[] one, double[] other) {
-        double size = DoubleStream.concat(Arrays.stream(one), Arrays.stream(other))
-                .map(Math::abs)
+        double size = IntStream.range(0, one.length)
+                .filter(step -> one[step] != other[step])
+                .mapToDouble(step -> Math.max(Math.abs(one[step]), Math.abs(other[step])))
                 .max()
-                .orElseThrow();
+                .orElse(0);
         return Math.abs(one[one.length - 1] - other[other.length - 1]) > ROUNDING * size;
     }
 

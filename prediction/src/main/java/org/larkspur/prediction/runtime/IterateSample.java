@@ -1,5 +1,6 @@
 package org.larkspur.prediction.runtime;
 
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -57,7 +58,7 @@ final class IterateSample {
         Set<Integer> rounds = new HashSet<>();
         choices.forEach((surrogate, choice) -> {
             if (check) {
-                chooseChecks(surrogate.model(), choice, rounds, random);
+                chooseChecks(surrogate, choice, rounds, random);
             } else {
                 chooseCorrections(surrogate, choice, rounds);
             }
@@ -103,9 +104,8 @@ final class IterateSample {
         }
     }
 
-    private static void chooseChecks(
-            AggregateModel model, Choice choice, Set<Integer> rounds, SplittableRandom random) {
-        RowDistribution rows = model.design.rows();
+    private static void chooseChecks(Surrogate surrogate, Choice choice, Set<Integer> rounds, SplittableRandom random) {
+        RowDistribution rows = surrogate.model().design.rows();
         for (int i = 0; i < MOST_NOVEL_IN_A_CHECK; i++) {
             choice.choose(choice.remaining.furthestPoint());
         }
@@ -113,6 +113,14 @@ final class IterateSample {
         while (choice.chosen.size() < Math.min(choice.path.size(), MOST_NOVEL_IN_A_CHECK + RANDOM_IN_A_CHECK)) {
             choice.choose(random.nextInt(choice.path.size()));
         }
+        // Made-up rows underrate a rare column, whose coefficient moves a few scores by much.
+        double[] gaps = choice.path.stream()
+                .mapToDouble(iterate -> surrogate.gapAt(iterate.point().coefficients()))
+                .toArray();
+        IntStream.range(0, gaps.length)
+                .boxed()
+                .max(Comparator.comparingDouble(point -> gaps[point]))
+                .ifPresent(choice::choose);
         // The gate is to see the iterates that it is likeliest to refuse.
         double widest = -1;
         int widestPoint = 0;

@@ -1,5 +1,6 @@
 package org.larkspur.prediction.runtime;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.accuracy.Combined;
 import org.larkspur.accuracy.Total;
@@ -21,6 +22,7 @@ final class Surrogate {
     private final Interpolant interpolant;
     private final double scale;
     private final double[] offset;
+    private final List<double[]> evaluated = new ArrayList<>();
     private Total latest;
     private Features features;
 
@@ -59,7 +61,21 @@ final class Surrogate {
 
     void learn(double[] coefficients, Total truth) {
         interpolant.add(features.of(coefficients), Vectors.plus(truth.sum().values(), -1, priorAt(coefficients)));
+        evaluated.add(coefficients);
         latest = truth;
+    }
+
+    /** By how much some coefficient differs from that of even the nearest point that has been evaluated. */
+    double gapAt(double[] coefficients) {
+        double least = Double.POSITIVE_INFINITY;
+        for (double[] point : evaluated) {
+            double gap = 0;
+            for (int i = 0; i < point.length && gap < least; i++) {
+                gap = Math.max(gap, Math.abs(point[i] - coefficients[i]));
+            }
+            least = Math.min(least, gap);
+        }
+        return least;
     }
 
     Novelty noveltyOf(List<double[]> path) {
