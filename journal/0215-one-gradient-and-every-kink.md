@@ -28,3 +28,8 @@ are of that kind. A pole that is made very narrow on purpose, as in `1 / (1 + 1e
 **Wrong guess.** Two fits on separate lines of one loop, tried with three steps, were refused or right.
 
 `PredictedLoopsTest` has seven cases for these, and all seven failed before the change.
+
+**Stale levels,** found in the same search. `replace` and an assignment to a column kept a text column's old levels. `table` and
+`aggregate` take their size from the levels, so imputing a new code silently left its rows out, and `== "rent"` after
+`X[, "home"] = X[, "past"]` used the wrong code. Five of 24 scripts on text, names, dates, folds and `ifRefused` were wrong, all in this
+way. Levels now come with the assigned value, and are dropped by a replacement beyond them (`TextLevelsTest`).

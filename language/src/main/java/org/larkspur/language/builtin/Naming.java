@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Dates;
+import org.larkspur.language.operator.Span;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Items;
@@ -41,9 +42,10 @@ public final class Naming {
         Labels first = given.getFirst();
         Labels second = given.get(Math.min(1, given.size() - 1));
         Labels labels = switch (call.name()) {
-            case "[", "removeEmpty" -> Labels.of(result);
+            case "[", "[<-", "removeEmpty" -> Labels.of(result);
             case "==" -> Labels.of(result).isEmpty() ? cellwise(given, result) : Labels.of(result);
-            case "[<-", "replace", "as.matrix", "ifRefused" -> first;
+            case "as.matrix", "ifRefused" -> first;
+            case "replace" -> new Labels(plain(first.rows()), afterReplacing(call, first.cols()));
             case "t" -> first.turned();
             case "inv", "inverse" -> new Labels(plain(first.cols()), plain(first.rows()));
             case "%*%" -> new Labels(plain(first.rows()), plain(second.cols()));
@@ -114,6 +116,26 @@ public final class Naming {
         throw Errors.script(parameter + " is not a list of " + length + " strings", "Give a name for each position.");
     }
 
+    /** Columns that are assigned to keep their names, and take the value's levels in place of their own. */
+    static List<Column> afterAssigning(List<Column> axis, Span.Range range, List<Column> value) {
+        List<Column> result = new ArrayList<>(axis);
+        for (int i = 0; i < range.length(); i++) {
+            Column source = value.size() == range.length() ? value.get(i) : Column.number("");
+            result.set(range.from() + i, new Column(axis.get(range.from() + i).name(), source.kind(), source.levels()));
+        }
+        return result;
+    }
+
+    /** A column loses its levels to a code beyond them, or {@code table} would leave those rows out. */
+    private static List<Column> afterReplacing(Call call, List<Column> axis) {
+        return axis.stream()
+                .map(column -> column.kind() == Column.Kind.TEXT
+                                && call.number("replacement") > column.levels().size()
+                        ? Column.number(column.name())
+                        : column)
+                .toList();
+    }
+
     /** An axis keeps the names on which all the operands that have them agree. */
     private static Labels cellwise(List<Labels> given, Value result) {
         List<Labels> fitting =
@@ -158,7 +180,7 @@ public final class Naming {
     }
 
     /** After arithmetic, codes no longer stand for levels. */
-    private static List<Column> plain(List<Column> axis) {
+    static List<Column> plain(List<Column> axis) {
         for (Column column : axis) {
             if (column.kind() != Column.Kind.NUMBER) {
                 return axis.stream().map(each -> Column.number(each.name())).toList();

@@ -82,8 +82,17 @@ final class Rearranging {
             Collections.fill(values.subList(range.from(), range.to()), Conversions.unwrapped(value));
             return Items.of(values, items.names());
         }
-        return Slices.write(
-                call.graph(), call.value("target"), span(call, "row", "lastRow"), span(call, "col", "lastCol"), value);
+        Span rows = span(call, "row", "lastRow");
+        Span cols = span(call, "col", "lastCol");
+        Value result = Slices.write(call.graph(), call.value("target"), rows, cols, value);
+        Labels old = Labels.of(call.value("target"));
+        List<Column> columns = old.cols().isEmpty()
+                ? old.cols()
+                : Naming.afterAssigning(
+                        old.cols(),
+                        cols.within(call.graph(), old.cols().size(), "names"),
+                        Labels.of(value).cols());
+        return new Labels(Naming.plain(old.rows()), columns).on(result);
     }
 
     private static Span.Range range(Call call, Items items) {
