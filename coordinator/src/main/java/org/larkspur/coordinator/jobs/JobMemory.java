@@ -28,6 +28,7 @@ final class JobMemory {
     final class Account implements MemoryAccount, AutoCloseable {
         private final Map<Object, Long> parts = new IdentityHashMap<>();
         private long held;
+        private Runnable giveUp = () -> {};
 
         @Override
         public void hold(Object part, long cells) throws InterruptedException {
@@ -36,6 +37,11 @@ final class JobMemory {
                 change(this, more);
                 parts.put(part, cells * Double.BYTES);
             }
+        }
+
+        @Override
+        public void beforeWaiting(Runnable action) {
+            giveUp = action;
         }
 
         boolean isWaiting() {
@@ -63,6 +69,7 @@ final class JobMemory {
                 if (overdrawn == null && waiting.getFirst() == account) {
                     overdrawn = account;
                 } else {
+                    account.giveUp.run();
                     wait();
                 }
             }

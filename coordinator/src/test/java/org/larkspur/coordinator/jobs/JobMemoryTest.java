@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,6 +53,27 @@ class JobMemoryTest {
 
         assertThat(jobs).allMatch(job -> job.state() == Future.State.SUCCESS);
         assertThat(most.get()).isBetween((long) CELLS, 2L * CELLS);
+    }
+
+    @Test
+    void aJobGivesUpWhatTheOverdrawnOneNeedsBeforeItWaits() throws Exception {
+        JobMemory.Account overdrawn = memory.open();
+        overdrawn.hold(this, 2 * CELLS);
+        memory.open().hold(this, CELLS / 2);
+        JobMemory.Account other = memory.open();
+        Semaphore core = new Semaphore(0);
+        other.beforeWaiting(core::release);
+        other.hold(this, 1);
+        assertThat(core.availablePermits()).isZero();
+        FutureTask<Void> growth = new FutureTask<>(() -> {
+            other.hold(this, CELLS);
+            return null;
+        });
+        Thread.ofPlatform().start(growth);
+
+        core.acquire();
+        overdrawn.close();
+        growth.get();
     }
 
     @Test

@@ -16,4 +16,7 @@ public interface MemoryAccount {
     static MemoryAccount current() {
         return OF_JOB.orElse((_, _) -> {});
     }
+
+    /** From now on the job's thread runs this before it waits for memory, to give up what other jobs need to go on. */
+    default void beforeWaiting(Runnable giveUp) {}
 }
