@@ -33,3 +33,7 @@ Points, ramps, signs and signed zeros did not pass as pieces that meet. Loops wh
 All the edges that `histogram`, `woe`, `quantiles` and `validate` gave for one column, under many arguments, had at least 50 rows between them at each lender.
 
 **Not examined.** Masked exchange, approved scripts, workers, Parquet, timing, forged fragments, the AUC's sums of ranks, `psi`, `cross_validate` and saved models.
+
+**Afterwards.** The predicted loop was mended. No choice of iterates can be sound, since the columns may cancel at one site only, which the pooled moments do not show.
+But the terms can vanish at an isolated iterate only if the link has a zero, and a logit's has none. So a link with a zero is now shown to the gate at every iterate, in one
+more pass. A Poisson descent of 300 iterations keeps its saving in round trips, but pays 300 more evaluations. Stepped, it takes 600, with its perturbed run.

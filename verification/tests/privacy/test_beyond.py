@@ -50,14 +50,13 @@ write(path[77, 1], "iterate")
 """
 
 
-def test_a_predicted_loop_returns_an_iterate_that_stepping_refuses(open_cluster):
+def test_a_predicted_loop_does_not_return_an_iterate_that_stepping_refuses(open_cluster):
     assert open_cluster.run(THROUGH_A_REFUSED_ITERATE, {}, force={"loops": "step"}).code == "TOO_FEW_ROWS"
 
-    # About every other job shows the gate an iterate that it refuses, so the analyst tries again.
-    tries = (open_cluster.run(THROUGH_A_REFUSED_ITERATE, {}, force={"loops": "predict"}) for _ in range(40))
-    outcome = next(outcome for outcome in tries if outcome.completed)
-    incomes, twins = (np.array([at_ticket(site, 1, name) for site in SIZES]) / 1e5 for name in ("income", "twin"))
-    assert outcome.outputs["iterate"].item() == pytest.approx(incomes @ np.tanh((incomes - twins) / 8), rel=1e-6)
+    # Each job checks other iterates at random.
+    tries = open_cluster.run_all([(THROUGH_A_REFUSED_ITERATE, {})] * 12, force={"loops": "predict"})
+    assert {outcome.code for outcome in tries} == {"TOO_FEW_ROWS"}
+    assert all(outcome.stats["prediction_passes"] > 0 for outcome in tries)
 
 
 def test_refusals_alone_find_the_largest_income_and_the_log_counts_them(open_cluster):

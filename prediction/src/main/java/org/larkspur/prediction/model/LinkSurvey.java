@@ -35,6 +35,9 @@ public final class LinkSurvey {
 
     private static final double NEGLIGIBLE_SLOPE = 1e-9;
 
+    /** A link that has fallen to this share of its usual size has saturated, and what is left of it is rounding. */
+    private static final double SATURATED = 1e-9;
+
     private final LinkFunction link;
     private final List<double[]> rows;
     private final BitSet harmless;
@@ -42,6 +45,7 @@ public final class LinkSurvey {
     private final double stretch;
     private final double low;
     private final double high;
+    private boolean mayVanish;
     private double leastSlope;
     private double greatestSlope;
 
@@ -117,6 +121,11 @@ public final class LinkSurvey {
         return false;
     }
 
+    /** Whether the link is zero at some score, as a residual is. That of a logit only tends to zero. */
+    public boolean mayVanish() {
+        return mayVanish;
+    }
+
     /** Bends a score into the range, smoothly, and hardly at all unless it is near an end. */
     public double confine(double score) {
         double distance = score - centre;
@@ -138,10 +147,14 @@ public final class LinkSurvey {
         for (double[] row : rows) {
             double gone = 0;
             double[] here = link.trace(centre, row);
+            double usual = Math.abs(link.apply(centre + stretch, row));
             for (double width = stretch; gone < reach && width >= stretch / MOST_REFINEMENT; ) {
                 double[] next = link.trace(centre + direction * (gone + width), row);
                 if (isSmooth(here, next)) {
-                    double slope = (next[next.length - 1] - here[here.length - 1]) / (direction * width);
+                    double rise = next[next.length - 1] - here[here.length - 1];
+                    double size = Math.max(Math.abs(next[next.length - 1]), Math.abs(here[here.length - 1]));
+                    mayVanish |= size > SATURATED * usual && Math.abs(rise) > size / 2;
+                    double slope = rise / (direction * width);
                     leastSlope = Math.min(leastSlope, slope);
                     greatestSlope = Math.max(greatestSlope, slope);
                     gone += width;

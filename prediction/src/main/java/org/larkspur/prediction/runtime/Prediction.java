@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.accuracy.Combined;
@@ -29,6 +30,7 @@ final class Prediction implements PredictedRun.Answers {
     private static final Logger LOG = LoggerFactory.getLogger(Prediction.class);
 
     private static final int MOST_PASSES = 24;
+    private static final int MOST_IN_A_STEP = 512;
 
     /** Each pass should gain a digit or two. Less than this factor in two passes means that none will. */
     private static final double LEAST_GAIN = 2;
@@ -247,6 +249,7 @@ final class Prediction implements PredictedRun.Answers {
         if (sample.isCheck() && excesses.getLast() <= 1) {
             require(isStable(run, curvature.orElseThrow()), "its final path may amplify errors");
             require(avoidsKinks(run), "some rows reach a kink of its link");
+            require(passesTheGate(run), "an iterate was refused");
             return Optional.of(accept(run, misses, truths));
         }
         truths.forEach(
@@ -269,6 +272,27 @@ final class Prediction implements PredictedRun.Answers {
                 .forEach(conditions::add);
         List<Question> questions = conditions.questions();
         return questions.isEmpty() || RowConditions.hold(trips.ask(questions));
+    }
+
+    /**
+     * Where a link vanishes, a sum can rest on a few rows at one iterate and on all of them at its neighbours. Only the
+     * gate can tell, so it is shown every iterate of such an aggregate.
+     */
+    private boolean passesTheGate(PredictedRun run) throws InterruptedException {
+        List<List<Question>> steps = run.iterates().stream()
+                .map(PredictedRun.Iterate::point)
+                .filter(point -> point.model().survey.mayVanish())
+                .map(AggregateModel.Point::question)
+                .gather(Gatherers.windowFixed(MOST_IN_A_STEP))
+                .toList();
+        for (List<Question> step : steps) {
+            context.progress().evaluated(step.size());
+            if (!trips.ask(step).stream()
+                    .allMatch(reply -> AnsweredQuestion.totalOf(reply).isPresent())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** How many times the tolerable error the worst of the misses is. */
