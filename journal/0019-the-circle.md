@@ -1,5 +1,7 @@
 # Who rides, and how fast the circle turns
 
+*Superseded in part by [0240](0240-passes-that-pace-themselves.md): jobs of unlike cost have separate scans, and a site paces them.*
+
 **Decision.** A thread takes the next block of 1,024 rows together with everyone on board. A rider boards at any block.
 A cohort that is new is surveyed during the lap that first uses it, and its bitmap is cached if the budget has room. A
 separate surveying lap was rejected, since passes are the scarce thing and a filter may change in every iteration.

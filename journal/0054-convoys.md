@@ -1,5 +1,7 @@
 # Iterating jobs travel in two convoys
 
+*Superseded by [0240](0240-passes-that-pace-themselves.md): each site paces its own passes, and there are no convoys.*
+
 **Problem.** With 80 iterations, the largest lender made about 160 laps and the average lender 330. A circular scan never
 rests while anyone rides, and steps arrive one by one. So every site but the slowest makes lap after lap with a few
 riders, and a lap costs the same copy however few they are. On one machine that takes cores from the slowest site. On

@@ -1,5 +1,7 @@
 # A convoy boards at once
 
+*Superseded by [0240](0240-passes-that-pace-themselves.md): each site paces its own passes, and there are no convoys.*
+
 **Problem.** Two convoys should read the lenders' 6.7 GB twice in an iteration. They read 18 GB. A trace of who was aboard for each
 block showed the rest. A convoy's 40 steps reach a site over 15 to 60 ms. An idle site set off with the first one, and with few riders
 its threads go at the speed of memory. One lender read its whole table for two riders before the other 39 had come.

@@ -97,16 +97,16 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 
 - [0015](0015-the-stacked-kernels.md) The stacked kernels
 - [0016](0016-views-are-folded.md) Jobs stack on the raw rows
-- [0019](0019-the-circle.md) Who rides, and how fast the circle turns
+- [0019](0019-the-circle.md) Who rides, and how fast the circle turns *(superseded in part by 0240)*
 - [0021](0021-a-third-more-from-the-scan.md) A third more from the scan
 - [0022](0022-sixteen-registers-and-a-cold-start.md) Sixteen registers, a small cache and a cold start
-- [0054](0054-convoys.md) Iterating jobs travel in two convoys
+- [0054](0054-convoys.md) Iterating jobs travel in two convoys *(superseded by 0240)*
 - [0073](0073-slices-that-were-not-inlined.md) Slices that were not inlined
 - [0076](0076-a-shared-pass-is-not-a-short-one.md) A shared pass is not a short one
 - [0081](0081-what-a-tile-costs.md) What a tile costs besides its arithmetic
-- [0082](0082-idle-cores.md) Why a fifth of the cores were idle
-- [0135](0135-convoys-that-ended-together.md) Convoys that ended together
-- [0136](0136-a-convoy-boards-at-once.md) A convoy boards at once
+- [0082](0082-idle-cores.md) Why a fifth of the cores were idle *(superseded in part by 0240)*
+- [0135](0135-convoys-that-ended-together.md) Convoys that ended together *(superseded by 0240)*
+- [0136](0136-a-convoy-boards-at-once.md) A convoy boards at once *(superseded by 0240)*
 - [0137](0137-what-is-left-in-the-scan.md) What is left in the scan
 - [0240](0240-passes-that-pace-themselves.md) Passes that pace themselves
 - [0241](0241-cleaned-columns.md) Cleaned columns are computed once
