@@ -117,7 +117,7 @@ final class StabilityCheck {
         runs.forEach((kind, run) -> run.answer(IntStream.range(0, round.size())
                 .mapToObj(i -> points.get(i)
                         .map(own -> gradientWith(round.get(i), own.model(), errors.get(kind)))
-                        .orElseGet(() -> other(round.get(i), asked.get(kind).get(i), kind)))
+                        .orElseGet(() -> other(round.get(i), asked.get(kind).get(i), kind, i)))
                 .toList()));
         return true;
     }
@@ -197,14 +197,17 @@ final class StabilityCheck {
                 new Matrix(cells.rows(), cells.cols(), Vectors.plus(cells.values(), slope, model.cellsIn(error))));
     }
 
-    /** The error is mostly a common factor, so that a test of the difference between two losses goes as it did. */
-    private Reply other(AnsweredQuestion own, Question asked, Kind kind) {
+    /**
+     * The error is mostly the same factor in every round, so that a test of the difference between two losses goes as it
+     * did. It differs between the positions in a round, so that it does not cancel in a ratio.
+     */
+    private Reply other(AnsweredQuestion own, Question asked, Kind kind, int position) {
         if (kind != Kind.ALTERNATING
                 || isSame(own.question(), asked)
                 || !(own.reply().reply() instanceof Reply.Value(Matrix cells))) {
             return own.reply().reply();
         }
-        double factor = 1 + ERROR_OF_OTHER_AGGREGATES + ERROR * random.nextGaussian();
+        double factor = 1 + ERROR_OF_OTHER_AGGREGATES * (1 + position) + ERROR * random.nextGaussian();
         return new Reply.Value(Cellwise.zip(BinaryOp.MULTIPLY, cells, Matrix.scalar(factor)));
     }
 
