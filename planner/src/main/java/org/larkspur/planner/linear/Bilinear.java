@@ -140,6 +140,11 @@ public final class Bilinear {
      * @param hasFallback whether a pass could compute it as written
      */
     public Optional<Matrix> evaluate(List<GramTable> tables, Map<Patch, Matrix> patched, boolean hasFallback) {
+        if (hasFallback
+                && sumOfSquares
+                && patched.keySet().stream().anyMatch(patch -> patch.cancelsAgain(patched.get(patch)))) {
+            return Optional.empty();
+        }
         double[] squares = new double[leftCols];
         double[] cells = contract(tables, patched, squares, hasFallback);
         for (int i = 0; i < cells.length; i++) {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -50,6 +51,18 @@ public final class Patch {
 
     public int block() {
         return block;
+    }
+
+    /** Whether the last step loses over a digit of the cells on the diagonal. A kept X'X may have lost five already. */
+    boolean cancelsAgain(Matrix value) {
+        return fragment instanceof Fragment.KeptGramProduct
+                && trace(Products.magnitudes(wide.factor().transpose(), value)) > 10 * Math.abs(trace(cells(value)));
+    }
+
+    private static double trace(Matrix square) {
+        return IntStream.range(0, square.rows())
+                .mapToDouble(i -> square.get(i, i))
+                .sum();
     }
 
     /** Each first line times each second line, given the fragment's value. */
