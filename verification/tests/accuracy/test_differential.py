@@ -1,8 +1,10 @@
 """A part of the differential fuzzer, and a check of its oracle."""
 
+from pathlib import Path
+
 import pytest
 
-from ...differential import peer
+from ...differential import books, peer
 from ...differential.campaign import Engine, Tally, trials
 from ...differential.verdict import Kind
 from ...harness import systemds
@@ -27,6 +29,14 @@ def campaign(family: str, seeds: range, **force: str) -> Tally:
     print(tally)
     assert not failures, "\n".join(failures)
     return tally
+
+
+def test_what_was_once_wrong_no_longer_is():
+    text = Path(__file__).with_name("findings.dml").read_text()
+    scripts = dict(section.split("\n", 1) for section in text.split("\n## ")[1:])
+    with Engine().serving(books.datasets_of(text)) as session:
+        verdicts = {title: session.verdict(script) for title, script in scripts.items()}
+    assert {title: verdict for title, verdict in verdicts.items() if verdict.kind in (Kind.WRONG, Kind.BROKEN)} == {}
 
 
 def test_no_script_gets_a_wrong_answer_and_few_are_refused(seeds):

@@ -49,7 +49,6 @@ def datasets(seed) -> dict[str, np.ndarray]:
         "timed": timed,
         "seconds": np.floor(timed[:, :1]),
         "sentinels": sentinels,
-        "amounts": np.c_[X[:, 0], amount := np.round(np.exp(X[:, 1] * 0.7 + 9), 2), amount * (1 + X[:, 0] / 1e4)],
         "tiny": (X + 1) * 1e-170,
     }
 
