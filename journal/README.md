@@ -92,6 +92,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0213](0213-agreement-by-luck.md) Runs that agree by luck
 - [0214](0214-momentum-that-keeps-swinging.md) Momentum that keeps swinging
 - [0215](0215-one-gradient-and-every-kink.md) A smooth loop has one gradient, and a kink is checked at every iterate
+- [0216](0216-terms-that-were-regrouped.md) Terms that were regrouped
 
 ## The shared scan and its kernels
 

@@ -126,8 +126,8 @@ final class CheckedRun {
             requireFewRounds(rounds);
             List<Question> questions = own.questions();
             // Whether a tie is exact can be told only from the terms that the script wrote.
-            if (thorough && own.withoutFusion().isPresent()) {
-                return own.withoutFusion().map(AccuracyVerdict.Replan::new);
+            if (thorough && own.withoutRegrouping().isPresent()) {
+                return own.withoutRegrouping().map(AccuracyVerdict.Replan::new);
             }
             if (questions.isEmpty()) {
                 Drift.requireFinite(own.result());
@@ -165,7 +165,7 @@ final class CheckedRun {
         if (!thorough) {
             probe.questions(
                             own.aggregates(),
-                            own.withoutFusion().isPresent(),
+                            own.withoutRegrouping().isPresent(),
                             theirs.getFirst().stream()
                                     .map(Round.Request::unperturbed)
                                     .toList())

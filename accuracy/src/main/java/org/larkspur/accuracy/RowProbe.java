@@ -49,11 +49,11 @@ final class RowProbe {
     private record Probe(Question own, Question amplified, double limit) {}
 
     /**
-     * @param fused whether products were merged, so that even whole weights may round otherwise than the script's
+     * @param regrouped whether products' terms were regrouped, so that even whole weights may round otherwise than the script's
      * @param perturbed a perturbed run's questions of the same round, which show what the centre has rounded
      */
-    List<Question> questions(List<Question> own, boolean fused, List<Question> perturbed) {
-        movesAllWeights = fused;
+    List<Question> questions(List<Question> own, boolean regrouped, List<Question> perturbed) {
+        movesAllWeights = regrouped;
         open.clear();
         perturbed.forEach(question -> discontinuitiesOfPerturbedRun.add(
                 Exposure.of(question.fragment(), exposures).discontinuities()));

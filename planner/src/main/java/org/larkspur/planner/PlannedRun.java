@@ -116,9 +116,9 @@ public final class PlannedRun {
         return executor.reordered();
     }
 
-    /** If products have been fused so far, the forcing under which they stay as the script wrote them. */
-    public Optional<Forcing> withoutFusion() {
-        return premises.fuses() ? Optional.of(replanner.restartWithout(Stage.FUSION)) : Optional.empty();
+    /** If some stage has regrouped the terms of products so far, the forcing that does without it. */
+    public Optional<Forcing> withoutRegrouping() {
+        return premises.regroupingStage().map(replanner::restartWithout);
     }
 
     private void advance() {

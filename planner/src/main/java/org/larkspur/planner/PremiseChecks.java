@@ -1,8 +1,11 @@
 package org.larkspur.planner;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.Matrix;
@@ -19,10 +22,10 @@ final class PremiseChecks {
     private final Lru<Lineage, Boolean> seen = new Lru<>(REMEMBERED);
     private final List<PlanNode.Premise> premises = new ArrayList<>();
     private final List<Question> questions = new ArrayList<>();
-    private boolean fuses;
+    private final Set<Stage> stages = EnumSet.noneOf(Stage.class);
 
     void add(PlanNode.Premise premise, CallSite origin) {
-        fuses |= premise.stage() == Stage.FUSION;
+        stages.add(premise.stage());
         Question count = Question.of(premise.count(), origin);
         Lineage name = count.fragment().lineage();
         if (seen.find(name).isEmpty()) {
@@ -32,9 +35,9 @@ final class PremiseChecks {
         }
     }
 
-    /** Whether products have been fused, which always rests on a premise. */
-    boolean fuses() {
-        return fuses;
+    /** A stage that has regrouped a product's terms, by fusing it or moving its weight. Both always rest on a premise. */
+    Optional<Stage> regroupingStage() {
+        return Stream.of(Stage.FUSION, Stage.SCAN).filter(stages::contains).findFirst();
     }
 
     boolean isFull() {

@@ -3,11 +3,14 @@ package org.larkspur.planner.linear;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -17,6 +20,7 @@ import org.larkspur.planner.rewrite.Factors;
 import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
 import org.larkspur.planner.rewrite.SiteGroups;
+import org.larkspur.planner.rewrite.SkippedRows;
 
 /**
  * Recognizes the aggregates that follow from tables of moments.
@@ -49,6 +53,21 @@ public final class HoistGram {
                         : sums(cohort, input, Bilinear.Part.DIAGONAL);
             case Fragment.Extremes _, Fragment.Moments _, Fragment.KeptGramProduct _ -> Optional.empty();
         };
+    }
+
+    /**
+     * A table's weight is multiplied out in another order than the script's. With three factors, a partial product may
+     * underflow or overflow in only one order, and a huge factor would bring that difference to light.
+     */
+    public Set<Bound> premises(Bilinear bilinear) {
+        return bilinear.needs().stream()
+                .map(need -> Factors.of(need.key().weight()).stream()
+                        .filter(factor -> !traits.of(factor).logical())
+                        .toList())
+                .filter(factors -> factors.size() > 2)
+                .flatMap(List::stream)
+                .map(factor -> new Bound(factor, SkippedRows.SANE))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     private static boolean sameButForWeights(RowExpr left, RowExpr right) {

@@ -75,6 +75,13 @@ public final class Lowering {
                 .filter(found -> !found.needs().isEmpty()
                         && found.needs().stream()
                                 .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
+        // Across sites there is no other way to compute it, and so nothing to fall back on.
+        Set<Bound> ofWeights =
+                bilinear.filter(_ -> !pieces.isEmpty()).map(hoistGram::premises).orElse(Set.of());
+        if (!ofWeights.isEmpty() && !stages.contains(Stage.LOGICAL)) {
+            return new Aggregate(origin, written, fragment, premises, pieces, Optional.empty());
+        }
+        premises.addAll(ofWeights);
         return new Aggregate(origin, written, fragment, premises, pieces, bilinear);
     }
 

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
@@ -24,6 +23,9 @@ import org.larkspur.language.Rounding;
  * <p>The result equals the script's up to rounding if X is finite and nothing overflows: with an infinite cell, the two
  * products may be Inf and -Inf, whose sum is NaN, where the fused product is infinite. The sites confirm that ({@link
  * #premises}). Coefficients that leave the safe range or cancel each other are not fused.
+ *
+ * <p>Nor is a product moved past any other term but a zero. In {@code start + X %*% a + X %*% b} each sum is rounded to the
+ * last place of {@code start}, alike in every engine, and no perturbed run would show that one rounding is missing.
  */
 public final class FuseProducts implements Rule {
     private final RowMemo<Rewritten> nodes = new RowMemo<>(this::rewrite, Rewritten::cells);
@@ -61,9 +63,6 @@ public final class FuseProducts implements Rule {
         inputs.forEach(input -> regrouped.addAll(input.regrouped));
         if (sum.fused) {
             regrouped.add(sum.product.view);
-            if (sum.rest != null && sum.rest.regrouped) {
-                regrouped.add(sum.rest.expr);
-            }
         }
         return new Rewritten(sum, regrouped);
     }
@@ -98,28 +97,29 @@ public final class FuseProducts implements Rule {
     }
 
     /**
-     * {@code scale * expr}.
+     * A node as a product plus a zero, either of which may be null. A node with neither is no such sum.
      *
-     * @param regrouped whether the scale is more than a sign, or stands for several terms
-     */
-    private record Rest(RowExpr expr, double scale, boolean regrouped) {
-        Rest times(double by) {
-            return new Rest(expr, scale * by, regrouped || Math.abs(by) != 1);
-        }
-    }
-
-    /**
-     * A node as a product plus a rest, either of which may be null.
-     *
+     * @param zero what a loop starts its score from, such as {@code 0 * y}, which may also be NaN
      * @param fused whether several products went into it; if not, it is left as the script wrote it
      */
-    private record Sum(RowExpr expr, Product product, Rest rest, boolean fused) {
+    private record Sum(RowExpr expr, Product product, RowExpr zero, boolean fused) {
         static Sum opaque(RowExpr expr) {
-            return new Sum(expr, null, new Rest(expr, 1, false), false);
+            boolean timesZero = expr.op().equals(new RowOp.Binary(BinaryOp.MULTIPLY))
+                    && expr.inputs().stream().anyMatch(Sum::isZero);
+            return new Sum(expr, null, timesZero || isZero(expr) ? expr : null, false);
+        }
+
+        private static boolean isZero(RowExpr expr) {
+            return expr.op() instanceof RowOp.Constant(Matrix row)
+                    && Arrays.stream(row.values()).allMatch(cell -> cell == 0);
+        }
+
+        boolean fits(int cols) {
+            return product == null ? zero != null : product.factor.cols() == cols;
         }
 
         boolean isInSafeRange() {
-            return product == null || (product.isInSafeRange() && (rest == null || SafeRange.contains(rest.scale)));
+            return product == null || product.isInSafeRange();
         }
     }
 
@@ -151,16 +151,14 @@ public final class FuseProducts implements Rule {
         if (sum.product == null || !SafeRange.contains(by)) {
             return Optional.empty();
         }
-        Rest rest = sum.rest == null ? null : sum.rest.times(by);
-        return Optional.of(build(plain, plus(null, sum.product, by), rest, sum.fused));
+        return Optional.of(build(plain, plus(null, sum.product, by), sum.zero, sum.fused));
     }
 
     private Optional<Sum> added(RowExpr written, RowExpr plain, Sum left, Sum right, double sign) {
         boolean both = left.product != null && right.product != null;
-        boolean fits = Stream.of(left.product, right.product)
-                .allMatch(product -> product == null || product.factor.cols() == plain.cols());
         if ((left.product == null && right.product == null)
-                || !fits
+                || !(left.fits(plain.cols()) && right.fits(plain.cols()))
+                || (left.zero != null && right.zero != null && !left.zero.equals(right.zero))
                 || (both && !left.product.view.equals(right.product.view))) {
             return Optional.empty();
         }
@@ -169,14 +167,8 @@ public final class FuseProducts implements Rule {
             // All that is left is the rounding of the terms, so they are computed as the script wrote them.
             return Optional.of(Sum.opaque(written));
         }
-        Rest rest = left.rest;
-        if (right.rest != null) {
-            rest = plus(left.rest, right.rest.times(sign));
-            if (rest == null) {
-                return Optional.empty();
-            }
-        }
-        return Optional.of(build(plain, product, rest, both || left.fused || right.fused));
+        RowExpr zero = left.zero == null ? right.zero : left.zero;
+        return Optional.of(build(plain, product, zero, both || left.fused || right.fused));
     }
 
     private Product plus(Product left, Product right, double scale) {
@@ -194,38 +186,12 @@ public final class FuseProducts implements Rule {
         return new Product(right.view, new Matrix(right.factor.rows(), right.factor.cols(), cells), peaks);
     }
 
-    /** Null unless the two can be written as one without making the recipe longer, and without cancelling. */
-    private static Rest plus(Rest left, Rest right) {
-        if (left == null) {
-            return right;
-        }
-        if (left.expr.equals(right.expr)) {
-            return sumWithoutCancelling(left.scale, right.scale)
-                    .map(scale -> new Rest(right.expr, scale, true))
-                    .orElse(null);
-        }
-        return scalarOf(left.expr)
-                .flatMap(one -> scalarOf(right.expr)
-                        .flatMap(other -> sumWithoutCancelling(left.scale * one, right.scale * other)))
-                .map(sum -> new Rest(RowExpr.constant(sum), 1, false))
-                .orElse(null);
-    }
-
-    private static Optional<Double> sumWithoutCancelling(double one, double other) {
-        return Optional.of(one + other).filter(sum -> !SafeRange.cancels(sum, Math.abs(one) + Math.abs(other)));
-    }
-
-    private static Sum build(RowExpr plain, Product product, Rest rest, boolean fused) {
+    private static Sum build(RowExpr plain, Product product, RowExpr zero, boolean fused) {
         if (!fused) {
-            return new Sum(plain, product, rest, false);
+            return new Sum(plain, product, zero, false);
         }
         RowExpr expr = product.view.times(product.factor);
-        if (rest != null) {
-            expr = expr.zip(
-                    BinaryOp.ADD,
-                    rest.scale == 1 ? rest.expr : rest.expr.zip(BinaryOp.MULTIPLY, RowExpr.constant(rest.scale)));
-        }
-        return new Sum(expr, product, rest, true);
+        return new Sum(zero == null ? expr : expr.zip(BinaryOp.ADD, zero), product, zero, true);
     }
 
     private static Optional<Double> scalarOf(RowExpr node) {

@@ -22,7 +22,7 @@ import org.larkspur.algebra.rows.RowOp;
  */
 public final class SkippedRows {
     /** Far beyond any data, yet the product of seven such values is finite. */
-    static final double SANE = 0x1p128;
+    public static final double SANE = 0x1p128;
 
     private static final int MOST_PREMISES = 16;
     private static final int MASKS_REMEMBERED = 64;
