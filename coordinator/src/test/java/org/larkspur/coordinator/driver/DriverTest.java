@@ -211,7 +211,7 @@ class DriverTest {
                 .satisfiesExactly(
                         gram -> assertThat(gram).startsWith("gram=sites cannot apply"),
                         rows -> assertThat(rows).startsWith("rows=fuse cannot apply"));
-        String linear = "B = matrix(0, 8, 1); r = y; for (i in 1:9) { B = t(X) %*% r / n; r = r - X %*% B / 9 }";
+        String linear = "s = 0 * y; for (i in 1:9) { B = t(X) %*% (y - s) / n; s = s + X %*% B / 9 }";
         assertThat(new Driver(consortium)
                         .explain(scripts.submission(linear), force)
                         .warnings())
