@@ -179,10 +179,60 @@ class PredictedLoopsTest {
                         ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
+    /** No curvature and the greatest both damp errors here. That of the rows, which lies between them, does not. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "for (i in 1:280) { B = B - P %*% (t(X) %*% sigmoid(X %*% B) - rest) / sizes }",
+                """
+                X = cbind(X, 1 - rowSums(X)); B = rbind(B, matrix(0, 1, 1))
+                for (i in 1:280) {
+                  g = t(X) %*% sigmoid(X %*% B)
+                  B = B - rbind(P %*% ((g[1:2, ] - rest) / sizes), 0.1 * g[3, ] / nrow(X))
+                }
+                """,
+                """
+                v = B; h = sum(sigmoid(X %*% v)); v[1, 1] = 1e-12
+                for (i in 1:200) {
+                  g = t(X) %*% (sigmoid(X %*% B) - 0.3); s = sum(sigmoid(X %*% v))
+                  B = B - 0.01 * g / sizes; v[1, 1] = v[1, 1] - 8.45 * (s - h) / sizes[1, 1]
+                }
+                B = v
+                """,
+                """
+                h = sum(sigmoid(Z %*% w + b - 6)); rest = t(Z) %*% sigmoid(Z %*% w + b); b = b + 1e-11
+                for (i in 1:1150) {
+                  z = Z %*% w + b; g = t(Z) %*% sigmoid(z) - rest
+                  b = b - 4 * (sum(sigmoid(z - 6)) - h) / nrow(Z); w = w - 4 * g / nrow(Z)
+                }
+                B = w
+                """
+            })
+    void aStartNearAnUnstableRestIsRefused(String loop) {
+        Matrix rare = table(3, (row, col) -> col < 2
+                ? (row / 4 % 100 == col ? 1 : 0)
+                : row / 4 % 100 == 0 ? 3 : row % 2);
+        MemoryConsortium slow = new MemoryConsortium().atLenders("D", rare);
+        slow.rates = new SiteRates(0.08, 125e6, 1e6, 1e6, 64L << 20, 0);
+        new Scripts(slow, """
+                D = read('D'); X = D[, 1:2]; Z = D[, 2:3]; w = matrix('0 3', 2, 1); b = -3; sizes = t(colSums(X))
+                B = matrix('0 -4', 2, 1); rest = sizes * sigmoid(B); B = B + 1e-11; P = matrix('-0.5 1 -1 1.5', 2, 2)
+                """).assertFails(loop, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
     /** A rare category's score peaks in the middle of the path, where few iterates are evaluated. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
-    void aKinkThatFewIteratesReachIsNotMissed(int iterates) throws InterruptedException {
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "1; sigmoid(min(z, CAP))",
+                "2; sigmoid(min(z, CAP))",
+                "3; sigmoid(min(z, CAP))",
+                "4; sigmoid(min(z, CAP))",
+                "0; sigmoid(z) + 1e-3 / (1 + 1e16 * (z - CAP) ^ 2)",
+                "1; sigmoid(z) + 1e-3 / (1 + 1e18 * (z - CAP) ^ 2)"
+            })
+    void aKinkOrPoleThatFewIteratesReachIsNotMissed(int iterates, String link) throws InterruptedException {
         Matrix peaking = table(3, (row, col) -> switch (col) {
             case 0 -> row / 4 % 100 == 0 ? 6 : row % 2 * 2 - 1;
             case 1 -> row / 4 % 100 == 0 ? 1 : 0;
@@ -194,9 +244,9 @@ class PredictedLoopsTest {
         String descent = """
                 for (i in 1:300) {
                   peaks[i, 1] = 6 * B[1, 1] + B[2, 1]
-                  B = B - matrix('0.1 3', 2, 1) * t(X) %*% (sigmoid(min(X %*% B, CAP)) - y) / nrow(X)
+                  z = X %*% B; B = B - matrix('0.1 3', 2, 1) * t(X) %*% (LINK - y) / nrow(X)
                 }
-                """;
+                """.replace("LINK", link);
         double[] peaks =
                 clipped.pooled(descent.replace("CAP", "99") + "B = peaks").values();
         double cap = Arrays.stream(peaks).sorted().toArray()[peaks.length - 1 - iterates];

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -66,6 +67,14 @@ public final class LinkFunction {
     /** @param covariates a value for each of {@link #covariates} */
     public double apply(double score, double[] covariates) {
         return trace(score, covariates)[steps.size() - 1];
+    }
+
+    /** Whether the two take the same steps from their scores. */
+    boolean isSameAs(LinkFunction other) {
+        return covariates.equals(other.covariates)
+                && Arrays.deepEquals(inputs, other.inputs)
+                && IntStream.range(firstComputed(), steps.size())
+                        .allMatch(step -> steps.get(step).op().equals(other.steps.get(step).op()));
     }
 
     /** At three arbitrary scores of one arbitrary row. */

@@ -45,6 +45,7 @@ public final class LinkSurvey {
     private final double stretch;
     private final double low;
     private final double high;
+    private boolean endsEarly;
     private boolean mayVanish;
     private double leastSlope;
     private double greatestSlope;
@@ -96,7 +97,7 @@ public final class LinkSurvey {
                 : OptionalDouble.empty();
     }
 
-    /** Whether the link has a step that can change its formula abruptly, as a clip does, within the range or beyond. */
+    /** Whether the link can change abruptly: at a pole that ends the range, or at a step such as a clip, anywhere. */
     public boolean mayHaveKinks() {
         BitSet ofScore = new BitSet();
         ofScore.set(0);
@@ -118,7 +119,7 @@ public final class LinkSurvey {
                 return true;
             }
         }
-        return false;
+        return endsEarly;
     }
 
     /** Whether the link is zero at some score, as a residual is. That of a logit only tends to zero. */
@@ -163,6 +164,7 @@ public final class LinkSurvey {
                     width /= 2;
                 }
             }
+            endsEarly |= gone < reach;
             reach = Math.min(reach, gone);
         }
         return centre + direction * reach;

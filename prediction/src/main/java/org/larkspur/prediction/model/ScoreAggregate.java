@@ -147,6 +147,11 @@ public final class ScoreAggregate {
                 .orElse(RowExpr.constant(0));
     }
 
+    /** Whether a row gives both the same term at the same coefficients, whichever columns they sum it with. */
+    public boolean hasTermOf(ScoreAggregate other) {
+        return link.isSameAs(other.link) && orientation() == other.orientation() && offset().equals(other.offset());
+    }
+
     /** Whether it sums the link alone, without columns of the design. */
     public boolean isPlainSum() {
         return side.columns().equals(RowExpr.ONE);

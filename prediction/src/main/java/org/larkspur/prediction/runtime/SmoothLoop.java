@@ -11,7 +11,8 @@ import org.larkspur.prediction.model.ScoreAggregate;
  * The aggregates that one of a script's loops repeats, as far as they are smooth functions of one design's score.
  *
  * <p>It has one gradient for each of the design's columns. The curvatures of two could offset each other in a
- * {@link StabilityCheck} and not in the data, so a second is left to the sites like any other aggregate.
+ * {@link StabilityCheck} and not in the data, so a second is left to the sites like any other aggregate. So is
+ * one that sums another term, since the Jacobian would then not be symmetric.
  */
 final class SmoothLoop {
     private final Design design;
@@ -46,8 +47,8 @@ final class SmoothLoop {
             AggregateModel.of(aggregate, design)
                     .filter(model -> !model.isGradient()
                             || gradients().stream()
-                                    .noneMatch(other ->
-                                            other.aggregate.firstColumn().equals(aggregate.firstColumn())))
+                                    .allMatch(other -> aggregate.hasTermOf(other.aggregate)
+                                            && !other.aggregate.firstColumn().equals(aggregate.firstColumn())))
                     .ifPresent(models::add);
         }
     }

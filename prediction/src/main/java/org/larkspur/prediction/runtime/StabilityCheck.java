@@ -35,7 +35,7 @@ import org.larkspur.prediction.surrogate.Vectors;
  * </ul>
  *
  * <p>With momentum, a curvature that keeps changing can do what no fixed one does. So the test also fails if the path has
- * too many {@link Swings}.
+ * too many {@link Swings}, or if it keeps gathering speed.
  *
  * <p>The third run also gets the loop's other aggregates, such as its loss, with a much larger error. So the test fails if
  * those steer the coefficients, since nothing bounds their part in the feedback.
@@ -247,7 +247,7 @@ final class StabilityCheck {
                 swings.restart();
             }
             swings.add(own.coefficients());
-            failed |= swings.areTooMany();
+            failed |= swings.areTooMany() || swings.haveGatheredSpeed();
 
             double[] deviation = deviations.get(Kind.ALTERNATING);
             // Coefficients that start at zero give the first error no size.

@@ -2,10 +2,14 @@ package org.larkspur.prediction.runtime;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * How far a path has gone to and fro. The curvature rises and falls as it does. With momentum that can pump errors up, as
  * a child pumps a swing, although every fixed curvature would damp them.
+ *
+ * <p>Also how much the path has gathered speed. One that leaves an unstable point of rest multiplies its errors as it does
+ * its steps, even if the loop is stable with no curvature and with the greatest.
  */
 final class Swings {
     /** How many times a coefficient may cross its own range, on a path that is judged as a whole before it is used. */
@@ -17,11 +21,21 @@ final class Swings {
     /** Travel is free until it has moved the scores, in the root mean square, by this share of the link's scale. */
     private static final double NEGLIGIBLE = 0.01;
 
+    private static final double MOST_SPEEDUP = 100;
+
+    /** One coefficient is allowed more, since it starts again from nearly no speed wherever it turns. */
+    private static final double MOST_SPEEDUP_OF_ONE = 1000;
+
+    /** A single leap, as to a new penalty after convergence, is the script's doing and counts for no more than this. */
+    private static final double MOST_LEAP = 10;
+
     private final double mostCrossings;
     private final double[] negligible;
     private final double[] travelled;
     private final double[] lowest;
     private final double[] highest;
+    private final Speedup[] ofEach;
+    private final Speedup ofAll = new Speedup();
     private double[] last;
     private int points;
 
@@ -38,6 +52,7 @@ final class Swings {
         this.travelled = new double[negligible.length];
         this.lowest = new double[negligible.length];
         this.highest = new double[negligible.length];
+        this.ofEach = Stream.generate(Speedup::new).limit(negligible.length).toArray(Speedup[]::new);
     }
 
     /** The next point starts a new path. */
@@ -54,17 +69,36 @@ final class Swings {
             last = point;
         }
         if (points++ % 2 == 0) {
+            double stride = 0;
             for (int i = 0; i < point.length; i++) {
+                stride += Math.abs(point[i] - last[i]) / negligible[i];
+                ofEach[i].add(Math.abs(point[i] - last[i]));
                 travelled[i] += Math.abs(point[i] - last[i]);
                 lowest[i] = Math.min(lowest[i], point[i]);
                 highest[i] = Math.max(highest[i], point[i]);
             }
+            ofAll.add(stride);
             last = point;
         }
+    }
+
+    boolean haveGatheredSpeed() {
+        return ofAll.factor > MOST_SPEEDUP || Arrays.stream(ofEach).anyMatch(one -> one.factor > MOST_SPEEDUP_OF_ONE);
     }
 
     boolean areTooMany() {
         return IntStream.range(0, travelled.length)
                 .anyMatch(i -> travelled[i] > mostCrossings * (highest[i] - lowest[i]) + negligible[i]);
+    }
+
+    /** By what factor the strides have grown since they were shortest. */
+    private static final class Speedup {
+        private double last;
+        private double factor;
+
+        void add(double stride) {
+            factor = stride > 0 && last > 0 ? Math.max(1, factor * Math.min(MOST_LEAP, stride / last)) : 1;
+            last = stride;
+        }
     }
 }
