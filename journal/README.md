@@ -93,6 +93,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0214](0214-momentum-that-keeps-swinging.md) Momentum that keeps swinging
 - [0215](0215-one-gradient-and-every-kink.md) A smooth loop has one gradient, and a kink is checked at every iterate
 - [0216](0216-terms-that-were-regrouped.md) Terms that were regrouped
+- [0217](0217-feedback-that-the-bound-does-not-cover.md) Feedback that the curvature bound does not cover
 
 ## The shared scan and its kernels
 

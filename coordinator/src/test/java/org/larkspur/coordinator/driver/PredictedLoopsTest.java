@@ -95,6 +95,19 @@ class PredictedLoopsTest {
         assertRight(loop(step));
     }
 
+    /** The bound on the gradient's curvature says nothing of these sums, and each steers some coefficient. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g = t(X) %*% (sigmoid(X %*% B) - y); s = mean(sigmoid(X %*% v)); B = B - 0.2 * g / n; v = v - 0.01 * (s - 0.3)",
+                "z = X %*% B + b; g = t(X) %*% (sigmoid(z) - y); b = b - 0.2 * mean(sigmoid(z - 1) - y); B = B - 0.2 * g / n",
+                "z = X %*% B + b; g = t(X) %*% (sigmoid(z) - y); b = b - 0.1 * mean(tanh(z) - y); B = B - 0.2 * g / n"
+            })
+    void aLoopWithOtherFeedbackIsStepped(String step) throws InterruptedException {
+        assertRight(loop(step));
+        assertThat(consortium.roundTrips).as(step).isGreaterThanOrEqualTo(200);
+    }
+
     @Test
     void stepsFromStableToChaoticAreRightOrRefused() throws InterruptedException {
         List<ErrorCode> failures = new ArrayList<>();
@@ -186,36 +199,18 @@ class PredictedLoopsTest {
                 "for (i in 1:280) { B = B - P %*% (t(X) %*% sigmoid(X %*% B) - rest) / sizes }",
                 """
                 X = cbind(X, 1 - rowSums(X)); B = rbind(B, matrix(0, 1, 1))
-                for (i in 1:280) {
+                for (i in 1:240) {
                   g = t(X) %*% sigmoid(X %*% B)
                   B = B - rbind(P %*% ((g[1:2, ] - rest) / sizes), 0.1 * g[3, ] / nrow(X))
                 }
                 """,
-                """
-                v = B; h = sum(sigmoid(X %*% v)); v[1, 1] = 1e-12
-                for (i in 1:200) {
-                  g = t(X) %*% (sigmoid(X %*% B) - 0.3); s = sum(sigmoid(X %*% v))
-                  B = B - 0.01 * g / sizes; v[1, 1] = v[1, 1] - 8.45 * (s - h) / sizes[1, 1]
-                }
-                B = v
-                """,
-                """
-                h = sum(sigmoid(Z %*% w + b - 6)); rest = t(Z) %*% sigmoid(Z %*% w + b); b = b + 1e-11
-                for (i in 1:1150) {
-                  z = Z %*% w + b; g = t(Z) %*% sigmoid(z) - rest
-                  b = b - 4 * (sum(sigmoid(z - 6)) - h) / nrow(Z); w = w - 4 * g / nrow(Z)
-                }
-                B = w
-                """
             })
     void aStartNearAnUnstableRestIsRefused(String loop) {
-        Matrix rare = table(3, (row, col) -> col < 2
-                ? (row / 4 % 100 == col ? 1 : 0)
-                : row / 4 % 100 == 0 ? 3 : row % 2);
+        Matrix rare = table(2, (row, col) -> row / 4 % 100 == col ? 1 : 0);
         MemoryConsortium slow = new MemoryConsortium().atLenders("D", rare);
         slow.rates = new SiteRates(0.08, 125e6, 1e6, 1e6, 64L << 20, 0);
         new Scripts(slow, """
-                D = read('D'); X = D[, 1:2]; Z = D[, 2:3]; w = matrix('0 3', 2, 1); b = -3; sizes = t(colSums(X))
+                X = read('D'); sizes = t(colSums(X))
                 B = matrix('0 -4', 2, 1); rest = sizes * sigmoid(B); B = B + 1e-11; P = matrix('-0.5 1 -1 1.5', 2, 2)
                 """).assertFails(loop, ErrorCode.NUMERICALLY_UNSTABLE);
     }

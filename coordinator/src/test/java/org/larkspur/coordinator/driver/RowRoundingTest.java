@@ -129,4 +129,11 @@ class RowRoundingTest {
         assertThat(consortium.roundTrips).isLessThanOrEqualTo(1 + 22);
         assertThat(consortium.received.get(MemoryConsortium.lender(3))).hasSizeLessThanOrEqualTo(2 * 22 + 3);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sum((amount + z + 1e15) - 1e15)", "sum((amount * 1e-12 + z) * z - z * z)"})
+    void termsAtDifferentSitesThatCancelDoNotHideIt(String sum) {
+        consortium.atPartner("z", table(1, (_, _) -> 1 + random.nextDouble())).optingIn();
+        scripts.assertFails("z = read('z'); B = " + sum, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
 }

@@ -1,9 +1,11 @@
 package org.larkspur.planner.masked;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.ErrorCode;
@@ -27,6 +29,9 @@ import org.larkspur.planner.rewrite.SiteGroups;
 public final class SplitTerms {
     private static final int MOST_TERMS = 16;
     private static final int MOST_DEPTH = 16;
+
+    /** A term below this share of the largest loses digits that matter when a row adds the two. */
+    private static final double SMALL = 0x1p-16;
 
     private record Term(RowExpr value, double sign) {}
 
@@ -118,7 +123,29 @@ public final class SplitTerms {
             }
             cells[cell] = sum.value();
         }
+        if (leavesOnlySmallTerms(values)) {
+            whole.refuse(new LarkspurException(
+                    ErrorCode.NUMERICALLY_UNSTABLE,
+                    "the large terms of this aggregate cancel, and would have rounded the others away in each row",
+                    "Leave out the terms that cancel."));
+            return;
+        }
         whole.supply(new Matrix(rows, cols, cells));
+    }
+
+    /** Equal sums are perturbed alike, so the accuracy check does not see what is lost beside two that cancel exactly. */
+    private boolean leavesOnlySmallTerms(List<double[]> values) {
+        double[] sizes = values.stream()
+                .mapToDouble(cells -> Arrays.stream(cells).map(Math::abs).max().orElse(0))
+                .toArray();
+        double small = SMALL * Arrays.stream(sizes).max().orElseThrow();
+        return Double.isFinite(small)
+                && Arrays.stream(sizes).anyMatch(size -> size > 0 && size < small)
+                && IntStream.range(0, values.getFirst().length).allMatch(cell -> IntStream.range(0, sizes.length)
+                                .filter(i -> sizes[i] >= small)
+                                .mapToDouble(i -> parts.get(i).sign * values.get(i)[cell])
+                                .sum()
+                        == 0);
     }
 
     private final class Part implements Demand {
