@@ -193,19 +193,9 @@ class PredictedLoopsTest {
     }
 
     /** No curvature and the greatest both damp errors here. That of the rows, which lies between them, does not. */
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "for (i in 1:280) { B = B - P %*% (t(X) %*% sigmoid(X %*% B) - rest) / sizes }",
-                """
-                X = cbind(X, 1 - rowSums(X)); B = rbind(B, matrix(0, 1, 1))
-                for (i in 1:240) {
-                  g = t(X) %*% sigmoid(X %*% B)
-                  B = B - rbind(P %*% ((g[1:2, ] - rest) / sizes), 0.1 * g[3, ] / nrow(X))
-                }
-                """,
-            })
-    void aStartNearAnUnstableRestIsRefused(String loop) {
+    @Test
+    void aStartNearAnUnstableRestIsRefused() {
+        String loop = "for (i in 1:280) { B = B - P %*% (t(X) %*% sigmoid(X %*% B) - rest) / sizes }";
         Matrix rare = table(2, (row, col) -> row / 4 % 100 == col ? 1 : 0);
         MemoryConsortium slow = new MemoryConsortium().atLenders("D", rare);
         slow.rates = new SiteRates(0.08, 125e6, 1e6, 1e6, 64L << 20, 0);

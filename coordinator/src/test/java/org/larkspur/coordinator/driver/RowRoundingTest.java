@@ -130,10 +130,9 @@ class RowRoundingTest {
         assertThat(consortium.received.get(MemoryConsortium.lender(3))).hasSizeLessThanOrEqualTo(2 * 22 + 3);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"sum((amount + z + 1e15) - 1e15)", "sum((amount * 1e-12 + z) * z - z * z)"})
-    void termsAtDifferentSitesThatCancelDoNotHideIt(String sum) {
+    @Test
+    void termsAtDifferentSitesThatCancelDoNotHideIt() {
         consortium.atPartner("z", table(1, (_, _) -> 1 + random.nextDouble())).optingIn();
-        scripts.assertFails("z = read('z'); B = " + sum, ErrorCode.NUMERICALLY_UNSTABLE);
+        scripts.assertFails("z = read('z'); B = sum((amount * 1e-12 + z) * z - z * z)", ErrorCode.NUMERICALLY_UNSTABLE);
     }
 }

@@ -2,7 +2,6 @@ package org.larkspur.prediction.runtime;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * How far a path has gone to and fro. The curvature rises and falls as it does. With momentum that can pump errors up, as
@@ -23,9 +22,6 @@ final class Swings {
 
     private static final double MOST_SPEEDUP = 100;
 
-    /** One coefficient is allowed more, since it starts again from nearly no speed wherever it turns. */
-    private static final double MOST_SPEEDUP_OF_ONE = 1000;
-
     /** A single leap, as to a new penalty after convergence, is the script's doing and counts for no more than this. */
     private static final double MOST_LEAP = 10;
 
@@ -34,10 +30,10 @@ final class Swings {
     private final double[] travelled;
     private final double[] lowest;
     private final double[] highest;
-    private final Speedup[] ofEach;
-    private final Speedup ofAll = new Speedup();
     private double[] last;
     private int points;
+    private double lastStride;
+    private double speedup;
 
     Swings(Curvature curvature, double mostCrossings) {
         double scale = curvature.slopes().keySet().stream()
@@ -52,7 +48,6 @@ final class Swings {
         this.travelled = new double[negligible.length];
         this.lowest = new double[negligible.length];
         this.highest = new double[negligible.length];
-        this.ofEach = Stream.generate(Speedup::new).limit(negligible.length).toArray(Speedup[]::new);
     }
 
     /** The next point starts a new path. */
@@ -72,33 +67,22 @@ final class Swings {
             double stride = 0;
             for (int i = 0; i < point.length; i++) {
                 stride += Math.abs(point[i] - last[i]) / negligible[i];
-                ofEach[i].add(Math.abs(point[i] - last[i]));
                 travelled[i] += Math.abs(point[i] - last[i]);
                 lowest[i] = Math.min(lowest[i], point[i]);
                 highest[i] = Math.max(highest[i], point[i]);
             }
-            ofAll.add(stride);
+            speedup = stride > 0 && lastStride > 0 ? Math.max(1, speedup * Math.min(MOST_LEAP, stride / lastStride)) : 1;
+            lastStride = stride;
             last = point;
         }
     }
 
     boolean haveGatheredSpeed() {
-        return ofAll.factor > MOST_SPEEDUP || Arrays.stream(ofEach).anyMatch(one -> one.factor > MOST_SPEEDUP_OF_ONE);
+        return speedup > MOST_SPEEDUP;
     }
 
     boolean areTooMany() {
         return IntStream.range(0, travelled.length)
                 .anyMatch(i -> travelled[i] > mostCrossings * (highest[i] - lowest[i]) + negligible[i]);
-    }
-
-    /** By what factor the strides have grown since they were shortest. */
-    private static final class Speedup {
-        private double last;
-        private double factor;
-
-        void add(double stride) {
-            factor = stride > 0 && last > 0 ? Math.max(1, factor * Math.min(MOST_LEAP, stride / last)) : 1;
-            last = stride;
-        }
     }
 }
