@@ -1,18 +1,21 @@
 # 0217. Feedback that the curvature bound does not cover
 
-**Problem.** A further reading of `prediction` and `SplitTerms` led to 37 scripts, which were run on small clusters against NumPy. Five
-classes of wrong answer were mended, and two are open. Every one took a script and data that were built for it.
+**Problem.** A further reading of `prediction` and `SplitTerms` led to 37 scripts, which were run on small clusters against NumPy. Four
+classes of wrong answer were mended, and three are open. Every one took a script and data that were built for it.
 
 | Script | Error | Claimed | Cause | Now |
 |---|---|---|---|---|
-| A sum that steers coefficients of its own, beside a gradient; forced | 1.4e-5 | 1e-11 | It was predicted as a loss is, and only the gradient's path is tested for stability | More than four points off that path end the try |
+| A sum that steers coefficients of its own, beside a gradient; forced | 1.4e-5 | 1e-11 | It was predicted as a loss is, and only the gradient's path is tested for stability | Open |
 | An intercept with another link, started near a saddle | 6.1e-7 | 8e-13 | The Jacobian is not X'DX | A second gradient must sum the same term |
 | An indefinite preconditioner, started near the optimum | 6.0e-9 | 1e-15 | No curvature and the greatest both damp errors, and one between them does not | A path whose strides keep growing fails the test |
 | `1e-3 / (1 + 1e12 * (z - c) ^ 2)` in the link | 4.7e-6 | 2e-10 | The range was confirmed at a sample of iterates | A range that ends early counts as a kink |
 | `sum((a * 1e-12 + b) * a - b * a)` across sites | 1.4e-6 | 3e-14 | Terms with equal sums are perturbed alike, and cancel | Refused, if only far smaller terms are left |
 
-Each mend declines a shortcut. A loss at other coefficients than the gradient's, as with Nesterov's method, is now stepped. A loss such as
-`log(1 - p)`, whose range ends where `p` rounds to 1, costs one more round trip. Neither cost was timed.
+Each mend declines a shortcut. A loss such as
+`log(1 - p)`, whose range ends where `p` rounds to 1, costs one more round trip. That was not timed.
+
+**The steering sum.** Ending the try after four points off the gradient's path refused it. But with that rule three of the burst's 80 logistic jobs
+were stepped, all with a carried score and a recorded loss, so it was taken out. Comparing the points within a tolerance was not tried.
 
 **Strides.** Errors that grow at a point of rest grow as the path's own strides do, so `Swings` watches those. The limit of 100 was reasoned
 and not fitted. A third coefficient that was still moving hid the growth: that result was off by 2.2e-10 and claimed 4e-13. A limit of 1,000 for each

@@ -141,11 +141,12 @@ public final class SplitTerms {
         double small = SMALL * Arrays.stream(sizes).max().orElseThrow();
         return Double.isFinite(small)
                 && Arrays.stream(sizes).anyMatch(size -> size > 0 && size < small)
-                && IntStream.range(0, values.getFirst().length).allMatch(cell -> IntStream.range(0, sizes.length)
-                                .filter(i -> sizes[i] >= small)
-                                .mapToDouble(i -> parts.get(i).sign * values.get(i)[cell])
-                                .sum()
-                        == 0);
+                && IntStream.range(0, values.getFirst().length)
+                        .allMatch(cell -> IntStream.range(0, sizes.length)
+                                        .filter(i -> sizes[i] >= small)
+                                        .mapToDouble(i -> parts.get(i).sign * values.get(i)[cell])
+                                        .sum()
+                                == 0);
     }
 
     private final class Part implements Demand {

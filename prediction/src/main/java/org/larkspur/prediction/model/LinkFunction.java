@@ -74,7 +74,9 @@ public final class LinkFunction {
         return covariates.equals(other.covariates)
                 && Arrays.deepEquals(inputs, other.inputs)
                 && IntStream.range(firstComputed(), steps.size())
-                        .allMatch(step -> steps.get(step).op().equals(other.steps.get(step).op()));
+                        .allMatch(step -> steps.get(step)
+                                .op()
+                                .equals(other.steps.get(step).op()));
     }
 
     /** At three arbitrary scores of one arbitrary row. */

@@ -1,14 +1,11 @@
 package org.larkspur.prediction.runtime;
 
-import java.nio.DoubleBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.larkspur.accuracy.Combined;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
@@ -121,18 +118,6 @@ record PredictedRun(
         return (int) iterates.stream()
                 .filter(iterate -> iterate.point.model().isGradient())
                 .mapToInt(Iterate::round)
-                .distinct()
-                .count();
-    }
-
-    /** At how many points another aggregate was predicted, and no gradient. */
-    long strays() {
-        Set<DoubleBuffer> path = gradients().stream()
-                .map(point -> DoubleBuffer.wrap(point.coefficients()))
-                .collect(Collectors.toSet());
-        return iterates.stream()
-                .map(iterate -> DoubleBuffer.wrap(iterate.point.coefficients()))
-                .filter(coefficients -> !path.contains(coefficients))
                 .distinct()
                 .count();
     }

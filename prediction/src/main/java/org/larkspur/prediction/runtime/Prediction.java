@@ -38,9 +38,6 @@ final class Prediction implements PredictedRun.Answers {
     /** The loop's other aggregates, and its guards, show themselves within so many rounds. */
     private static final int OPENING_ROUNDS = 8;
 
-    /** Only the gradient's path is tested for stability. A few points beside it, as of a last loss, can amplify little. */
-    private static final int MOST_STRAYS = 4;
-
     /** The novelty that is usually needed, and the evaluations that it takes for each that the first path would. */
     private static final double USUAL_NOVELTY = 1e-9;
 
@@ -209,7 +206,6 @@ final class Prediction implements PredictedRun.Answers {
         require(
                 4 * run.placeholders() < run.iterations(),
                 "it has too few iterations, or aggregates that are not smooth");
-        require(run.strays() <= MOST_STRAYS, "one of its sums follows coefficients of its own");
         return run;
     }
 

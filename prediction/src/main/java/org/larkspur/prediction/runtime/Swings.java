@@ -71,7 +71,8 @@ final class Swings {
                 lowest[i] = Math.min(lowest[i], point[i]);
                 highest[i] = Math.max(highest[i], point[i]);
             }
-            speedup = stride > 0 && lastStride > 0 ? Math.max(1, speedup * Math.min(MOST_LEAP, stride / lastStride)) : 1;
+            speedup =
+                    stride > 0 && lastStride > 0 ? Math.max(1, speedup * Math.min(MOST_LEAP, stride / lastStride)) : 1;
             lastStride = stride;
             last = point;
         }
