@@ -66,6 +66,24 @@ class ResumptionTest {
     }
 
     @Test
+    void stepsGoOnThoughTheLastLeaderHadClosedTheAttempt() throws Exception {
+        Federation job = world.open("closed", LOANS);
+        Resumption early = new Resumption(1, Set.of(LOANS), job.versions(), job.traffic());
+        world.ask(job, scoreOf(LOANS));
+        job.close();
+        world.advance(1);
+        world.kill(Simulation.FIRST);
+        AttemptId attempt = Questions.attempt("closed");
+        world.hub(Simulation.SECOND).lead(2, List.of(attempt));
+
+        Federation second = world.finish(
+                world.begin(() -> world.hub(Simulation.SECOND).resume(attempt, Questions.SUBMISSION, early)));
+        world.ask(second, scoreOf(LOANS));
+
+        assertThat(world.lender1.lines("partial").getLast().get("step").asInt()).isEqualTo(2);
+    }
+
+    @Test
     void theDeposedLeaderIsAnsweredNoMoreAndCannotCloseTheAttempt() throws Exception {
         world.hub(Simulation.SECOND).lead(2, List.of(ATTEMPT));
         Federation second = resume();

@@ -3,10 +3,12 @@ package org.larkspur.site.gateway;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.Lineage;
@@ -64,6 +66,9 @@ final class Attempts {
     private final Evaluator evaluator;
     private final AwakeClock clock;
     private final Map<AttemptId, Lease> leases = new HashMap<>();
+    /** A leader may close an attempt and die before it has committed the result. The next one counts on from here. */
+    private final SequencedMap<AttemptId, Long> lastStepsOfEnded = new LinkedHashMap<>();
+
     private final WorkMemory memory;
     private final Admission admission;
 
@@ -124,6 +129,7 @@ final class Attempts {
         Lease opened = lease == null
                 ? new Lease(analyst, Optional.of(subject), pin.get(), memory.lastVerdicts)
                 : lease.handOver(pin.get(), Optional.of(subject));
+        Optional.ofNullable(lastStepsOfEnded.remove(attempt)).ifPresent(step -> opened.noteStep(step, List.of()));
         leases.put(attempt, opened);
         LOG.info(
                 "job {}: attempt {} of {} {} on version {}",
@@ -274,6 +280,10 @@ final class Attempts {
         Lease lease = leases.remove(attempt);
         if (lease != null) {
             LOG.info("job {}: attempt {} closed", attempt.job(), attempt.number());
+            lastStepsOfEnded.put(attempt, lease.nextStep() - 1);
+            if (lastStepsOfEnded.size() > MAX_ATTEMPTS) {
+                lastStepsOfEnded.pollFirstEntry();
+            }
             lease.end();
             discard(attempt);
         }
