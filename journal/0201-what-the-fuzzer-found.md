@@ -24,7 +24,7 @@ mended there were 55. [0200](0200-an-oracle-from-outside.md) says what counts as
 | `acf157b` | `loops=predict` 250,000 | 1,000 | 789 | 300 | 1 | 0 | 0 |
 
 The 8 was luck and not progress: nothing between it and the 20 explains the difference. The 10 at `acf157b` are a higher rate again, and were not
-shrunk or traced. Its wrong loop was stepped, not predicted: Barzilai and Borwein's step, run past convergence, came to 0 / 0 in NumPy on one machine and
+shrunk or traced. All ten are wrong at `0c50d98` too. Its wrong loop was stepped, not predicted: Barzilai and Borwein's step, run past convergence, came to 0 / 0 in NumPy on one machine and
 not on another, and the engine returned a finite result. One machine with eight cores runs 15,000 scripts in 6 to 8 minutes.
 
 ## What was mended
