@@ -70,7 +70,7 @@ final class LinearForms {
                     RowOp.Recall _ -> Optional.empty();
         };
         return form.filter(found -> isSmall(found) && (forms.hasRoom() || found.isConstant()))
-                .filter(found -> found.isConstant() || found.isInSafeRange() || !groups.together(node.datasets()))
+                .filter(found -> found.isConstant() || found.isInSafeRange() || isFitAcrossSites(node))
                 .or(() -> traits.of(node).fitted() ? Optional.empty() : Optional.of(LinearForm.atom(node)));
     }
 
@@ -112,7 +112,12 @@ final class LinearForms {
         }
         // What the script adds to each row and takes off again has rounded the row, and algebra would not show that.
         return Optional.of(left.get().plus(right.get()))
-                .filter(sum -> !sum.isRemnantOf(left.get(), right.get()) || !groups.together(node.datasets()));
+                .filter(sum -> isFitAcrossSites(node) || !sum.isRemnantOf(left.get(), right.get()));
+    }
+
+    /** Its steps shrink and cancel as the fit converges, and no site has the rows to fall back on. */
+    private boolean isFitAcrossSites(RowExpr node) {
+        return traits.of(node).fitted() && !groups.together(node.datasets());
     }
 
     private static Optional<LinearForm> scaled(BinaryOp function, Optional<LinearForm> form, Optional<LinearForm> by) {
