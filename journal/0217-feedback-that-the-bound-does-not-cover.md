@@ -32,3 +32,8 @@ surveyed 128 scales of a link is confirmed only at the sample. Large terms that 
 The last two were not tried. Two wrong answers across sites are open: `sum((a + b) * 1e-320 * 1e300)` is off by 3.4e-7, since its rows pass through
 subnormal values, and `sum((a + b + 1e15) - 1e15)` by 8.3e-5, since `LinearForms.sum` keeps a remnant that spans sites.
 `docs/rewrites.md` lists both among what is not guarded.
+
+**Afterwards.** All three were mended, and their scripts are now refused. Across sites, only a fit's steps may still cancel or leave the safe range, and a sum is not split
+through an extreme constant. An observed sum fails the stability check if its coefficients follow the errors that are put into such sums, which needs no comparison of
+points. The check also fails if the first step scales two errors by a matrix that is not symmetric. All 193 logistic jobs that were tried from the mixes are still predicted. One script
+of the 37 is still wrong with prediction forced, by 4.7e-9: a skew preconditioner on two rare columns, beside a third that is still moving.

@@ -99,6 +99,7 @@ class PredictedLoopsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "g = t(X) %*% (sigmoid(X %*% B) - y); s = mean(sigmoid(X %*% v)); B = B - 0.2 * g / n; v = v - 0.01 * (s - 0.3)",
                 "z = X %*% B + b; g = t(X) %*% (sigmoid(z) - y); b = b - 0.2 * mean(sigmoid(z - 1) - y); B = B - 0.2 * g / n",
                 "z = X %*% B + b; g = t(X) %*% (sigmoid(z) - y); b = b - 0.1 * mean(tanh(z) - y); B = B - 0.2 * g / n"
             })

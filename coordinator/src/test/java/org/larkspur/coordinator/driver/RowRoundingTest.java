@@ -134,5 +134,7 @@ class RowRoundingTest {
     void termsAtDifferentSitesThatCancelDoNotHideIt() {
         consortium.atPartner("z", table(1, (_, _) -> 1 + random.nextDouble())).optingIn();
         scripts.assertFails("z = read('z'); B = sum((amount * 1e-12 + z) * z - z * z)", ErrorCode.NUMERICALLY_UNSTABLE);
+        scripts.assertFails("z = read('z'); B = sum((amount + z + 1e15) - 1e15)", ErrorCode.NUMERICALLY_UNSTABLE);
+        scripts.assertFails("z = read('z'); B = sum((amount + z) * 1e-320 * 1e300)", ErrorCode.CROSS_SITE_ROWS);
     }
 }

@@ -11,6 +11,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
@@ -63,7 +64,9 @@ public final class SplitTerms {
     /** Whatever one group of sites can compute stays whole, and so is rounded as the script wrote it. */
     private static List<Term> termsOf(RowExpr value, SiteGroups groups, int depth) {
         List<Term> unsplit = List.of(new Term(value, 1));
-        if (depth == 0 || groups.together(value.datasets())) {
+        if (depth == 0
+                || groups.together(value.datasets())
+                || value.inputs().stream().anyMatch(SplitTerms::isExtremeConstant)) {
             return unsplit;
         }
         Function<Integer, List<Term>> input = at -> termsOf(value.input(at), groups, depth - 1);
@@ -84,6 +87,12 @@ public final class SplitTerms {
             default -> unsplit;
         };
         return terms.size() <= MOST_TERMS ? terms : unsplit;
+    }
+
+    /** Its product with each term could underflow or overflow where that with their sum does not. */
+    private static boolean isExtremeConstant(RowExpr value) {
+        return value.op() instanceof RowOp.Constant(Matrix row)
+                && !Arrays.stream(row.values()).allMatch(SafeRange::contains);
     }
 
     private static List<Term> negated(List<Term> terms) {

@@ -52,6 +52,7 @@ final class StabilityCheck {
     /** A run that is this far away, relatively, has taken another branch. */
     private static final double ASTRAY = 1e-6;
 
+    private static final double MOST_ASYMMETRY = 0.02;
     private static final double ROUNDING = 1e-14;
 
     private enum Kind {
@@ -110,6 +111,12 @@ final class StabilityCheck {
             inStep = deviations.size() == asked.size();
             errors.putAll(inStep ? probe.errors(own, deviations) : Map.of());
         }
+        failed |= inStep
+                && IntStream.range(0, round.size())
+                        .anyMatch(i -> points.get(i).isEmpty()
+                                && isSteered(
+                                        round.get(i).question(),
+                                        asked.get(Kind.ALTERNATING).get(i)));
         if (!inStep || failed) {
             close();
             return false;
@@ -175,6 +182,19 @@ final class StabilityCheck {
         return deviations;
     }
 
+    /** Whether an aggregate that is taken to be only observed has coefficients that follow the errors in such ones. */
+    private boolean isSteered(Question own, Question disturbed) {
+        return loop.ownPoint(own)
+                .flatMap(point -> point.model()
+                        .aggregate
+                        .match(disturbed)
+                        .map(instance -> Vectors.norm(Vectors.plus(instance.coefficients(), -1, point.coefficients()))
+                                > ERROR_OF_OTHER_AGGREGATES
+                                        / 100
+                                        * Math.max(probe.reach, Vectors.norm(point.coefficients()))))
+                .orElse(false);
+    }
+
     private static boolean isLike(List<AnsweredQuestion> round, List<Question> questions) {
         return questions.size() == round.size()
                 && IntStream.range(0, round.size()).allMatch(i -> {
@@ -203,7 +223,7 @@ final class StabilityCheck {
      */
     private Reply other(AnsweredQuestion own, Question asked, Kind kind, int position) {
         if (kind != Kind.ALTERNATING
-                || isSame(own.question(), asked)
+                || (isSame(own.question(), asked) && loop.ownPoint(asked).isEmpty())
                 || !(own.reply().reply() instanceof Reply.Value(Matrix cells))) {
             return own.reply().reply();
         }
@@ -220,6 +240,7 @@ final class StabilityCheck {
         private final Swings swings;
         private double[] alternating;
         private double[] lastDeviation;
+        private int responses;
         private double reach;
         private double size;
         private double furthest;
@@ -252,6 +273,7 @@ final class StabilityCheck {
             double[] deviation = deviations.get(Kind.ALTERNATING);
             // Coefficients that start at zero give the first error no size.
             if (size > 0) {
+                failed |= responses++ == 0 && !isSymmetric(deviations);
                 double[] response = Vectors.times(curvature.matrix(), Vectors.plus(deviation, -1, lastDeviation));
                 double length = Vectors.norm(response);
                 amplification *= Math.max(1, length / size - 1);
@@ -266,6 +288,17 @@ final class StabilityCheck {
                     Kind.STEADY, Vectors.scaled(size, steady),
                     Kind.RANDOM, Vectors.plus(feedback, size, randomDirection()),
                     Kind.ALTERNATING, Vectors.scaled(size, alternating));
+        }
+
+        /**
+         * Whether the first step scaled two errors by one symmetric matrix. Only then does a loop that is stable under the
+         * greatest curvature have to be so under every smaller one.
+         */
+        private boolean isSymmetric(Map<Kind, double[]> responses) {
+            double[] toSteady = responses.get(Kind.STEADY);
+            double[] toAlternating = responses.get(Kind.ALTERNATING);
+            return Math.abs(Vectors.dot(steady, toAlternating) - Vectors.dot(alternating, toSteady))
+                    <= MOST_ASYMMETRY * (Vectors.norm(toSteady) + Vectors.norm(toAlternating)) + Math.ulp(4 * reach);
         }
 
         private double[] randomDirection() {
