@@ -175,6 +175,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0169](0169-a-warm-up-that-never-ends.md) A warm-up that never ends
 - [0170](0170-the-checker-on-separate-machines.md) The checker on separate machines
 - [0171](0171-workers-timed-with-the-copy.md) Workers, timed with the copy
+- [0242](0242-predicted-loops-at-scale.md) Predicted loops at scale, and a stall
 
 ## Links
 
