@@ -22,7 +22,7 @@ LOOPS = {
     "not monotone": ("", "p = sigmoid(X %*% w); w = w - 0.2 * t(X) %*% ((p - y) * p * (1 - p)) / n"),
     "steps beyond the bound": ("", "w = w - min(0.05 + i / 500, 0.2) * t(X) %*% (sigmoid(X %*% w) - y) / n"),
     "outliers": (
-        "X = X * (1 + 24 * (abs(X[, 9] - mean(X[, 9])) > 3 * sd(X[, 9])))",
+        "X = X * (1 + ((X[, 9] - mean(X[, 9])) / sd(X[, 9]))^2)",
         "w = w - 0.02 * t(X) %*% (sigmoid(X %*% w) - y) / n",
     ),
     "a sharp link": ("", "w = w - 0.002 * t(X) %*% tanh(4 * (X %*% w - margin)) / n"),
