@@ -19,3 +19,6 @@ None of the losers was built, and no timing was taken.
   ([0163](0163-cliffs-beside-the-stacked-scan.md)). Ties are rare, and the check already knew how to start again without a stage.
 - **Keep a weight's factors in the script's order.** Jobs that write them in another order would no longer share a table.
 - **Add zero to a moved score, to fix its sign.** The gate must still see the weight as a factor.
+
+**A cost found later.** A script that needs the thorough check and has a moved weight now starts again. The modellers' trust-region logit went from 17 round trips to 32,
+and its test's expectation was raised to match. It took 11 before the accuracy check looked for ties at the centre.
