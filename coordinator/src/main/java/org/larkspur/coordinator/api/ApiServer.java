@@ -8,6 +8,8 @@ import io.javalin.http.HttpResponseException;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +54,7 @@ public final class ApiServer implements AutoCloseable {
             ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators());
             ConsoleRoutes console = new ConsoleRoutes(ledger, origins);
             settings.routes.before("/v1/*", origins::admit);
+            settings.routes.before(ApiServer::requireDecodablePath);
             settings.routes.get("/coordinators", console::coordinators);
             settings.routes.get("/", console::page);
             settings.routes.get("/console/{file}", console::file);
@@ -61,6 +64,15 @@ public final class ApiServer implements AutoCloseable {
             settings.routes.exception(Exception.class, this::fail);
             settings.routes.exception(HttpResponseException.class, this::fail);
         });
+    }
+
+    /** Jetty does not look past a semicolon, and Javalin would fail as it decodes the path's parameters. */
+    private static void requireDecodablePath(Context http) {
+        try {
+            var _ = URLDecoder.decode(http.path(), StandardCharsets.UTF_8);
+        } catch (IllegalArgumentException _) {
+            throw Rejection.malformed("the path has a % that is not followed by two hexadecimal digits");
+        }
     }
 
     /** Each as a method and a path, such as {@code GET /v1/jobs/{id}}. */
