@@ -36,7 +36,7 @@ its first in anyway. That can cost replays, but no answer.
 ## Measured
 
 `crowd` now passes unchanged on eight cores: twice at 1.05 million rows, in 1,345 and 1,078 s, and once at 2.1 million, in 2,622 s
-([`docs/verification.md`](../docs/verification.md#a-crowded-site)). In the first run the largest lender sent each answer of a wide job once.
+(`git show acf157b:docs/verification.md`). In the first run the largest lender sent each answer of a wide job once.
 The four changes were not timed apart.
 
 **Limits.**
