@@ -69,3 +69,6 @@ answer of extended precision instead. Across the later campaigns the kinds are t
 
 While these campaigns passed, readers who aimed at the code found several kinds of wrong predicted loop ([0214](0214-momentum-that-keeps-swinging.md) is one).
 The generator writes one fit at a time, on three or four lenders, with no text columns and no partners. No wrong loop here is weak evidence.
+
+**Afterwards.** With the two further runs, one of the example descent's 120 large steps was still off by 1.3e-9, at 53 times the largest drift of three runs. Before them it had been
+2.6e-9, at about 220 times. So a long loop that amplifies errors now has a margin of 300. The campaigns above ran before that change, which can only refuse more.

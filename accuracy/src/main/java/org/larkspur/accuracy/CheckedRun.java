@@ -43,6 +43,7 @@ final class CheckedRun {
     private final List<PerturbedRun> plain;
     private final List<PerturbedRun> perturbed;
     private int roundsOfOwn;
+    private boolean amplifies;
 
     /** @param thorough whether to add a pair of amplified runs, which settle ties and zeros */
     CheckedRun(Function<Rounding, PlannedRun> start, ReplySource source, int runs, boolean thorough) {
@@ -91,6 +92,7 @@ final class CheckedRun {
      */
     private boolean addLateRuns(double used) {
         int before = perturbed.size();
+        amplifies = plain.size() == 1 && used > AMPLIFIED && !source.isApproximate();
         Map<Rounding.Test, RoundingRange> closeCalls = centre.comparisons()
                 .closeCalls(
                         plain.stream().map(run -> run.centre().comparisons()).toList(), used);
@@ -112,7 +114,7 @@ final class CheckedRun {
                 .anyMatch(run -> ofOwn.wereLeftBy(run.centre().trajectory().waypoints()))) {
             IntStream.range(plain.size(), RUNS_AFTER_PARTING)
                     .forEach(draw -> perturbed.add(new PerturbedRun(start, new Noise(draw, false), thorough)));
-        } else if (plain.size() == 1 && used > AMPLIFIED && !source.isApproximate()) {
+        } else if (amplifies) {
             IntStream.of(2, 4)
                     .forEach(draw -> perturbed.add(new PerturbedRun(start, new Noise(draw, false), thorough)));
         }
@@ -186,7 +188,7 @@ final class CheckedRun {
     private Optional<AccuracyVerdict> compareResults(double tolerance) {
         try {
             AccuracyVerdict.Vouched vouched = Drift.vouchFor(
-                    own.result(), perturbed.stream().map(PerturbedRun::result).toList(), tolerance);
+                    own.result(), perturbed.stream().map(PerturbedRun::result).toList(), tolerance, amplifies);
             boolean byChance = !thorough
                     && centre.trajectory()
                             .nearlyTiesIn(plain.getFirst().centre().trajectory());

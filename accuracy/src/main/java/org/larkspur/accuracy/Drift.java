@@ -13,6 +13,9 @@ final class Drift {
     /** A perturbed run is one draw of the rounding errors, and another computation may fall this much further out. */
     static final double MARGIN = 30;
 
+    /** Where a long loop amplifies errors, a few roundings decide its drift, and their luck does not average out. */
+    private static final double MARGIN_IF_AMPLIFIED = 300;
+
     private static final String HINT =
             "Iterate to convergence, standardize or regularize, take a smaller step, or accept more with 'tolerance'.";
 
@@ -34,18 +37,23 @@ final class Drift {
     }
 
     /** @throws LarkspurException if an output's estimated error is over the tolerance */
-    static AccuracyVerdict.Vouched vouchFor(Progress.Finished result, List<PerturbedResult> others, double tolerance) {
+    static AccuracyVerdict.Vouched vouchFor(
+            Progress.Finished result, List<PerturbedResult> others, double tolerance, boolean amplifies) {
+        double margin = amplifies ? MARGIN_IF_AMPLIFIED : MARGIN;
         List<Double> errors = new ArrayList<>();
         for (Progress.Output output : result.outputs()) {
             double drift = others.stream()
                     .mapToDouble(other -> of(output, other.result) / other.amplification)
                     .max()
                     .orElseThrow();
-            if (drift * MARGIN > tolerance) {
+            if (drift * margin > tolerance) {
                 throw new LarkspurException(
-                        ErrorCode.NUMERICALLY_UNSTABLE, describe(output, drift, tolerance), HINT, output.line());
+                        ErrorCode.NUMERICALLY_UNSTABLE,
+                        describe(output, drift, margin, tolerance),
+                        HINT,
+                        output.line());
             }
-            errors.add(Math.max(drift * MARGIN, Math.ulp(1.0)));
+            errors.add(Math.max(drift * margin, Math.ulp(1.0)));
         }
         if (others.stream().anyMatch(other -> other.result.outputs().size() != errors.size())) {
             throw new LarkspurException(
@@ -73,7 +81,7 @@ final class Drift {
                 .orElse(Double.POSITIVE_INFINITY);
     }
 
-    private static String describe(Progress.Output output, double drift, double tolerance) {
+    private static String describe(Progress.Output output, double drift, double margin, double tolerance) {
         return Double.isInfinite(drift)
                 ? "rounding alone changes output '" + output.name() + "' entirely"
                 : String.format(
@@ -81,7 +89,7 @@ final class Drift {
                         "rounding alone gives output '%s' a drift of %.1e, so it can be vouched for to %.1e, and not to %.1e",
                         output.name(),
                         drift,
-                        drift * MARGIN,
+                        drift * margin,
                         tolerance);
     }
 }
