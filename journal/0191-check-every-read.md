@@ -28,3 +28,6 @@ cost more than the pass that it saves. Those rows only decide whether a pass is 
 **The tests became stricter.** `CorruptionTest` used to expect a wrong reply and then a new attempt. It now expects no reply until the
 rebuild, and then the right one, also when the corrupt file is lost or mends itself. The promise checker no longer lets corruption
 excuse a second attempt.
+
+**A cost found later.** On 32 cores the scenarios `memory` and `crowd` failed: a lender with 27 scan threads held 1,070 and 1,174 MiB, against limits of 1,025 and 1,088. Each thread
+keeps its own copies. With 14 threads `crowd` passed by only 5 MiB, so a site of 64 MiB now starts at most 12. The burst was timed before that, with 17 at the largest lender.

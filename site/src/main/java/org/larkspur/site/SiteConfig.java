@@ -92,4 +92,9 @@ public record SiteConfig(
                 .normalize()
                 .startsWith(within.toAbsolutePath().normalize());
     }
+
+    /** Each holds about 7 MB outside the heap, in its copies of blocks and tiles. A site with little memory has room for few. */
+    int affordableScanThreads() {
+        return (int) Math.min(scanThreads, 10 + memoryBytes / (32 << 20));
+    }
 }

@@ -59,7 +59,8 @@ public record SiteNode(
         PolicyFile policy = new PolicyFile(config.policyFile());
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
         SiteStore store = SiteStore.open(storeSettings(config, policy), config.sourceDir());
-        Evaluator evaluator = new Evaluator(config.scanThreads(), rowMemory(config), own -> workers.join(store, own));
+        Evaluator evaluator =
+                new Evaluator(config.affordableScanThreads(), rowMemory(config), own -> workers.join(store, own));
         Optional<MaskedExchange> joins = load(new MaskedExchange.Site(
                 credentials,
                 partnersOf(config),
