@@ -71,8 +71,8 @@ def run_burst(workers: Workers, setting: Setting, answers: dict[Job, dict], fold
         execute("loading", loading, {}, time.monotonic() + LOADING_SECONDS)
         started, used = time.monotonic(), machine_seconds()
         with ThreadPoolExecutor(at_once) as long, ThreadPoolExecutor(setting.others_at_once) as short:
-            lanes = [long if isinstance(job, Logistic) else short for job in answers]
-            queued = [lane.submit(run, number, job) for number, (lane, job) in enumerate(zip(lanes, answers))]
+            pools = [long if isinstance(job, Logistic) else short for job in answers]
+            queued = [pool.submit(run, number, job) for number, (pool, job) in enumerate(zip(pools, answers))]
         busy = (machine_seconds() - used) / (time.monotonic() - started) / CORES
     return Burst([each.result() for each in queued], busy)
 

@@ -8,14 +8,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.link.Acceptor;
-import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
+import org.larkspur.protocol.link.LinkKind;
 
 /** A link without sockets. Nothing moves on it unless the test moves it. */
 final class Connection {
     final SiteId site;
     final String coordinator;
-    final Lane lane;
+    final LinkKind kind;
     final Queue<ByteString> toSite = new ConcurrentLinkedQueue<>();
     final Queue<ByteString> fromSite = new ConcurrentLinkedQueue<>();
     volatile long backlog;
@@ -26,10 +26,10 @@ final class Connection {
     private boolean over;
     private boolean dead;
 
-    Connection(SiteId site, String coordinator, Lane lane, Link.Listener atSite) {
+    Connection(SiteId site, String coordinator, LinkKind kind, Link.Listener atSite) {
         this.site = site;
         this.coordinator = coordinator;
-        this.lane = lane;
+        this.kind = kind;
         this.atSite = atSite;
     }
 
@@ -59,7 +59,7 @@ final class Connection {
             return false;
         }
         if (atCoordinator.isEmpty() && !closed) {
-            atCoordinator = acceptor.flatMap(listening -> listening.accept(site, lane, end(toSite)));
+            atCoordinator = acceptor.flatMap(listening -> listening.accept(site, kind, end(toSite)));
             closed = atCoordinator.isEmpty();
         }
         if (closed) {

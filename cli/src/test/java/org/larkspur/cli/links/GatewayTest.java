@@ -48,7 +48,7 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.codec.MomentTables;
-import org.larkspur.protocol.link.Lane;
+import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.policy.SitePolicy;
 
@@ -236,7 +236,8 @@ class GatewayTest {
                 .setWork(ByteString.copyFromUtf8("give me row 7"))
                 .build();
         Connection link = world.connections.stream()
-                .filter(open -> open.site.equals(site.id) && open.coordinator.equals(FIRST) && open.lane == Lane.MAIN)
+                .filter(open ->
+                        open.site.equals(site.id) && open.coordinator.equals(FIRST) && open.kind == LinkKind.MAIN)
                 .findAny()
                 .orElseThrow();
         world.sentBy.clear();

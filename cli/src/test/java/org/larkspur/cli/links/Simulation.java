@@ -36,8 +36,8 @@ import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Dialer;
 import org.larkspur.protocol.link.Endpoint;
-import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
+import org.larkspur.protocol.link.LinkKind;
 
 /** Two lenders, a partner and two coordinators, all real, over a network and a clock that the test drives. */
 final class Simulation implements AutoCloseable {
@@ -107,8 +107,8 @@ final class Simulation implements AutoCloseable {
         kill(site);
         Dialer dialer = new Dialer() {
             @Override
-            public Link dial(Endpoint coordinator, Lane lane, Link.Listener listener) {
-                Connection connection = new Connection(site.id, coordinator.name(), lane, listener);
+            public Link dial(Endpoint coordinator, LinkKind kind, Link.Listener listener) {
+                Connection connection = new Connection(site.id, coordinator.name(), kind, listener);
                 if (cutOff.contains(site.id.name()) || cutOff.contains(coordinator.name())) {
                     connection.cut();
                 }

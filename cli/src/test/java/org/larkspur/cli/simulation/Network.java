@@ -14,13 +14,13 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Messages;
-import org.larkspur.protocol.link.Lane;
+import org.larkspur.protocol.link.LinkKind;
 
 /** The links. It collects what was written only when all is still, and in a fixed order, so no thread can race. */
 final class Network {
     private static final double ASTRAY = 0.05;
 
-    private record Connection(Socket site, Socket coordinator, Lane lane) {
+    private record Connection(Socket site, Socket coordinator, LinkKind kind) {
         boolean touches(String node) {
             return site.node().equals(node) || coordinator.node().equals(node);
         }
@@ -39,15 +39,15 @@ final class Network {
         this.tamper = tamper;
     }
 
-    void connect(Socket site, SimulatedCoordinator callee, Lane lane) {
+    void connect(Socket site, SimulatedCoordinator callee, LinkKind kind) {
         if (isCut(site.node()) || isCut(callee.life().node)) {
             return;
         }
         Socket coordinator = new Socket(callee.life(), _ -> {});
-        connections.add(new Connection(site, coordinator, lane));
+        connections.add(new Connection(site, coordinator, kind));
         callee.life().after(delay(), () -> {
             if (!coordinator.isClosed()) {
-                coordinator.listen(callee.accept(new SiteId(site.node()), lane, coordinator));
+                coordinator.listen(callee.accept(new SiteId(site.node()), kind, coordinator));
             }
         });
     }
@@ -131,7 +131,7 @@ final class Network {
     }
 
     private void note(Connection link, String what) {
-        timeline.note(link.site().node() + " (" + link.coordinator().node() + ", " + link.lane() + ") " + what);
+        timeline.note(link.site().node() + " (" + link.coordinator().node() + ", " + link.kind() + ") " + what);
     }
 
     private static String describe(Wire.Stamp stamp) {

@@ -15,8 +15,8 @@ import org.larkspur.coordinator.driver.RunOptions;
 import org.larkspur.coordinator.federation.Hub;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.coordinator.recovery.RecoveryLog;
-import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
+import org.larkspur.protocol.link.LinkKind;
 
 /** The real hub and the real driver, with a thread for each attempt. */
 final class SimulatedCoordinator {
@@ -66,8 +66,8 @@ final class SimulatedCoordinator {
         attempts.values().forEach(Thread::interrupt);
     }
 
-    Link.Listener accept(SiteId site, Lane lane, Link link) {
-        return hub.accept(site, lane, link).orElseThrow();
+    Link.Listener accept(SiteId site, LinkKind kind, Link link) {
+        return hub.accept(site, kind, link).orElseThrow();
     }
 
     void lead(long newTerm, List<AttemptId> unfinished) {

@@ -23,8 +23,8 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.link.Dialer;
 import org.larkspur.protocol.link.Endpoint;
-import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
+import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
@@ -155,7 +155,7 @@ final class SimulatedSite {
     private Dialer dialer() {
         return new Dialer() {
             @Override
-            public Link dial(Endpoint coordinator, Lane lane, Link.Listener listener) {
+            public Link dial(Endpoint coordinator, LinkKind kind, Link.Listener listener) {
                 Socket socket = new Socket(life, SimulatedSite.this::sent);
                 socket.listen(new Link.Listener() {
                     @Override
@@ -163,7 +163,7 @@ final class SimulatedSite {
                         Wire.ToSite parsed = Messages.parse(Wire.ToSite.getDefaultInstance(), message);
 
                         listener.received(message);
-                        if (lane == Lane.MAIN) {
+                        if (kind == LinkKind.MAIN) {
                             finish(parsed);
                         }
                     }
@@ -173,7 +173,7 @@ final class SimulatedSite {
                         listener.closed();
                     }
                 });
-                network.connect(socket, coordinators.get(coordinator.name()), lane);
+                network.connect(socket, coordinators.get(coordinator.name()), kind);
                 return socket;
             }
 

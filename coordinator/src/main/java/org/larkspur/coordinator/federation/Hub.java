@@ -30,8 +30,8 @@ import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.link.Acceptor;
 import org.larkspur.protocol.link.AwakeClock;
-import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
+import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.protocol.link.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -207,10 +207,10 @@ public final class Hub implements Consortium, Acceptor, AutoCloseable {
     }
 
     @Override
-    public Optional<Link.Listener> accept(SiteId site, Lane lane, Link link) {
+    public Optional<Link.Listener> accept(SiteId site, LinkKind kind, Link link) {
         return Optional.ofNullable(members.get(site)).map(member -> {
-            member.connect(lane, link, term);
-            return new Inbound(this, member, copies, lane, link);
+            member.connect(kind, link, term);
+            return new Inbound(this, member, copies, kind, link);
         });
     }
 

@@ -13,23 +13,23 @@ import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Matrices;
 import org.larkspur.protocol.codec.Messages;
-import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
+import org.larkspur.protocol.link.LinkKind;
 
 /** Reads one link from one site. A message that is malformed throws, and so closes the link. */
 final class Inbound implements Link.Listener {
     private final Hub hub;
     private final Member member;
     private final MomentCopies copies;
-    private final Lane lane;
+    private final LinkKind kind;
     private final Link link;
     private Optional<Announcement> lastAnnounced = Optional.empty();
 
-    Inbound(Hub hub, Member member, MomentCopies copies, Lane lane, Link link) {
+    Inbound(Hub hub, Member member, MomentCopies copies, LinkKind kind, Link link) {
         this.hub = hub;
         this.member = member;
         this.copies = copies;
-        this.lane = lane;
+        this.kind = kind;
         this.link = link;
     }
 
@@ -56,7 +56,7 @@ final class Inbound implements Link.Listener {
 
     @Override
     public void closed() {
-        member.disconnect(lane, link);
+        member.disconnect(kind, link);
     }
 
     private SiteReply.Outcome outcomeOf(Wire.Reply reply) {

@@ -20,8 +20,8 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.DictionaryMirror;
 import org.larkspur.protocol.link.AwakeClock;
-import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
+import org.larkspur.protocol.link.LinkKind;
 
 /** One site of the consortium: its links, and all that this coordinator has heard from it. */
 final class Member {
@@ -36,7 +36,7 @@ final class Member {
     private final Measurements measurements = new Measurements();
     private final LongAdder bytesFrom = new LongAdder();
     private final LongAdder bytesTo = new LongAdder();
-    private final Map<Lane, Link> links = new EnumMap<>(Lane.class);
+    private final Map<LinkKind, Link> links = new EnumMap<>(LinkKind.class);
     private final Deque<Inquiry> inquiries = new ArrayDeque<>();
 
     /** Present from the first announcement on the main link until that link ends: only then is the site sent work. */
@@ -90,25 +90,25 @@ final class Member {
     }
 
     /** A site dials again only when it has given up on the old link. */
-    synchronized void connect(Lane lane, Link link, long term) {
-        Optional.ofNullable(links.put(lane, link)).ifPresent(Link::close);
+    synchronized void connect(LinkKind kind, Link link, long term) {
+        Optional.ofNullable(links.put(kind, link)).ifPresent(Link::close);
         Wire.Beat.Builder greeting = Wire.Beat.newBuilder().setTerm(term);
-        if (lane == Lane.MAIN) {
+        if (kind == LinkKind.MAIN) {
             session = Optional.empty();
             anchor.ifPresent(line -> greeting.setAnchor(line.encode()));
         }
-        beat(lane, greeting);
+        beat(kind, greeting);
     }
 
-    synchronized void disconnect(Lane lane, Link link) {
-        if (links.remove(lane, link) && lane == Lane.MAIN) {
+    synchronized void disconnect(LinkKind kind, Link link) {
+        if (links.remove(kind, link) && kind == LinkKind.MAIN) {
             session = Optional.empty();
         }
     }
 
     /** @return whether this begins a session */
     synchronized boolean announced(Link link, Announcement news) {
-        if (links.get(Lane.MAIN) != link) {
+        if (links.get(LinkKind.MAIN) != link) {
             return false;
         }
         announcement = Optional.of(news);
@@ -158,7 +158,7 @@ final class Member {
         }
         Inquiry inquiry = new Inquiry(clock.nanos(), new CompletableFuture<>());
         inquiries.addLast(inquiry);
-        beat(Lane.MAIN, Wire.Beat.newBuilder().setTerm(term));
+        beat(LinkKind.MAIN, Wire.Beat.newBuilder().setTerm(term));
         return inquiry.settled();
     }
 
@@ -169,10 +169,10 @@ final class Member {
     synchronized void renew(long term, List<Wire.Attempt> leases) {
         if (session.isPresent()) {
             beat(
-                    Lane.MAIN,
+                    LinkKind.MAIN,
                     Wire.Beat.newBuilder().setTerm(term).addAllLeases(leases).setNamesAll(true));
         }
-        beat(Lane.BULK, Wire.Beat.newBuilder());
+        beat(LinkKind.BULK, Wire.Beat.newBuilder());
     }
 
     /**
@@ -181,7 +181,7 @@ final class Member {
      * @return the bytes sent
      */
     synchronized int send(Function<DictionaryMirror, ByteString> message) {
-        return session.map(mirror -> send(links.get(Lane.MAIN), message.apply(mirror)))
+        return session.map(mirror -> send(links.get(LinkKind.MAIN), message.apply(mirror)))
                 .orElse(0);
     }
 
@@ -195,8 +195,8 @@ final class Member {
         }
     }
 
-    private void beat(Lane lane, Wire.Beat.Builder beat) {
-        Link link = links.get(lane);
+    private void beat(LinkKind kind, Wire.Beat.Builder beat) {
+        Link link = links.get(kind);
         if (link != null) {
             send(
                     link,

@@ -9,7 +9,7 @@ const TOP = 52;
 const ROW = 66;
 const HEIGHT = 48;
 const FAR_ROWS = 4;
-const LANE = {
+const COLUMN = {
   [SITES]: { x: 52, width: 366 },
   [WAN]: { x: 478, width: 144 },
   [CENTRE]: { x: 682, width: 366 },
@@ -28,9 +28,9 @@ export function planGraph(operators, script) {
   }
 
   function box(step) {
-    const { x, width } = LANE[step.lane];
+    const { x, width } = COLUMN[step.column];
     const [on, off] = [() => trace(step), () => trace(null)];
-    const content = step.lane === WAN ? crossing(step) : statement(step, lines[step.line - 1] ?? "");
+    const content = step.column === WAN ? crossing(step) : statement(step, lines[step.line - 1] ?? "");
     content.tabIndex = 0;
     content.title = step.operators.map(describe).join("\n");
     const events = { pointerenter: on, pointerleave: off, focusin: on, focusout: off };
@@ -41,7 +41,7 @@ export function planGraph(operators, script) {
     "svg.plan",
     { viewBox: `0 0 ${WIDTH} ${height}`, role: "group", "aria-label": "The plan" },
     svg("defs", ["local", "aggregate", "broadcast"].map(arrowhead)),
-    svg("rect.wan", { x: LANE[WAN].x - 18, width: LANE[WAN].width + 36, height, rx: 10 }),
+    svg("rect.wan", { x: COLUMN[WAN].x - 18, width: COLUMN[WAN].width + 36, height, rx: 10 }),
     caption(SITES, sites.size ? `At ${plural(sites.size, "site")}` : "At the sites"),
     caption(WAN, "Across the WAN"),
     caption(CENTRE, "At the coordinator"),
@@ -52,11 +52,11 @@ export function planGraph(operators, script) {
   return [html("div.scroll", figure), legend()];
 }
 
-function statement({ line, lane, operators }, text) {
+function statement({ line, column, operators }, text) {
   const kept = operators.some(({ place }) => place === "keep-remote");
   const names = [...new Set(operators.map(({ name }) => name))];
   return html(
-    `div.step.${lane === CENTRE ? "central" : kept ? "keep-remote" : "push-down"}`,
+    `div.step.${column === CENTRE ? "central" : kept ? "keep-remote" : "push-down"}`,
     html("div", html("span.line-number", line), html("code", text.trim())),
     html(
       "div",
@@ -95,37 +95,37 @@ function describe(operator) {
 }
 
 function arrow({ from, to }, steps) {
-  const kind = from.lane === to.lane ? "local" : to.lane === SITES ? "broadcast" : "aggregate";
+  const kind = from.column === to.column ? "local" : to.column === SITES ? "broadcast" : "aggregate";
   const d = { local: within, aggregate: across, broadcast: back }[kind](from, to, steps);
   const far = kind === "local" && Math.abs(to.row - from.row) > FAR_ROWS;
   return svg(`path.edge.${kind}.${far ? "far" : ""}`, { d, "marker-end": `url(#${kind})` });
 }
 
-/** Straight down to the next step, or else round the lane's outer side, wider for a longer way. */
+/** Straight down to the next step, or else round the column's outer side, wider for a longer way. */
 function within(from, to, steps) {
-  const { x, width } = LANE[from.lane];
-  const next = steps.find(({ lane, row }) => lane === from.lane && row > from.row);
-  if (to === next) return `M ${centre(from.lane)} ${top(from) + HEIGHT} V ${top(to)}`;
-  const [side, outward] = from.lane === SITES ? [x, -1] : [x + width, 1];
+  const { x, width } = COLUMN[from.column];
+  const next = steps.find(({ column, row }) => column === from.column && row > from.row);
+  if (to === next) return `M ${centre(from.column)} ${top(from) + HEIGHT} V ${top(to)}`;
+  const [side, outward] = from.column === SITES ? [x, -1] : [x + width, 1];
   const bulge = side + outward * Math.min(62, 20 + 7 * Math.abs(to.row - from.row));
   const [start, end] = [middle(from) + 7, middle(to) - 7];
   return `M ${side} ${start} C ${bulge} ${start} ${bulge} ${end} ${side} ${end}`;
 }
 
 function across(from, to) {
-  const start = LANE[from.lane].x + LANE[from.lane].width;
-  return `M ${start} ${middle(from)} ${bend(start, middle(from), LANE[to.lane].x, middle(to))}`;
+  const start = COLUMN[from.column].x + COLUMN[from.column].width;
+  return `M ${start} ${middle(from)} ${bend(start, middle(from), COLUMN[to.column].x, middle(to))}`;
 }
 
 /** What goes back to the sites passes between the rows, so that it never hides behind an aggregate. */
 function back(from, to) {
   const [start, gap, end] = [middle(from) - 14, gapAbove(to), middle(to) - 14];
-  const [left, right] = [LANE[WAN].x, LANE[WAN].x + LANE[WAN].width];
+  const [left, right] = [COLUMN[WAN].x, COLUMN[WAN].x + COLUMN[WAN].width];
   const departure =
-    from.lane === CENTRE
-      ? `M ${LANE[CENTRE].x} ${start} ${bend(LANE[CENTRE].x, start, right, gap)}`
+    from.column === CENTRE
+      ? `M ${COLUMN[CENTRE].x} ${start} ${bend(COLUMN[CENTRE].x, start, right, gap)}`
       : `M ${right} ${middle(from)} C ${right + 30} ${middle(from)} ${right + 30} ${gap} ${right} ${gap}`;
-  return `${departure} H ${left} ${bend(left, gap, LANE[SITES].x + LANE[SITES].width, end)}`;
+  return `${departure} H ${left} ${bend(left, gap, COLUMN[SITES].x + COLUMN[SITES].width, end)}`;
 }
 
 function bend(x0, y0, x1, y1) {
@@ -141,8 +141,8 @@ function gapAbove(step) {
   return top(step) - (ROW - HEIGHT) / 2;
 }
 
-function centre(lane) {
-  return LANE[lane].x + LANE[lane].width / 2;
+function centre(column) {
+  return COLUMN[column].x + COLUMN[column].width / 2;
 }
 
 function middle(step) {
@@ -158,8 +158,8 @@ function arrowhead(kind) {
   );
 }
 
-function caption(lane, text) {
-  return svg("text.caption", { x: centre(lane), y: 26 }, text);
+function caption(column, text) {
+  return svg("text.caption", { x: centre(column), y: 26 }, text);
 }
 
 function legend() {

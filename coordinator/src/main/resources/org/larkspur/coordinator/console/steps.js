@@ -4,16 +4,16 @@ export const SITES = 0;
 export const WAN = 1;
 export const CENTRE = 2;
 
-const LANES = { "push-down": SITES, "keep-remote": SITES, combine: WAN, central: CENTRE };
+const COLUMNS = { "push-down": SITES, "keep-remote": SITES, combine: WAN, central: CENTRE };
 
 /** Steps in the script's order, each with its `row` and the shapes `received` from the centre, and their edges. */
 export function stepsOf(operators) {
   const steps = new Map();
   const stepOf = new Map();
   for (const operator of operators) {
-    const lane = LANES[operator.place];
-    const key = `${operator.line} ${lane}`;
-    if (!steps.has(key)) steps.set(key, { key, line: operator.line, lane, operators: [], received: new Set() });
+    const column = COLUMNS[operator.place];
+    const key = `${operator.line} ${column}`;
+    if (!steps.has(key)) steps.set(key, { key, line: operator.line, column, operators: [], received: new Set() });
     steps.get(key).operators.push(operator);
     stepOf.set(operator.id, steps.get(key));
   }
@@ -24,7 +24,7 @@ export function stepsOf(operators) {
     for (const input of operators.filter(({ id }) => operator.inputs.includes(id))) {
       const from = stepOf.get(input.id);
       if (from !== to) edges.set(`${from.key} ${to.key}`, { from, to });
-      if (from.lane !== SITES && to.lane === SITES) to.received.add(input.shape);
+      if (from.column !== SITES && to.column === SITES) to.received.add(input.shape);
     }
   }
 

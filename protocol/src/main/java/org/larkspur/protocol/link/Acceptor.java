@@ -9,5 +9,5 @@ public interface Acceptor {
      * @param site as proved by its certificate
      * @return empty to turn the site away
      */
-    Optional<Link.Listener> accept(SiteId site, Lane lane, Link link);
+    Optional<Link.Listener> accept(SiteId site, LinkKind kind, Link link);
 }

@@ -36,7 +36,7 @@ public final class LinkDialer implements Dialer {
     }
 
     @Override
-    public Link dial(Endpoint coordinator, Lane lane, Link.Listener listener) {
+    public Link dial(Endpoint coordinator, LinkKind kind, Link.Listener listener) {
         ManagedChannel channel = NettyChannelBuilder.forAddress(
                         new InetSocketAddress(coordinator.host(), coordinator.port()))
                 .overrideAuthority(coordinator.name())
@@ -48,7 +48,7 @@ public final class LinkDialer implements Dialer {
                 .flowControlWindow(GrpcLink.WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_FRAME_BYTES)
                 .build();
-        Outgoing link = new Outgoing(coordinator, channel, channel.newCall(lane.method(), reportingTo(listener)));
+        Outgoing link = new Outgoing(coordinator, channel, channel.newCall(kind.method(), reportingTo(listener)));
         link.onLoop(() -> link.start(listener));
         return link;
     }

@@ -41,9 +41,9 @@ public final class LinkServer implements AutoCloseable {
             InetSocketAddress address, Credentials credentials, Acceptor acceptor, ProtocolVersion protocol) {
         this.protocol = protocol;
         this.acceptor = acceptor;
-        ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(Lane.SERVICE);
-        for (Lane lane : Lane.values()) {
-            service.addMethod(lane.method(), (call, headers) -> answer(lane, call, headers));
+        ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(LinkKind.SERVICE);
+        for (LinkKind kind : LinkKind.values()) {
+            service.addMethod(kind.method(), (call, headers) -> answer(kind, call, headers));
         }
         this.server = NettyServerBuilder.forAddress(address)
                 .sslContext(MutualTls.forServer(credentials))
@@ -84,7 +84,7 @@ public final class LinkServer implements AutoCloseable {
     }
 
     private ServerCall.Listener<Wire.Frame> answer(
-            Lane lane, ServerCall<Wire.Frame, Wire.Frame> call, Metadata headers) {
+            LinkKind kind, ServerCall<Wire.Frame, Wire.Frame> call, Metadata headers) {
         Optional<Identity> peer = MutualTls.peerOf(call.getAttributes());
         if (peer.isPresent() && !protocol.admits(peer.get().name(), VersionHeader.in(headers))) {
             // The site learns this end's version all the same, so that it too can say what is wrong.
@@ -94,7 +94,7 @@ public final class LinkServer implements AutoCloseable {
         }
         Incoming link = new Incoming(peer.map(Identity::name).orElse("a nameless node"), currentLoop(), call);
         Optional<Link.Listener> listener = peer.filter(node -> node.role() == Role.SITE)
-                .flatMap(site -> acceptor.accept(new SiteId(site.name()), lane, link));
+                .flatMap(site -> acceptor.accept(new SiteId(site.name()), kind, link));
         if (listener.isEmpty()) {
             LOG.warn("Turned away {}, which is not one of the consortium's sites", peer);
             call.close(Status.PERMISSION_DENIED, new Metadata());

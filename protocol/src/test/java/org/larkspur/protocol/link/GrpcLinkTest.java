@@ -31,7 +31,7 @@ class GrpcLinkTest {
     private static final Credentials LENDER = AUTHORITY.issueToSite("lender-01");
     private static final ByteString HELLO = ByteString.copyFromUtf8("hello");
 
-    private record Call(SiteId site, Lane lane, Link link, Heard heard) {}
+    private record Call(SiteId site, LinkKind kind, Link link, Heard heard) {}
 
     private static final class Heard implements Link.Listener {
         final BlockingQueue<ByteString> messages = new LinkedBlockingQueue<>();
@@ -80,7 +80,7 @@ class GrpcLinkTest {
         sent.forEach(link::send);
         Call call = calls.take();
         assertThat(call.site()).isEqualTo(new SiteId("lender-01"));
-        assertThat(call.lane()).isEqualTo(Lane.BULK);
+        assertThat(call.kind()).isEqualTo(LinkKind.BULK);
         assertThat(site.messages.take()).isEqualTo(HELLO);
         for (ByteString message : sent) {
             call.link().send(call.heard().messages.take());
@@ -165,14 +165,14 @@ class GrpcLinkTest {
         server = LinkServer.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 answering,
-                (name, lane, link) -> {
+                (name, kind, link) -> {
                     Heard heard = new Heard();
-                    calls.add(new Call(name, lane, link, heard));
+                    calls.add(new Call(name, kind, link, heard));
                     link.send(HELLO);
                     return Optional.of(heard);
                 },
                 coordinatorSpeaks);
         dialer = new LinkDialer(dialling, siteSpeaks);
-        return dialer.dial(new Endpoint(expected, "127.0.0.1", server.port()), Lane.BULK, site);
+        return dialer.dial(new Endpoint(expected, "127.0.0.1", server.port()), LinkKind.BULK, site);
     }
 }

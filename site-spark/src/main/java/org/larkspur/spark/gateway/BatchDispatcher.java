@@ -42,7 +42,7 @@ final class BatchDispatcher implements AutoCloseable {
     private boolean closed;
 
     /**
-     * @param mostBytes of one lane of every consumer under way, which is about what each shard sends back
+     * @param mostBytes of one accumulator of every consumer under way, which is about what each shard sends back
      * @param runBatch takes a batch to its end, on a thread of its own
      */
     BatchDispatcher(int mostConsumers, Duration firstGap, long mostBytes, Consumer<List<WaitingConsumer<?>>> runBatch) {
@@ -111,7 +111,7 @@ final class BatchDispatcher implements AutoCloseable {
 
     private boolean fits(WaitingConsumer<?> waitingConsumer) {
         return consumersUnderWay == 0
-                || bytesUnderWay + waitingConsumer.consumer().bytesPerLane() <= mostBytes;
+                || bytesUnderWay + waitingConsumer.consumer().bytesPerAccumulator() <= mostBytes;
     }
 
     private void sendBatch() {
@@ -119,7 +119,7 @@ final class BatchDispatcher implements AutoCloseable {
         long before = bytesUnderWay;
         while (!waiting.isEmpty() && batch.size() < mostConsumers && fits(waiting.peek())) {
             batch.add(waiting.remove());
-            bytesUnderWay += batch.getLast().consumer().bytesPerLane();
+            bytesUnderWay += batch.getLast().consumer().bytesPerAccumulator();
             consumersUnderWay++;
         }
         underWay++;

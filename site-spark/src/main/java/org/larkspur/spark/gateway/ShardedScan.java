@@ -43,7 +43,7 @@ public final class ShardedScan implements Scan {
     private static final Duration FIRST_GAP = Duration.ofMillis(3);
     private static final long BYTES_PER_SHARD = 32L << 20;
 
-    /** The evidence that a shard sends back for a stacked sum is about three times its lane. */
+    /** The evidence that a shard sends back for a stacked sum is about three times its accumulator. */
     private static final long STACKED_BYTES_PER_SHARD = BYTES_PER_SHARD / 4;
 
     private final Scan own;

@@ -19,7 +19,7 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Matrices;
 import org.larkspur.protocol.codec.MomentTables;
-import org.larkspur.protocol.link.Lane;
+import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.Release;
@@ -32,11 +32,11 @@ final class Dispatch {
     /** A larger reply would delay the iterations behind it by more than half a millisecond. */
     private static final int BULK_BYTES = 64 << 10;
 
-    private final Lane lane;
+    private final LinkKind linkKind;
     private final List<Release> releases;
 
-    private Dispatch(Lane lane, List<Release> releases) {
-        this.lane = lane;
+    private Dispatch(LinkKind linkKind, List<Release> releases) {
+        this.linkKind = linkKind;
         this.releases = releases;
     }
 
@@ -113,7 +113,7 @@ final class Dispatch {
             return control(to, "done", purpose, reply.setAnswers(Wire.Answers.getDefaultInstance()));
         }
         boolean bulky = bytes > BULK_BYTES || verdicts.stream().anyMatch(Dispatch::isBulky);
-        return new Dispatch(bulky ? Lane.BULK : Lane.MAIN, releases);
+        return new Dispatch(bulky ? LinkKind.BULK : LinkKind.MAIN, releases);
     }
 
     /** For a masked product, whose reply has the step's stamp, and whose line names the job that asked. */
@@ -126,7 +126,7 @@ final class Dispatch {
                 stamped(stamp).setVersion(purpose.version().name()).setShare(share.message());
         boolean order = share.message().hasOrder();
         return new Dispatch(
-                Lane.BULK,
+                LinkKind.BULK,
                 List.of(new Release(
                         order ? Release.Kind.CONTROL : Release.Kind.AGGREGATE,
                         to,
@@ -152,7 +152,7 @@ final class Dispatch {
                     Optional.of(Identifiers.decode(reuse.getSide())),
                     bytesOf(Wire.Reply.newBuilder().addReused(reuse.getSide()))));
         }
-        return new Dispatch(lane, all);
+        return new Dispatch(linkKind, all);
     }
 
     static boolean isBulky(Verdict verdict) {
@@ -175,8 +175,8 @@ final class Dispatch {
                         .sum();
     }
 
-    Lane lane() {
-        return lane;
+    LinkKind linkKind() {
+        return linkKind;
     }
 
     List<Release> releases() {
@@ -238,7 +238,7 @@ final class Dispatch {
     }
 
     private static Dispatch control(Release release) {
-        return new Dispatch(Lane.MAIN, List.of(release));
+        return new Dispatch(LinkKind.MAIN, List.of(release));
     }
 
     private static Wire.Reply.Builder stamped(Stamp stamp) {

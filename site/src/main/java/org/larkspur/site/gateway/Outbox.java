@@ -14,8 +14,8 @@ import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.link.Dialer;
 import org.larkspur.protocol.link.Endpoint;
-import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
+import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.memory.Quota;
 
@@ -24,7 +24,7 @@ final class Outbox {
 
     private final BoundaryLog log;
     private final UnsentReplies unsent;
-    private final Map<Lane, Link> links = new ConcurrentHashMap<>();
+    private final Map<LinkKind, Link> links = new ConcurrentHashMap<>();
     private final Queue<ByteString> spareHeartbeats = new ConcurrentLinkedQueue<>();
     private final AtomicLong activity = new AtomicLong();
     private volatile boolean closed;
@@ -36,9 +36,9 @@ final class Outbox {
     }
 
     /** Nothing is posted until both links exist, however soon the coordinator speaks. */
-    synchronized void dial(Dialer dialer, Endpoint coordinator, Function<Lane, Link.Listener> listener) {
-        for (Lane lane : Lane.values()) {
-            links.put(lane, dialer.dial(coordinator, lane, listener.apply(lane)));
+    synchronized void dial(Dialer dialer, Endpoint coordinator, Function<LinkKind, Link.Listener> listener) {
+        for (LinkKind kind : LinkKind.values()) {
+            links.put(kind, dialer.dial(coordinator, kind, listener.apply(kind)));
         }
         if (closed) {
             close();
@@ -50,7 +50,7 @@ final class Outbox {
         activity.incrementAndGet();
         logThen(dispatch, message -> {
             activity.incrementAndGet();
-            links.get(dispatch.lane()).send(message);
+            links.get(dispatch.linkKind()).send(message);
         });
     }
 
@@ -60,7 +60,7 @@ final class Outbox {
         logThen(dispatch, series -> {
             int size = series.size() / copies;
             spareHeartbeats.clear();
-            links.get(Lane.MAIN).send(series.substring(0, size));
+            links.get(LinkKind.MAIN).send(series.substring(0, size));
             for (int start = size; start < series.size(); start += size) {
                 spareHeartbeats.add(series.substring(start, start + size));
             }
@@ -71,7 +71,7 @@ final class Outbox {
     boolean repeatHeartbeat() {
         ByteString heartbeat = spareHeartbeats.poll();
         if (heartbeat != null) {
-            links.get(Lane.MAIN).send(heartbeat);
+            links.get(LinkKind.MAIN).send(heartbeat);
         }
         return heartbeat != null;
     }

@@ -19,8 +19,8 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.link.AwakeClock;
-import org.larkspur.protocol.link.Lane;
 import org.larkspur.protocol.link.Link;
+import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.store.Snapshot;
@@ -65,8 +65,8 @@ final class Session {
         this.clock = clock;
     }
 
-    Link.Listener listen(Lane lane) {
-        LinkListener listener = new LinkListener(lane);
+    Link.Listener listen(LinkKind kind) {
+        LinkListener listener = new LinkListener(kind);
         listeners.add(listener);
         return listener;
     }
@@ -178,12 +178,12 @@ final class Session {
 
     /** Listens to one link. All that comes on the bulk link is a sign of life. */
     private final class LinkListener implements Link.Listener {
-        private final Lane lane;
+        private final LinkKind kind;
         private volatile long heardAt = clock.nanos();
         private volatile Duration patience = CONNECT_TIMEOUT;
 
-        LinkListener(Lane lane) {
-            this.lane = lane;
+        LinkListener(LinkKind kind) {
+            this.kind = kind;
         }
 
         boolean hasWaitedTooLong() {
@@ -199,7 +199,7 @@ final class Session {
         @Override
         public void received(ByteString message) {
             bytesArrived();
-            if (lane == Lane.MAIN && !outbox.isClosed()) {
+            if (kind == LinkKind.MAIN && !outbox.isClosed()) {
                 handle(Messages.parse(Wire.ToSite.getDefaultInstance(), message));
             }
         }

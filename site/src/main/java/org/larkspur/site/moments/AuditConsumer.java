@@ -49,11 +49,11 @@ final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
     }
 
     @Override
-    public Lane newLane() {
-        return new ShowingLane(rows.newReader(), rows.moments(), audit);
+    public Accumulator newAccumulator() {
+        return new ShowingAccumulator(rows.newReader(), rows.moments(), audit);
     }
 
-    private static final class ShowingLane implements Visitor {
+    private static final class ShowingAccumulator implements Visitor {
         private final MomentRows.Reader reader;
         private final MomentAudit audit;
         private final Panel left;
@@ -61,7 +61,7 @@ final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
         private final double[] noPivots;
         private final double[] weights = new double[Panel.ROWS];
 
-        ShowingLane(MomentRows.Reader reader, Fragment.Moments moments, MomentAudit audit) {
+        ShowingAccumulator(MomentRows.Reader reader, Fragment.Moments moments, MomentAudit audit) {
             this.reader = reader;
             this.audit = audit;
             this.left = new Panel(moments.resultRows());

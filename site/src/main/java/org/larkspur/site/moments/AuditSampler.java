@@ -62,7 +62,7 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
     }
 
     @Override
-    public Lane newLane() {
+    public Accumulator newAccumulator() {
         MomentRows.Reader reader = rows.newReader();
         return (Visitor) tile -> {
             reader.load(tile);

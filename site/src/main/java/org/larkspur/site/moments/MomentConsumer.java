@@ -16,7 +16,7 @@ abstract class MomentConsumer<F> implements Shardable<F> {
     }
 
     @Override
-    public long bytesPerLane() {
-        return rows.bytesPerLane();
+    public long bytesPerAccumulator() {
+        return rows.bytesPerAccumulator();
     }
 }

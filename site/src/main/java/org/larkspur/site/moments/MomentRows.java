@@ -51,7 +51,7 @@ final class MomentRows {
     }
 
     /** A reader's memory, and that of a panel for each side. */
-    long bytesPerLane() {
+    long bytesPerAccumulator() {
         return program.bytesPerFrame()
                 + derived.values().stream()
                         .mapToLong(DerivedTable::bytesPerReader)

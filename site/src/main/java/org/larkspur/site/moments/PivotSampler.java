@@ -31,7 +31,7 @@ final class PivotSampler extends MomentConsumer<Optional<TableConsumer.Origin>> 
     }
 
     @Override
-    public Lane newLane() {
+    public Accumulator newAccumulator() {
         MomentRows.Reader reader = rows.newReader();
         return (Visitor) tile -> {
             if (!satisfied()) {

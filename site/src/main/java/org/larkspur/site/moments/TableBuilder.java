@@ -21,7 +21,7 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
     /** At the worst moment: the sums as the pass left them, and the audit's tallies. */
     private static final int DOUBLES_PER_CELL = 6;
 
-    /** The memory of a build, apart from its lanes, which the scan counts. */
+    /** The memory of a build, apart from its accumulators, which the scan counts. */
     long bytes() {
         return (long) Double.BYTES * DOUBLES_PER_CELL * moments.resultRows() * moments.resultCols();
     }

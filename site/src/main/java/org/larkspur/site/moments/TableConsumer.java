@@ -66,13 +66,13 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
     }
 
     @Override
-    public long bytesPerLane() {
-        return super.bytesPerLane() + (long) Double.BYTES * shape.length();
+    public long bytesPerAccumulator() {
+        return super.bytesPerAccumulator() + (long) Double.BYTES * shape.length();
     }
 
     @Override
-    public Lane newLane() {
-        return new SummingLane();
+    public Accumulator newAccumulator() {
+        return new SummingAccumulator();
     }
 
     /** A {@link PivotSampler} has run before. If it found no origin, no row has a weight. */
@@ -138,7 +138,7 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
                 Arrays.stream(sample).mapToObj(row -> side.apply(row).clone()).toList(), cols);
     }
 
-    private final class SummingLane implements Visitor {
+    private final class SummingAccumulator implements Visitor {
         private final MomentRows.Reader reader = rows.newReader();
         private final GramSum.Share share = sum.newShare();
         private final Panel left = new Panel(shape.leftCols());

@@ -62,7 +62,7 @@ final class BlockWorker implements AutoCloseable {
         cache.close();
     }
 
-    /** The slots of the tasks that want this block, each with its lane. */
+    /** The slots of the tasks that want this block, each with its accumulator. */
     private static List<ScanTask.Slot> open(List<ScanTask.Slot> slots) {
         List<ScanTask.Slot> active = new ArrayList<>(slots.size());
         for (ScanTask.Slot slot : slots) {

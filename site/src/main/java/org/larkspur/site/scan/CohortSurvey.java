@@ -32,7 +32,7 @@ final class CohortSurvey {
         return program;
     }
 
-    /** Call it once every lane has finished. */
+    /** Call it once every accumulator has finished. */
     PassResult pass() {
         return PassResult.of(
                 new FilterCounts(rows, members, Arrays.stream(taken).boxed().toList(), program.tallies()),

@@ -76,13 +76,13 @@ final class ExactSum implements Summation {
     }
 
     @Override
-    public long bytesPerLane() {
+    public long bytesPerAccumulator() {
         return (long) BYTES_PER_CELL * cells.length + 3L * Tile.ROWS * Double.BYTES;
     }
 
     @Override
-    public ScanConsumer.Lane newLane(RowProgram.Frame frame) {
-        return new Lane(wide.bindColumns(frame), narrow.bindColumns(frame));
+    public ScanConsumer.Accumulator newAccumulator(RowProgram.Frame frame) {
+        return new Accumulator(wide.bindColumns(frame), narrow.bindColumns(frame));
     }
 
     @Override
@@ -115,14 +115,14 @@ final class ExactSum implements Summation {
         return List.of();
     }
 
-    private final class Lane implements ScanConsumer.Visitor {
+    private final class Accumulator implements ScanConsumer.Visitor {
         private final Operand.Columns wideColumns;
         private final Operand.Columns narrowColumns;
         private final Evidence evidence = newEvidence();
         private final boolean plain = plain();
         private final double[] terms = new double[plain ? 0 : Tile.ROWS];
 
-        Lane(Operand.Columns wideColumns, Operand.Columns narrowColumns) {
+        Accumulator(Operand.Columns wideColumns, Operand.Columns narrowColumns) {
             this.wideColumns = wideColumns;
             this.narrowColumns = narrowColumns;
         }

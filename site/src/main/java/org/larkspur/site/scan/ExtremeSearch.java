@@ -39,12 +39,12 @@ final class ExtremeSearch implements Summation {
     }
 
     @Override
-    public long bytesPerLane() {
+    public long bytesPerAccumulator() {
         return (long) BYTES_PER_CELL * total.length;
     }
 
     @Override
-    public ScanConsumer.Lane newLane(RowProgram.Frame frame) {
+    public ScanConsumer.Accumulator newAccumulator(RowProgram.Frame frame) {
         double[] values = frame.values(fragment.input());
         ExtremeEvidence[] columns = newEvidence();
         return new ScanConsumer.Visitor() {

@@ -3,7 +3,7 @@ package org.larkspur.site.scan;
 import java.util.List;
 import org.larkspur.gate.FilterEvidence;
 
-/** Counts how each column of a filter divides one lane's rows, and adds that to the pass's total in the end. */
+/** Counts how each column of a filter divides one accumulator's rows, and adds that to the pass's total in the end. */
 record FilterStep(double[] in, List<FilterEvidence> columns, List<FilterEvidence> total) implements Step {
     @Override
     public void run(Tile tile) {

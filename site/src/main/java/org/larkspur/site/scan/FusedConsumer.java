@@ -54,30 +54,30 @@ final class FusedConsumer implements Shardable<FusedConsumer.Found> {
     }
 
     @Override
-    public long bytesPerLane() {
+    public long bytesPerAccumulator() {
         return program.bytesPerFrame()
-                + sums.stream().mapToLong(Summation::bytesPerLane).sum();
+                + sums.stream().mapToLong(Summation::bytesPerAccumulator).sum();
     }
 
     @Override
-    public Lane newLane() {
+    public Accumulator newAccumulator() {
         RowProgram.Frame frame = program.newFrame();
-        Lane[] lanes = new Lane[sums.size()];
-        Arrays.setAll(lanes, i -> sums.get(i).newLane(frame));
-        return new Lane() {
+        Accumulator[] accumulators = new Accumulator[sums.size()];
+        Arrays.setAll(accumulators, i -> sums.get(i).newAccumulator(frame));
+        return new Accumulator() {
             @Override
             public void join(TileSchedule schedule) {
                 frame.join(schedule);
-                for (Lane lane : lanes) {
-                    lane.join(schedule);
+                for (Accumulator accumulator : accumulators) {
+                    accumulator.join(schedule);
                 }
             }
 
             @Override
             public void finish() {
                 frame.finish();
-                for (Lane lane : lanes) {
-                    lane.finish();
+                for (Accumulator accumulator : accumulators) {
+                    accumulator.finish();
                 }
             }
         };

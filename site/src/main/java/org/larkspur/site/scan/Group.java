@@ -25,7 +25,7 @@ final class Group {
         TileSchedule schedule = new TileSchedule(tile, stacks);
         List<ScanTask> ownerOfStep = new ArrayList<>();
         for (ScanTask.Slot slot : slots) {
-            slot.lane().join(schedule);
+            slot.accumulator().join(schedule);
             ownerOfStep.addAll(Collections.nCopies(schedule.steps().size() - ownerOfStep.size(), slot.task()));
         }
         steps = schedule.steps().toArray(Step[]::new);

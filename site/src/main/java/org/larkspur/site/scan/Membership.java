@@ -73,7 +73,7 @@ final class Membership {
         }
     }
 
-    /** What this pass showed, once every lane has finished. Only a whole pass is remembered. */
+    /** What this pass showed, once every accumulator has finished. Only a whole pass is remembered. */
     PassResult conclude(boolean whole) {
         if (known.isPresent()) {
             return known.get();

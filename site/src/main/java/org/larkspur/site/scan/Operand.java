@@ -11,14 +11,14 @@ import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.Table;
 
-/** Columns whose values a lane needs, on every tile, in an array. */
+/** Columns whose values an accumulator needs, on every tile, in an array. */
 sealed interface Operand {
     int cols();
 
     /** What the pass's program must compute for it. */
     List<RowExpr> roots();
 
-    /** Gives one lane the values on a tile, row-major, once its frame has run. */
+    /** Gives one accumulator the values on a tile, row-major, once its frame has run. */
     default Function<Tile, double[]> bind(RowProgram.Frame frame) {
         Columns columns = bindColumns(frame);
         double[] values = new double[Tile.ROWS * cols()];

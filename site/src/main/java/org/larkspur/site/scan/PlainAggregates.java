@@ -73,7 +73,7 @@ public final class PlainAggregates {
             List<Summation> doubts = one.gate().refused() ? List.of() : one.doubts();
             int taken = 0;
             for (; taken < doubts.size() && bytes < DOUBT_BYTES_PER_PASS; taken++) {
-                bytes += doubts.get(taken).bytesPerLane();
+                bytes += doubts.get(taken).bytesPerAccumulator();
             }
             now.add(new Pending(one.gate(), doubts.subList(0, taken)));
             later.add(new Pending(one.gate(), doubts.subList(taken, doubts.size())));

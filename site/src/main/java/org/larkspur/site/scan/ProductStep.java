@@ -37,7 +37,7 @@ final class ProductStep implements Step {
         return source instanceof Stacked && factor.weights.length == 1 && !factor.adds;
     }
 
-    /** For each lane. The step has paid for the factor, but not for the zeros that pad it to the panel's width. */
+    /** For each accumulator. The step has paid for the factor, but not for the zeros that pad it to the panel's width. */
     static long bytes(int panelCols, Matrix factor) {
         int padding = Math.max(0, RowPanel.strideFor(panelCols) - 2 * factor.rows());
         return (long) factor.cols() * (padding + Tile.ROWS) * Double.BYTES;

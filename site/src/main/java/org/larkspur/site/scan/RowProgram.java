@@ -93,7 +93,7 @@ public final class RowProgram {
         return tallies;
     }
 
-    /** One lane's registers. */
+    /** One accumulator's registers. */
     public final class Frame {
         private final double[][] registers = code.registers().allocate(code.constants());
         private final Step[] steps = new Step[code.steps().size()];

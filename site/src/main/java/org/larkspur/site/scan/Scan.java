@@ -12,7 +12,7 @@ public interface Scan extends AutoCloseable {
      */
     CompletableFuture<PassResult> submit(Request request, Cohort cohort, ScanConsumer consumer);
 
-    /** Whether a consumer may be divided among processes, whose lanes then cannot agree on anything during a pass. */
+    /** Whether a consumer may be divided among processes, whose accumulators then cannot agree on anything during a pass. */
     default boolean isSharded() {
         return false;
     }

@@ -12,8 +12,8 @@ public interface ScanConsumer {
         return false;
     }
 
-    /** The memory that one lane holds, by which consumers wait their turn. */
-    long bytesPerLane();
+    /** The memory that one accumulator holds, by which consumers wait their turn. */
+    long bytesPerAccumulator();
 
     /** Consumers that name the same table here are taken together on each tile, while its rows are in the cache. */
     default Optional<DerivedTable> derivedTable() {
@@ -21,7 +21,7 @@ public interface ScanConsumer {
     }
 
     /** Called once by each thread that comes to work for this consumer. */
-    Lane newLane();
+    Accumulator newAccumulator();
 
     /** Whether the consumer has seen enough, and may leave before the pass is over. */
     default boolean satisfied() {
@@ -29,16 +29,16 @@ public interface ScanConsumer {
     }
 
     /** One thread's share of a pass. */
-    interface Lane {
+    interface Accumulator {
         /** States what is to be done on each tile. It is asked again whenever the set of consumers on its thread changes. */
         void join(TileSchedule schedule);
 
-        /** The pass is over. Lanes finish one after another, so they may merge without a lock. */
+        /** The pass is over. Accumulators finish one after another, so they may merge without a lock. */
         default void finish() {}
     }
 
-    /** A lane that stacks nothing with other consumers. */
-    interface Visitor extends Lane {
+    /** An accumulator that stacks nothing with other consumers. */
+    interface Visitor extends Accumulator {
         /** Never called with a tile of no rows. */
         void visit(Tile tile);
 

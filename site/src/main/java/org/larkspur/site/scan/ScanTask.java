@@ -21,7 +21,7 @@ final class ScanTask {
 
     private final ScanConsumer consumer;
     private final Slot[] slots;
-    private final long bytesPerLane;
+    private final long bytesPerAccumulator;
     private int blocksToGo;
     private int occupied;
     private volatile boolean cutShort;
@@ -30,24 +30,24 @@ final class ScanTask {
     /** Where one thread at a time works for the consumer. */
     final class Slot {
         private boolean taken;
-        private ScanConsumer.Lane lane;
+        private ScanConsumer.Accumulator accumulator;
         private CohortSurvey.Surveyor surveyor;
 
         ScanTask task() {
             return ScanTask.this;
         }
 
-        /** Makes the lane on its first use, outside the scan's lock. */
+        /** Makes the accumulator on its first use, outside the scan's lock. */
         void open() {
-            if (lane == null) {
+            if (accumulator == null) {
                 surveyor =
                         membership.survey().map(survey -> survey.new Surveyor()).orElse(null);
-                lane = consumer.newLane();
+                accumulator = consumer.newAccumulator();
             }
         }
 
-        ScanConsumer.Lane lane() {
-            return lane;
+        ScanConsumer.Accumulator accumulator() {
+            return accumulator;
         }
 
         /** Null if the cohort's rows are known. */
@@ -76,10 +76,10 @@ final class ScanTask {
                 cohort.unfiltered(),
                 ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()));
         mostReads = circularScan.service().mostReadsPerPass(request);
-        bytesPerLane =
-                consumer.bytesPerLane() + filters.map(RowProgram::bytesPerFrame).orElse(0L);
-        ScanAdmission.checkLimits(flopsPerRow, bytesPerLane);
-        slots = new Slot[ScanAdmission.lanesFor(bytesPerLane, threads)];
+        bytesPerAccumulator = consumer.bytesPerAccumulator()
+                + filters.map(RowProgram::bytesPerFrame).orElse(0L);
+        ScanAdmission.checkLimits(flopsPerRow, bytesPerAccumulator);
+        slots = new Slot[ScanAdmission.accumulatorsFor(bytesPerAccumulator, threads)];
         Arrays.setAll(slots, _ -> new Slot());
         blocksToGo = blocks();
     }
@@ -89,14 +89,14 @@ final class ScanTask {
     }
 
     long bytes() {
-        return bytesPerLane * slots.length;
+        return bytesPerAccumulator * slots.length;
     }
 
     boolean hasFreeSlot() {
         return occupied < slots.length;
     }
 
-    /** Takes a slot for the next block: the thread's own if it can, whose lane is still in its cache. */
+    /** Takes a slot for the next block: the thread's own if it can, whose accumulator is still in its cache. */
     Slot takeSlot(int thread) {
         int index = thread % slots.length;
         while (slots[index].taken) {
@@ -143,12 +143,12 @@ final class ScanTask {
         cutShort = true;
     }
 
-    /** Merges the lanes and tells the consumer's owner. No thread reads the tables for this task any more. */
+    /** Merges the accumulators and tells the consumer's owner. No thread reads the tables for this task any more. */
     void finish() {
         PassResult pass = null;
         try {
             if (failure == null) {
-                finishLanes();
+                finishAccumulators();
                 pass = membership.conclude(!cutShort);
             }
         } catch (RuntimeException | Error e) {
@@ -163,13 +163,13 @@ final class ScanTask {
         }
     }
 
-    private void finishLanes() {
+    private void finishAccumulators() {
         for (Slot slot : slots) {
             if (slot.surveyor != null) {
                 slot.surveyor.finish();
             }
-            if (slot.lane != null) {
-                slot.lane.finish();
+            if (slot.accumulator != null) {
+                slot.accumulator.finish();
             }
         }
     }

@@ -9,7 +9,7 @@ import org.larkspur.gate.SideEvidence;
  * an earlier pass, or else the first of those sums gathers it.
  */
 final class SideSurvey {
-    /** In each lane, once most columns have shown their variety. */
+    /** In each accumulator, once most columns have shown their variety. */
     static final long BYTES_PER_COLUMN = 96;
 
     private final Rules rules;
@@ -46,7 +46,7 @@ final class SideSurvey {
         return new SideEvidence(rules, cols);
     }
 
-    /** Of the lanes that have finished. Nothing is allocated until the consumer has been granted its memory. */
+    /** Of the accumulators that have finished. Nothing is allocated until the consumer has been granted its memory. */
     SideEvidence gathered() {
         if (gathered == null) {
             gathered = newShare();

@@ -104,7 +104,7 @@ final class StackedSum implements Summation {
     }
 
     @Override
-    public long bytesPerLane() {
+    public long bytesPerAccumulator() {
         long stride = wide.columns().shifts().length;
         long copied = wide instanceof WideSide.Copied ? 2 * stride * Tile.ROWS : 0;
         long unpaid = Math.max(0, ARRAYS_PER_EVIDENCE * stride - (long) PAID_PER_CELL * wideCols());
@@ -120,9 +120,9 @@ final class StackedSum implements Summation {
     }
 
     @Override
-    public ScanConsumer.Lane newLane(RowProgram.Frame frame) {
+    public ScanConsumer.Accumulator newAccumulator(RowProgram.Frame frame) {
         start();
-        return new Lane(frame);
+        return new Accumulator(frame);
     }
 
     @Override
@@ -182,7 +182,7 @@ final class StackedSum implements Summation {
         }
     }
 
-    private final class Lane implements ScanConsumer.Lane {
+    private final class Accumulator implements ScanConsumer.Accumulator {
         private final Function<Tile, double[]> narrowValues;
         private final Function<Tile, double[]> wideValues;
         private final SideEvidence seen = gathersSide ? survey.newShare() : null;
@@ -193,7 +193,7 @@ final class StackedSum implements Summation {
         /** Whether the weights are a register of the frame, as those of a gradient are. */
         private final boolean inPlace = narrow instanceof Operand.Computed && narrow.cols() == 1;
 
-        Lane(RowProgram.Frame frame) {
+        Accumulator(RowProgram.Frame frame) {
             narrowValues = narrow.bind(frame);
             wideValues =
                     wide instanceof WideSide.Copied copied ? copied.operand().bind(frame) : null;

@@ -1,6 +1,6 @@
 package org.larkspur.site.scan;
 
-/** One instruction of a {@link RowProgram}, bound to one lane's registers. A register holds a tile's rows, row-major. */
+/** One instruction of a {@link RowProgram}, bound to one accumulator's registers. A register holds a tile's rows, row-major. */
 interface Step {
     void run(Tile tile);
 
@@ -9,7 +9,7 @@ interface Step {
         schedule.add(this);
     }
 
-    /** The pass is over. Lanes finish one after another. */
+    /** The pass is over. Accumulators finish one after another. */
     default void finish() {}
 
     /** A step before it has registers. */

@@ -12,15 +12,15 @@ interface Summation {
 
     long flopsPerRow();
 
-    long bytesPerLane();
+    long bytesPerAccumulator();
 
     /** The one that its sums are taken on, if any. Its arithmetic is not in {@link #flopsPerRow}. */
     default Optional<DerivedTable> derivedTable() {
         return Optional.empty();
     }
 
-    /** The lane's steps run after the frame's. */
-    ScanConsumer.Lane newLane(RowProgram.Frame frame);
+    /** The accumulator's steps run after the frame's. */
+    ScanConsumer.Accumulator newAccumulator(RowProgram.Frame frame);
 
     /** A copy of a summation may take the pass elsewhere, as {@link Shardable} says. This is what it found there. */
     Findings findings();

@@ -6,7 +6,7 @@ import java.util.Map;
 
 /**
  * What one thread does on each tile for the consumers of one cohort: their products, then their steps, then their sums.
- * Lanes state it once for many tiles. A tile pushes everything else out of the processor's cache, so each object that
+ * Accumulators state it once for many tiles. A tile pushes everything else out of the processor's cache, so each object that
  * lay between the sweep and the arithmetic would be fetched again for every tile.
  */
 public final class TileSchedule {

@@ -49,7 +49,7 @@ class SharedScanTest {
     /** Counts its visits to each row. */
     private static class Counter implements ScanConsumer {
         final AtomicIntegerArray visits = new AtomicIntegerArray(ROWS);
-        final AtomicInteger lanes = new AtomicInteger();
+        final AtomicInteger accumulators = new AtomicInteger();
         long flops = 1;
         long bytes = 1;
 
@@ -59,13 +59,13 @@ class SharedScanTest {
         }
 
         @Override
-        public long bytesPerLane() {
+        public long bytesPerAccumulator() {
             return bytes;
         }
 
         @Override
-        public Lane newLane() {
-            lanes.incrementAndGet();
+        public Accumulator newAccumulator() {
+            accumulators.incrementAndGet();
             return (Visitor) tile -> {
                 before(tile);
                 for (int i = 0; i < tile.count(); i++) {
@@ -240,7 +240,7 @@ class SharedScanTest {
     void anErrorAtTheEndOfAPassFailsTheRideAndSparesTheThread() {
         Counter faulty = new Counter() {
             @Override
-            public Lane newLane() {
+            public Accumulator newAccumulator() {
                 return new Visitor() {
                     @Override
                     public void visit(Tile tile) {}
@@ -277,7 +277,7 @@ class SharedScanTest {
         Counter hasty = new Counter() {
             @Override
             public boolean satisfied() {
-                return lanes.get() > 0;
+                return accumulators.get() > 0;
             }
         };
         scan.submit(request("anyone"), cohort, hasty).join();
@@ -305,7 +305,7 @@ class SharedScanTest {
     }
 
     @Test
-    void aBulkyConsumerGetsFewLanesAndAnOversizedOneNone() {
+    void aBulkyConsumerGetsFewAccumulatorsAndAnOversizedOneNone() {
         scan.close();
         scan = new SharedScan(8, memory);
         Counter bulky = new Counter();
@@ -316,7 +316,7 @@ class SharedScanTest {
         submit(bulky).join();
 
         assertThat(bulky.counts()).containsOnly(1);
-        assertThat(bulky.lanes.get()).isLessThanOrEqualTo(2);
+        assertThat(bulky.accumulators.get()).isLessThanOrEqualTo(2);
         assertThat(submit(oversized)
                         .handle((_, failure) -> Declined.verdictOf(failure))
                         .join()

@@ -5,7 +5,7 @@ import io.grpc.protobuf.ProtoUtils;
 import org.larkspur.protocol.Wire;
 
 /** The two links between a site and a coordinator. */
-public enum Lane {
+public enum LinkKind {
     MAIN("Main"),
     /** Large replies, which would hold up other jobs' iterations. */
     BULK("Bulk");
@@ -15,7 +15,7 @@ public enum Lane {
     @SuppressWarnings("ImmutableEnumChecker") // It is immutable, but gRPC does not say so in a way that is checked.
     private final MethodDescriptor<Wire.Frame, Wire.Frame> method;
 
-    Lane(String name) {
+    LinkKind(String name) {
         MethodDescriptor.Marshaller<Wire.Frame> frames = ProtoUtils.marshaller(Wire.Frame.getDefaultInstance());
         this.method = MethodDescriptor.newBuilder(frames, frames)
                 .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
