@@ -59,10 +59,11 @@ class BoundaryTest {
 
     @Test
     void cellsReachAMessageInOnePlace() {
-        assertThat(callers(Wire.FromSite.class, "newBuilder")).containsExactly("Dispatch");
-        assertThat(callers(Wire.Answer.class, "newBuilder")).containsExactly("Dispatch");
+        assertThat(callers(Wire.FromSite.class, "newBuilder")).containsExactly("OutgoingMessage");
+        assertThat(callers(Wire.Answer.class, "newBuilder")).containsExactly("OutgoingMessage");
         assertThat(callers(Wire.Share.class, "newBuilder")).containsExactly("JointGate");
-        assertThat(callers(Release.class, "<init>|aggregate")).containsExactly("Dispatch", "PeerSession", "Release");
+        assertThat(callers(Release.class, "<init>|aggregate"))
+                .containsExactly("OutgoingMessage", "PeerSession", "Release");
     }
 
     @Test

@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.RingProduct;
 import org.larkspur.protocol.masked.CpuThrottle;
+import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.protocol.masked.Masks;
-import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.boundary.Logged;
 
 /**
@@ -36,7 +36,7 @@ final class BlockStream {
         }
     }
 
-    private final Shape shape;
+    private final MaskedProductShape shape;
     private final int cols;
     private final int peerCols;
     private final Supplier<Source> rows;
@@ -45,7 +45,12 @@ final class BlockStream {
     private final CpuThrottle throttle;
 
     /** @param masks starts the site's stream of masks from its beginning */
-    BlockStream(Shape shape, Supplier<Source> rows, Supplier<Masks> masks, PeerSession peer, CpuThrottle throttle) {
+    BlockStream(
+            MaskedProductShape shape,
+            Supplier<Source> rows,
+            Supplier<Masks> masks,
+            PeerSession peer,
+            CpuThrottle throttle) {
         this.shape = shape;
         this.cols = peer.calls() ? shape.callerCols() : shape.hostCols();
         this.peerCols = peer.calls() ? shape.hostCols() : shape.callerCols();

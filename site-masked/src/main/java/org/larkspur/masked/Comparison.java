@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.protocol.masked.Bits;
 import org.larkspur.protocol.masked.Masks;
-import org.larkspur.protocol.masked.Order;
+import org.larkspur.protocol.masked.SecretCountShape;
 import org.larkspur.protocol.masked.Triples;
 
 /**
@@ -31,7 +31,8 @@ final class Comparison {
      * @param secret a stream that the two sites share and the dealer lacks
      * @throws Declined if the dealer has cheated
      */
-    Comparison(PeerSession peer, Order order, Triples triples, Masks secret) throws IOException, InterruptedException {
+    Comparison(PeerSession peer, SecretCountShape order, Triples triples, Masks secret)
+            throws IOException, InterruptedException {
         this.peer = peer;
         this.valueBits = order.valueBits();
         this.a = triples.a().getFirst();

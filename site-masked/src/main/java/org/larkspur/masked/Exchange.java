@@ -27,8 +27,8 @@ import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.protocol.masked.Masks;
-import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.scan.Request;
@@ -47,14 +47,14 @@ final class Exchange {
     private static final double SURVEY_SECONDS_PER_CELL = 5e-7;
 
     private final ExchangeContext here;
-    private final Assignment assignment;
+    private final ProductAssignment assignment;
     private final Snapshot snapshot;
-    private final Shape shape;
+    private final MaskedProductShape shape;
     private final Rules ownRules;
     private volatile Optional<PeerConnection> line = Optional.empty();
     private volatile Duration patience;
 
-    Exchange(ExchangeContext here, Assignment assignment, Snapshot snapshot) {
+    Exchange(ExchangeContext here, ProductAssignment assignment, Snapshot snapshot) {
         this.here = here;
         this.assignment = assignment;
         this.snapshot = snapshot;

@@ -18,7 +18,7 @@ import org.larkspur.gate.joint.Share;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.CpuThrottle;
-import org.larkspur.protocol.masked.Shape;
+import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.memory.Quota;
@@ -75,7 +75,8 @@ public final class MaskedJoins implements MaskedExchange {
     public Optional<Refusal> objectionTo(Wire.Step step, Purpose purpose, Work work) {
         try {
             if (step.hasDeal()) {
-                SiteId peer = Assignment.of(purpose, step.getDeal(), work).peer();
+                SiteId peer =
+                        ProductAssignment.of(purpose, step.getDeal(), work).peer();
                 return exchangesWith(peer) ? Optional.empty() : Optional.of(Refusal.NOT_OPTED_IN);
             }
             return step.getReusesList().stream()
@@ -107,7 +108,7 @@ public final class MaskedJoins implements MaskedExchange {
     @Override
     public CompletableFuture<Share> multiply(
             Wire.Deal deal, Purpose purpose, Work work, CompletableFuture<Verdict> gate, BooleanSupplier wanted) {
-        Assignment assignment = Assignment.of(purpose, deal, work);
+        ProductAssignment assignment = ProductAssignment.of(purpose, deal, work);
         long bytes = buffersOf(assignment);
         if (bytes > WorkMemory.LARGEST_MASKED_PRODUCT) {
             return CompletableFuture.failedFuture(Declined.because(Refusal.TOO_LARGE));
@@ -141,7 +142,7 @@ public final class MaskedJoins implements MaskedExchange {
         here.connector().close();
     }
 
-    private Share run(Assignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted)
+    private Share run(ProductAssignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted)
             throws IOException, InterruptedException {
         try (Pin pin = here.site()
                 .store()
@@ -174,13 +175,13 @@ public final class MaskedJoins implements MaskedExchange {
     }
 
     /** Each of the two passes has a tile of rows for every node of the operand. */
-    private static long buffersOf(Assignment assignment) {
+    private static long buffersOf(ProductAssignment assignment) {
         long columns = RowExpr.inputsFirst(assignment.side().roots()).stream()
                 .mapToLong(RowExpr::cols)
                 .sum();
-        Shape shape = assignment.shape();
-        long cells =
-                (long) BLOCKS_HELD * Shape.BLOCK_CELLS + (long) PRODUCTS_HELD * shape.callerCols() * shape.hostCols();
+        MaskedProductShape shape = assignment.shape();
+        long cells = (long) BLOCKS_HELD * MaskedProductShape.BLOCK_CELLS
+                + (long) PRODUCTS_HELD * shape.callerCols() * shape.hostCols();
         return 2 * columns * Tile.ROWS * Double.BYTES
                 + cells * RingMatrix.CELL_BYTES
                 + (long) SUPPLIES_HELD * assignment.suppliesBytes();

@@ -38,7 +38,7 @@ final class PeerSession implements JointGate.Peer {
     private final Optional<Lineage> side;
     private final boolean calls;
 
-    PeerSession(PeerConnection line, BoundaryLog log, PolicyFile policy, Assignment assignment) {
+    PeerSession(PeerConnection line, BoundaryLog log, PolicyFile policy, ProductAssignment assignment) {
         this.line = line;
         this.log = log;
         this.policy = policy;

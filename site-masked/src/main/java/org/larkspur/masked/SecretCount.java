@@ -18,7 +18,7 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.Bits;
 import org.larkspur.protocol.masked.DealerRandomness;
 import org.larkspur.protocol.masked.Masks;
-import org.larkspur.protocol.masked.Order;
+import org.larkspur.protocol.masked.SecretCountShape;
 
 /**
  * Settles the doubts about a product without anyone learning a count. The overlaps are one more masked product, of the
@@ -60,7 +60,7 @@ final class SecretCount {
      * @throws Declined if two sets share a few rows, or the dealer has cheated
      */
     void settle(Aspects aspects, List<RowSubset> sets, Masks secret) throws IOException, InterruptedException {
-        Order order = supplies.order();
+        SecretCountShape order = supplies.order();
         Bits random = secret.bits(order.callerSets());
         long[] coefficients = new long[order.callerSets()];
         Arrays.setAll(coefficients, row -> random.word(row) >>> (Long.SIZE - COEFFICIENT_BITS));

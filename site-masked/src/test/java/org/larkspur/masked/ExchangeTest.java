@@ -43,8 +43,8 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.masked.FixedPoint;
+import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.protocol.masked.Masks;
-import org.larkspur.protocol.masked.Shape;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
 
@@ -55,7 +55,7 @@ class ExchangeTest {
     private static final int ROWS = 20_000;
     private static final int FIRST_ROW = 1500;
     private static final double MARKER = 1.2345678901234567;
-    private static final Shape SHAPE = new Shape(ROWS, 5, 4);
+    private static final MaskedProductShape SHAPE = new MaskedProductShape(ROWS, 5, 4);
 
     /** A constant, a zero, a marker in every other row, and a mean that dwarfs the spread. */
     private static final Matrix X = table(ROWS, 1, _ -> 7, _ -> 0, _ -> MARKER, noise -> 1e9 + noise);

@@ -41,9 +41,9 @@ import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.DealerRandomness;
 import org.larkspur.protocol.masked.FixedPoint;
+import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.protocol.masked.Masks;
-import org.larkspur.protocol.masked.Order;
-import org.larkspur.protocol.masked.Shape;
+import org.larkspur.protocol.masked.SecretCountShape;
 import org.larkspur.protocol.masked.Triples;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
@@ -220,7 +220,8 @@ class SecretCountTest {
     @Test
     void aDealerWhoAddsToACountIsCaught() throws Exception {
         Dealt honest = supply(attempt(Optional.empty()));
-        Shape shape = Order.of(ROWS, honest.toPartner.getOrder()).shape();
+        MaskedProductShape shape =
+                SecretCountShape.of(ROWS, honest.toPartner.getOrder()).shape();
         RingMatrix forged = shape.newProduct();
         forged.read(honest.toPartner.getProductCorrection().toByteArray());
         RingMatrix more = shape.newProduct();
@@ -337,7 +338,8 @@ class SecretCountTest {
         Wire.Supplies toPartner = DealerRandomness.seeded(((Wire.Share) ordered.partners).getOrder());
         return new Dealt(
                 toLender,
-                DealerRandomness.corrected(Order.of(ROWS, toLender.getOrder()), toLender, toPartner, THROTTLE));
+                DealerRandomness.corrected(
+                        SecretCountShape.of(ROWS, toLender.getOrder()), toLender, toPartner, THROTTLE));
     }
 
     private static Try attempt(Optional<Dealt> supplies) {
@@ -373,7 +375,7 @@ class SecretCountTest {
         assertThat(built.replies()).hasOnlyElementsOfType(Wire.Share.class);
         Wire.Share left = (Wire.Share) built.lenders;
         Wire.Share right = (Wire.Share) built.partners;
-        Shape shape = new Shape(ROWS, lender.side.resultRows(), partner.side.resultRows());
+        MaskedProductShape shape = new MaskedProductShape(ROWS, lender.side.resultRows(), partner.side.resultRows());
         RingMatrix sum =
                 Masks.product(shape, masksOf(lender, built.toLender), masksOf(partner, built.toPartner), THROTTLE);
         for (Wire.Share share : List.of(left, right)) {

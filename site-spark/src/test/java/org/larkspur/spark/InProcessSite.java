@@ -38,7 +38,7 @@ import org.larkspur.spark.gateway.Cluster;
 import org.larkspur.spark.gateway.ShardedScan;
 import org.larkspur.spark.wire.GatewayEndpoint;
 import org.larkspur.spark.wire.ObjectCodec;
-import org.larkspur.spark.wire.Outcome;
+import org.larkspur.spark.wire.ShardOutcome;
 import org.larkspur.spark.wire.WorkerIncarnation;
 import org.larkspur.spark.worker.ShardScanner;
 
@@ -210,19 +210,19 @@ final class InProcessSite implements Cluster {
     }
 
     private byte[] retimed(byte[] payload) {
-        Outcome.Report report = ObjectCodec.unpackTight(payload, Outcome.Report.class);
-        List<Outcome> outcomes = new ArrayList<>(report.outcomes());
+        ShardOutcome.Report report = ObjectCodec.unpackTight(payload, ShardOutcome.Report.class);
+        List<ShardOutcome> outcomes = new ArrayList<>(report.outcomes());
         boolean slow = report.shard() == slowShard;
         long pass = Duration.ofSeconds(slow ? 20 : 1).toNanos();
         for (int i = 0; i < outcomes.size(); i++) {
-            if (outcomes.get(i) instanceof Outcome.Found found) {
-                outcomes.set(i, new Outcome.Found(found.filterCounts(), found.findings(), pass));
+            if (outcomes.get(i) instanceof ShardOutcome.Found found) {
+                outcomes.set(i, new ShardOutcome.Found(found.filterCounts(), found.findings(), pass));
                 if (slow) {
                     rowsInSlowShard = found.filterCounts().rows();
                 }
             }
         }
-        return ObjectCodec.packTight(new Outcome.Report(report.shard(), outcomes));
+        return ObjectCodec.packTight(new ShardOutcome.Report(report.shard(), outcomes));
     }
 
     private byte[] run(byte[] batch, int shard, Location location) {

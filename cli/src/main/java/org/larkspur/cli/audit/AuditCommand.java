@@ -12,7 +12,7 @@ import org.larkspur.cli.Json;
 import org.larkspur.cli.Printing;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
-import org.larkspur.site.boundary.Findings;
+import org.larkspur.site.boundary.AuditFindings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,7 +46,7 @@ public final class AuditCommand extends CommandBase implements Callable<Integer>
 
     @Override
     public Integer call() throws IOException {
-        Findings findings =
+        AuditFindings findings =
                 Audit.of(folder, Optional.ofNullable(archive), anchor == null ? Anchors.NONE : Anchors.read(anchor));
         if (html != null) {
             Files.writeString(html, new HtmlReport(findings).page());

@@ -7,12 +7,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.site.boundary.Findings;
-import org.larkspur.site.boundary.Received;
+import org.larkspur.site.boundary.AuditFindings;
+import org.larkspur.site.boundary.ReceiptTotals;
 import org.larkspur.site.policy.SitePolicy;
 
 /** One page that loads nothing, runs nothing and prints well. All text from the log is escaped: it may be forged. */
-record HtmlReport(Findings findings) {
+record HtmlReport(AuditFindings findings) {
     private static final String STYLE = """
             body { font: 15px/1.5 system-ui, sans-serif; color: #1d2430; max-width: 72rem; margin: 2rem auto; padding: 0 1rem }
             h1 { margin-bottom: 0 } h2 { margin-top: 2rem; font-size: 1.15rem }
@@ -62,7 +62,7 @@ record HtmlReport(Findings findings) {
     }
 
     private String summary() {
-        Received total = findings.total();
+        ReceiptTotals total = findings.total();
         String anchor = findings.anchor() > 0
                 ? "It was checked against an anchor, kept outside the site, at line " + number(findings.anchor()) + "."
                 : "<b>No anchor was given</b>, so this audit cannot show that the log was not rolled back or rewritten.";
@@ -122,14 +122,14 @@ record HtmlReport(Findings findings) {
                 </dl>""".formatted(TextReport.REFUSALS_TELL);
     }
 
-    private static String byName(String title, String column, Map<String, Received> rows) {
+    private static String byName(String title, String column, Map<String, ReceiptTotals> rows) {
         return table(
                 title,
                 joined(List.of(column), AMOUNTS),
                 rows.entrySet().stream().map(row -> joined(List.of(row.getKey()), amounts(row.getValue()))));
     }
 
-    private static List<String> amounts(Received received) {
+    private static List<String> amounts(ReceiptTotals received) {
         return List.of(
                 number(received.aggregates()),
                 number(received.refusals()),

@@ -15,7 +15,7 @@ import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.DataFile;
 import org.larkspur.cli.Folders;
 import org.larkspur.cli.PrivateFile;
-import org.larkspur.cli.node.Secrets;
+import org.larkspur.cli.node.RandomSecrets;
 import org.larkspur.cli.node.TokenFile;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
@@ -23,7 +23,7 @@ import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.source.SchemaFile;
 
 /** What happens once in a cluster's life: its sites get their data, and everyone gets keys. */
-public record Bootstrap(Origin origin, int coordinators, int analysts) {
+public record Bootstrap(DataOrigin origin, int coordinators, int analysts) {
     private static final List<String> HOSTS = List.of(Ports.HOST, "localhost");
 
     public Bootstrap {
@@ -33,19 +33,19 @@ public record Bootstrap(Origin origin, int coordinators, int analysts) {
     }
 
     /** The layout that this returns has no ports yet. */
-    Layout prepare(RunFolder folder, ClusterSettings conditions) throws IOException {
+    ClusterLayout prepare(RunFolder folder, ClusterSettings conditions) throws IOException {
         List<String> names = IntStream.rangeClosed(1, coordinators)
                 .mapToObj(n -> "coordinator-" + n)
                 .toList();
         List<DataFile> files = origin.files(folder.generated());
         SortedMap<String, Double> shares = placeData(folder, files, names);
         Authority authority = Authority.create();
-        String keyDigestSecret = Secrets.fresh();
+        String keyDigestSecret = RandomSecrets.fresh();
         for (String site : shares.keySet()) {
             RunFolder.Node node = folder.node(site);
             authority.issueToSite(site).save(node.keys());
             PrivateFile.replace(node.keyDigestSecret(), keyDigestSecret);
-            PrivateFile.replace(node.siteSecret(), Secrets.fresh());
+            PrivateFile.replace(node.siteSecret(), RandomSecrets.fresh());
             (conditions.maskedJoins() ? SitePolicy.OPEN.withMaskedJoins(Set.of("*")) : SitePolicy.OPEN)
                     .write(node.policy());
         }
@@ -56,13 +56,13 @@ public record Bootstrap(Origin origin, int coordinators, int analysts) {
             Files.copy(first.tokens(), folder.node(name).tokens());
         }
         PrivateFile.replace(folder.authority(), Files.readString(first.keys().resolve(Credentials.AUTHORITY_FILE)));
-        return new Layout(
+        return new ClusterLayout(
                 origin.toString(),
                 shares,
                 RetainedSources.partners(files),
                 names,
                 tokens,
-                Secrets.fresh(),
+                RandomSecrets.fresh(),
                 conditions,
                 0,
                 Set.of());

@@ -62,8 +62,8 @@ public final class ClusterCommand extends CommandBase {
     @Command(description = "Shows which nodes are running, and how they are.")
     void status(@Mixin FolderOption dir, @Mixin Printing printing) throws IOException, InterruptedException {
         LocalCluster cluster = dir.cluster();
-        Layout layout = cluster.layout();
-        Health health = new Health(new Wiring(dir.folder(), layout));
+        ClusterLayout layout = cluster.layout();
+        HealthProbe health = new HealthProbe(new Wiring(dir.folder(), layout));
         List<Status> nodes = new ArrayList<>();
         for (String node : layout.nodes()) {
             String state = cluster.isRunning(node) ? health.of(node).name().toLowerCase(Locale.ROOT) : "dead";

@@ -18,7 +18,7 @@ import org.larkspur.cli.Json;
 import org.larkspur.cli.node.JavaCommand;
 import org.larkspur.cli.node.SparkProcess;
 import org.larkspur.cli.shaper.ControlPort;
-import org.larkspur.cli.shaper.Traffic;
+import org.larkspur.cli.shaper.LinkTraffic;
 import org.larkspur.site.SiteConfig;
 
 /** A cluster that has been laid out in a folder, whatever of it is running. */
@@ -29,9 +29,9 @@ public final class LocalCluster {
     private static final Duration FORCED_STOP = Duration.ofSeconds(30);
 
     private final RunFolder folder;
-    private Layout layout;
+    private ClusterLayout layout;
 
-    private LocalCluster(RunFolder folder, Layout layout) {
+    private LocalCluster(RunFolder folder, ClusterLayout layout) {
         this.folder = folder;
         this.layout = layout;
     }
@@ -40,7 +40,7 @@ public final class LocalCluster {
         if (!Files.exists(folder.layout())) {
             throw noneIn(folder);
         }
-        return new LocalCluster(folder, Json.read(folder.layout(), Layout.class));
+        return new LocalCluster(folder, Json.read(folder.layout(), ClusterLayout.class));
     }
 
     static CommandFailure noneIn(RunFolder folder) {
@@ -98,9 +98,9 @@ public final class LocalCluster {
     }
 
     /** For each site, since the shaper started. */
-    public SortedMap<String, Traffic> traffic() throws IOException {
+    public SortedMap<String, LinkTraffic> traffic() throws IOException {
         checkShaper();
-        SortedMap<String, Traffic> traffic = shaper().traffic();
+        SortedMap<String, LinkTraffic> traffic = shaper().traffic();
         traffic.keySet().retainAll(layout.sites());
         return traffic;
     }
@@ -203,7 +203,7 @@ public final class LocalCluster {
                         : JavaCommand.site(node.config(), site));
     }
 
-    Layout layout() {
+    ClusterLayout layout() {
         return layout;
     }
 
@@ -238,7 +238,7 @@ public final class LocalCluster {
 
     private FileChannel lockAndReload() throws IOException {
         FileChannel lock = folder.lock();
-        layout = Json.read(folder.layout(), Layout.class);
+        layout = Json.read(folder.layout(), ClusterLayout.class);
         return lock;
     }
 

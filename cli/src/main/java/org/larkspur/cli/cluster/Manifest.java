@@ -44,7 +44,7 @@ public record Manifest(
         return new ApiClient(Https.trusting(ca), api, tokens.get(Collections.min(tokens.keySet())), patience);
     }
 
-    static void write(RunFolder folder, Layout layout) throws IOException {
+    static void write(RunFolder folder, ClusterLayout layout) throws IOException {
         Wiring wiring = new Wiring(folder, layout);
         Map<String, Node> nodes = new LinkedHashMap<>();
         Map<String, Node> masters = new LinkedHashMap<>();

@@ -18,7 +18,7 @@ import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.SchemaFile;
 
 /** {@code cluster publish}: a new data version at one site. */
-record PublishVersion(RunFolder folder, Layout layout, String site) {
+record PublishVersion(RunFolder folder, ClusterLayout layout, String site) {
     private static final Duration ANNOUNCEMENT = Duration.ofSeconds(10);
 
     PublishVersion {

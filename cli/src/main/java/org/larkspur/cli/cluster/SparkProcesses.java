@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.cli.PrivateFile;
-import org.larkspur.cli.node.Secrets;
+import org.larkspur.cli.node.RandomSecrets;
 import org.larkspur.cli.node.SparkProcess;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.WorkersConfig;
@@ -37,7 +37,7 @@ record SparkProcesses(String site, int size) {
         RunFolder folder = wiring.folder();
         Path secret = folder.node(site).workersSecret();
         if (!Files.exists(secret)) {
-            PrivateFile.replace(secret, Secrets.fresh());
+            PrivateFile.replace(secret, RandomSecrets.fresh());
         }
         config(wiring, site).write(folder.node(site).workersConfig());
         for (String member : members()) {

@@ -49,7 +49,7 @@ public final class Startup {
             clearFailedBootstrap();
             Files.createFile(folder.unfinished());
             progress.println("Preparing the sites' data and keys ...");
-            Layout layout = bootstrap.prepare(folder, conditions);
+            ClusterLayout layout = bootstrap.prepare(folder, conditions);
             launchOnFreePorts(layout);
             Files.delete(folder.unfinished());
         } catch (CommandFailure failure) {
@@ -60,7 +60,7 @@ public final class Startup {
     void bringBack(ClusterSettings conditions) throws IOException, InterruptedException {
         try (FileChannel _ = folder.lock()) {
             LocalCluster cluster = LocalCluster.in(folder);
-            Layout layout = cluster.layout().withCut(Set.of());
+            ClusterLayout layout = cluster.layout().withCut(Set.of());
             if (!cluster.isAnythingRunning()) {
                 if (conditions.maskedJoins() && !layout.conditions().maskedJoins()) {
                     optIn(layout.sites());
@@ -83,8 +83,8 @@ public final class Startup {
     }
 
     /** A site knows a file by its own link to it, but the one to put right is the original. */
-    private String withOriginalPaths(String message, Origin origin) {
-        return origin instanceof Origin.Folder(Path data)
+    private String withOriginalPaths(String message, DataOrigin origin) {
+        return origin instanceof DataOrigin.Folder(Path data)
                 ? message.replaceAll(
                         Pattern.quote(folder.nodes().toString()) + "(/[^/]+)/source/",
                         Matcher.quoteReplacement(data.toString()) + "$1/")
@@ -105,7 +105,7 @@ public final class Startup {
     }
 
     /** Ports that were free a moment ago may go to another cluster that is starting too. */
-    private void launchOnFreePorts(Layout layout) throws IOException, InterruptedException {
+    private void launchOnFreePorts(ClusterLayout layout) throws IOException, InterruptedException {
         for (int tries = 1; ; tries++) {
             Ports ports = layout.ports().orFreeOnes();
             try {
@@ -119,7 +119,7 @@ public final class Startup {
         }
     }
 
-    private void launch(Layout layout) throws IOException, InterruptedException {
+    private void launch(ClusterLayout layout) throws IOException, InterruptedException {
         Wiring wiring = new Wiring(folder, layout);
         Json.write(folder.layout(), layout);
         wiring.writeConfigs();
@@ -136,7 +136,7 @@ public final class Startup {
             cluster.ensureManifestUpdater()
                     .ifPresent(manifestUpdater -> started.put("the manifest updater", manifestUpdater));
             progress.println("Waiting for " + layout.sites().size() + " sites to load their data and connect ...");
-            awaitReady(layout, new Health(wiring));
+            awaitReady(layout, new HealthProbe(wiring));
             Manifest.write(folder, layout);
             started.clear();
         } finally {
@@ -144,12 +144,12 @@ public final class Startup {
         }
     }
 
-    private void awaitReady(Layout layout, Health health) throws IOException, InterruptedException {
+    private void awaitReady(ClusterLayout layout, HealthProbe health) throws IOException, InterruptedException {
         for (String node : layout.nodes()) {
-            await(layout, SILENCE_LIMIT, node + " does not answer", () -> health.of(node) != Health.State.SILENT);
+            await(layout, SILENCE_LIMIT, node + " does not answer", () -> health.of(node) != HealthProbe.State.SILENT);
         }
         for (String site : layout.sites()) {
-            await(layout, IMPORT_LIMIT, site + " is still importing", () -> health.of(site) == Health.State.READY);
+            await(layout, IMPORT_LIMIT, site + " is still importing", () -> health.of(site) == HealthProbe.State.READY);
         }
         for (SparkProcesses spark : layout.sparkClusters()) {
             await(
@@ -160,7 +160,7 @@ public final class Startup {
         }
         await(layout, SILENCE_LIMIT, "no coordinator has heard from every site", () -> {
             for (String coordinator : layout.coordinators()) {
-                if (health.of(coordinator) == Health.State.READY) {
+                if (health.of(coordinator) == HealthProbe.State.READY) {
                     return true;
                 }
             }
@@ -168,14 +168,14 @@ public final class Startup {
         });
     }
 
-    private void await(Layout layout, Duration limit, String complaint, Polling.Condition condition)
+    private void await(ClusterLayout layout, Duration limit, String complaint, Polling.Condition condition)
             throws IOException, InterruptedException {
         if (!Polling.await(limit, () -> allAlive(layout) && condition.holds())) {
             throw new CommandFailure(Exit.UNAVAILABLE, complaint + "; see output.log in " + folder.nodes() + "/*");
         }
     }
 
-    private boolean allAlive(Layout layout) throws IOException {
+    private boolean allAlive(ClusterLayout layout) throws IOException {
         for (String name : layout.processes()) {
             if (started.containsKey(name) && !started.get(name).isAlive()) {
                 throw new CommandFailure(name + " could not start: " + new Daemon(folder.node(name)).lastError());

@@ -75,8 +75,8 @@ final class UpCommand extends Subcommand {
                 description = "Generate this many loans, over 14 lenders and 3 partners.")
         private long rows;
 
-        Origin origin() {
-            return data == null ? new Origin.Generated(rows) : new Origin.Folder(data);
+        DataOrigin origin() {
+            return data == null ? new DataOrigin.Generated(rows) : new DataOrigin.Folder(data);
         }
     }
 
@@ -85,7 +85,7 @@ final class UpCommand extends Subcommand {
 
         Startup startup = new Startup(dir.folder(), err());
         if (startup.exists()) {
-            Layout layout = dir.cluster().layout();
+            ClusterLayout layout = dir.cluster().layout();
             checkSameCluster(layout);
             startup.bringBack(conditionsOver(layout.conditions()));
         } else if (source == null) {
@@ -101,7 +101,7 @@ final class UpCommand extends Subcommand {
                         dir.folder().manifest());
     }
 
-    private void checkSameCluster(Layout layout) {
+    private void checkSameCluster(ClusterLayout layout) {
         int existing = layout.coordinators().size();
         int tokens = layout.tokens().size();
         if ((source != null && !source.origin().toString().equals(layout.origin()))

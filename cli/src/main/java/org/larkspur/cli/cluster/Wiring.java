@@ -11,7 +11,7 @@ import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.site.SiteConfig;
 
 /** Turns a layout into the configuration of each process. Every link between two nodes leads through the shaper. */
-record Wiring(RunFolder folder, Layout layout) {
+record Wiring(RunFolder folder, ClusterLayout layout) {
     private static final double LEAST_DISK_SHARE = 0.001;
 
     void writeConfigs() throws IOException {

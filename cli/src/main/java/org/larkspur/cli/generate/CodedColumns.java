@@ -3,7 +3,7 @@ package org.larkspur.cli.generate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.larkspur.cli.generate.Dataset.Column;
+import org.larkspur.cli.generate.DatasetRecipe.Column;
 
 /** The columns that cohorts are cut on (percentiles and integer codes), and the one-hot blocks. */
 final class CodedColumns {

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import org.larkspur.cli.generate.Dataset.Column;
+import org.larkspur.cli.generate.DatasetRecipe.Column;
 
 /**
  * Measurements as a modeller gets them: already scaled to about one, correlated through the borrower's factors, and a

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.cli.generate.Dataset.Column;
+import org.larkspur.cli.generate.DatasetRecipe.Column;
 import org.larkspur.cli.generate.LoanBook.Share;
 import org.larkspur.site.source.RowSource;
 

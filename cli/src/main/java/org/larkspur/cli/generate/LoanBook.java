@@ -8,7 +8,7 @@ import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.larkspur.cli.generate.Dataset.Column;
+import org.larkspur.cli.generate.DatasetRecipe.Column;
 
 /**
  * All the consortium's borrowers, and who holds what about them.
@@ -29,13 +29,13 @@ public final class LoanBook {
     private static final List<String> PARTNER_DATASETS = List.of("bureau", "telco", "payroll");
 
     /** One site's part of a dataset. The file's i-th line holds the book's row {@code order(i)}. */
-    record Share(String site, Dataset dataset, long firstRow, long rows, LongUnaryOperator order) {}
+    record Share(String site, DatasetRecipe dataset, long firstRow, long rows, LongUnaryOperator order) {}
 
     private final long rows;
     private final long seed;
     private final long[] firstRows = new long[LENDERS + 1];
-    private final List<Dataset> lenderDatasets;
-    private final List<Dataset> partnerDatasets;
+    private final List<DatasetRecipe> lenderDatasets;
+    private final List<DatasetRecipe> partnerDatasets;
 
     public LoanBook(long rows, long seed) {
         this(rows, seed, 0);
@@ -61,7 +61,7 @@ public final class LoanBook {
                 Outcomes.margins(design),
                 Outcomes.exposures(design));
         partnerDatasets = PARTNER_DATASETS.stream()
-                .map(name -> new Dataset(name, DenseColumns.of(List.of(name), 40, design)))
+                .map(name -> new DatasetRecipe(name, DenseColumns.of(List.of(name), 40, design)))
                 .toList();
     }
 
@@ -69,7 +69,7 @@ public final class LoanBook {
         return rows;
     }
 
-    List<Dataset> datasets() {
+    List<DatasetRecipe> datasets() {
         return Stream.concat(lenderDatasets.stream(), partnerDatasets.stream()).toList();
     }
 
@@ -86,7 +86,7 @@ public final class LoanBook {
         for (int lender = 0; lender < LENDERS; lender++) {
             String site = String.format(Locale.ROOT, "lender-%02d", lender + 1);
             long first = firstRows[lender];
-            for (Dataset dataset : lenderDatasets) {
+            for (DatasetRecipe dataset : lenderDatasets) {
                 shares.add(new Share(site, dataset, first, rowsOf(lender), line -> first + line));
             }
         }
@@ -101,14 +101,14 @@ public final class LoanBook {
         return firstRows[lender + 1] - firstRows[lender];
     }
 
-    private Dataset loans(SplittableRandom design, double missingShare) {
+    private DatasetRecipe loans(SplittableRandom design, double missingShare) {
         List<Column> columns = new ArrayList<>(DenseColumns.of(FAMILIES, 36, design));
         if (missingShare > 0) {
             columns.replaceAll(column -> column.withGaps(missingShare));
         }
         columns.addAll(CodedColumns.forCohorts());
         columns.addAll(CodedColumns.oneHot(columns.size(), rowsOf(LENDERS - 1)));
-        return new Dataset("loans", columns);
+        return new DatasetRecipe("loans", columns);
     }
 
     /** Every row once, in long strides around the book: a shuffle that needs no memory. */

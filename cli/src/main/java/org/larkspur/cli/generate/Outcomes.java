@@ -3,7 +3,7 @@ package org.larkspur.cli.generate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.larkspur.cli.generate.Dataset.Column;
+import org.larkspur.cli.generate.DatasetRecipe.Column;
 
 /** The one-column datasets: what a model predicts, and what it may weight rows by. */
 final class Outcomes {
@@ -19,7 +19,7 @@ final class Outcomes {
 
     private Outcomes() {}
 
-    static Dataset defaults(long[] lenderRows, SplittableRandom design) {
+    static DatasetRecipe defaults(long[] lenderRows, SplittableRandom design) {
         double[] risk = direction(design);
         double[] rates = Arrays.stream(lenderRows)
                 .mapToDouble(rows -> Math.clamp(FEWEST_DEFAULTS / rows, DEFAULT_RATE, HIGHEST_DEFAULT_RATE))
@@ -30,13 +30,13 @@ final class Outcomes {
         });
     }
 
-    static Dataset margins(SplittableRandom design) {
+    static DatasetRecipe margins(SplittableRandom design) {
         double[] earning = direction(design);
         return single(
                 "margins", "margin", (borrower, noise, _) -> 2 + borrower.score(earning) + 0.7 * noise.nextGaussian());
     }
 
-    static Dataset exposures(SplittableRandom design) {
+    static DatasetRecipe exposures(SplittableRandom design) {
         double[] size = direction(design);
         return single(
                 "exposures",
@@ -44,8 +44,8 @@ final class Outcomes {
                 (borrower, noise, _) -> Math.exp(0.2 * borrower.score(size) + 0.4 * noise.nextGaussian()));
     }
 
-    private static Dataset single(String dataset, String column, Dataset.Recipe recipe) {
-        return new Dataset(dataset, List.of(new Column(column, recipe)));
+    private static DatasetRecipe single(String dataset, String column, DatasetRecipe.Recipe recipe) {
+        return new DatasetRecipe(dataset, List.of(new Column(column, recipe)));
     }
 
     /** Loadings of length one, so that a borrower's score on them is standard normal. */

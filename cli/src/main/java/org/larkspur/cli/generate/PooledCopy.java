@@ -14,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.larkspur.cli.generate.Dataset.Column;
+import org.larkspur.cli.generate.DatasetRecipe.Column;
 
 /**
  * A loan book as if pooling were allowed, for computing reference answers: one NumPy file for each dataset, in key
@@ -23,8 +23,8 @@ import org.larkspur.cli.generate.Dataset.Column;
 record PooledCopy(LoanBook book, long firstRow, long rows) {
     private static final int HEADER_BYTES = 128;
     private static final int CHUNK_ROWS = 1024;
-    private static final Dataset LENDER =
-            new Dataset("lender", List.of(new Column("lender", (borrower, _, _) -> borrower.lender() + 1)));
+    private static final DatasetRecipe LENDER =
+            new DatasetRecipe("lender", List.of(new Column("lender", (borrower, _, _) -> borrower.lender() + 1)));
 
     /** One of so many equal runs of rows, counted from 1. */
     static PooledCopy slice(LoanBook book, int number, int slices) {
@@ -34,13 +34,13 @@ record PooledCopy(LoanBook book, long firstRow, long rows) {
 
     void write(Path folder) throws IOException {
         Files.createDirectories(folder);
-        for (Dataset dataset : book.datasets()) {
+        for (DatasetRecipe dataset : book.datasets()) {
             write(dataset, folder);
         }
         write(LENDER, folder);
     }
 
-    private void write(Dataset dataset, Path folder) throws IOException {
+    private void write(DatasetRecipe dataset, Path folder) throws IOException {
         try (FileChannel file =
                 FileChannel.open(folder.resolve(dataset.name() + ".npy"), CREATE, WRITE, TRUNCATE_EXISTING)) {
             writeAt(file, 0, header(dataset));
@@ -54,7 +54,7 @@ record PooledCopy(LoanBook book, long firstRow, long rows) {
         }
     }
 
-    private ByteBuffer header(Dataset dataset) {
+    private ByteBuffer header(DatasetRecipe dataset) {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         header.put("\u0093NUMPY\1\0".getBytes(StandardCharsets.ISO_8859_1));
         header.putShort((short) (header.remaining() - Short.BYTES));
@@ -63,7 +63,7 @@ record PooledCopy(LoanBook book, long firstRow, long rows) {
         return header.put(padded.getBytes(StandardCharsets.US_ASCII)).flip();
     }
 
-    private ByteBuffer chunk(Dataset dataset, long first) {
+    private ByteBuffer chunk(DatasetRecipe dataset, long first) {
         int lines = (int) Math.min(CHUNK_ROWS, rows - first);
         double[] row = new double[dataset.width()];
         ByteBuffer bytes =

@@ -20,12 +20,12 @@ import org.larkspur.cli.client.RemoteJob;
 import org.larkspur.cli.client.SubmitRequest;
 import org.larkspur.cli.cluster.Bootstrap;
 import org.larkspur.cli.cluster.ClusterSettings;
+import org.larkspur.cli.cluster.DataOrigin;
 import org.larkspur.cli.cluster.LocalCluster;
 import org.larkspur.cli.cluster.Manifest;
-import org.larkspur.cli.cluster.Origin;
 import org.larkspur.cli.cluster.RunFolder;
 import org.larkspur.cli.cluster.Startup;
-import org.larkspur.cli.shaper.Traffic;
+import org.larkspur.cli.shaper.LinkTraffic;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -52,7 +52,8 @@ final class DemoCommand extends Subcommand {
         RunFolder folder = new RunFolder(Files.createTempDirectory("larkspur-demo-"));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(folder)));
         out().printf(Locale.ROOT, "%,d loans at 14 lenders and 3 partners, each behind an 80 ms, 1 Gbps link.%n", rows);
-        new Startup(folder, out()).create(new Bootstrap(new Origin.Generated(rows), 1, 1), ClusterSettings.STAND_IN);
+        new Startup(folder, out())
+                .create(new Bootstrap(new DataOrigin.Generated(rows), 1, 1), ClusterSettings.STAND_IN);
         ApiClient api = Manifest.read(folder).client(Duration.ofMinutes(1));
         for (Model model : MODELS) {
             fit(api, model);
@@ -84,7 +85,7 @@ final class DemoCommand extends Subcommand {
                 .collect(Collectors.joining(", ", "", matrix.values().length > SHOWN_VALUES ? ", ..." : ""));
     }
 
-    private void showTraffic(SortedMap<String, Traffic> sites) {
+    private void showTraffic(SortedMap<String, LinkTraffic> sites) {
         out().printf("%n== WAN bytes, counted on the links ==%n%n");
         TextTable table = new TextTable("SITE", "SENT", "RECEIVED");
         sites.forEach(

@@ -19,7 +19,7 @@ public record TokenFile(Path file) {
         List<String> lines = new ArrayList<>(Files.exists(file) ? Files.readAllLines(file) : List.of());
         SortedMap<String, String> tokens = new TreeMap<>();
         for (AnalystId analyst : analysts) {
-            String token = Secrets.fresh();
+            String token = RandomSecrets.fresh();
             tokens.put(analyst.name(), token);
             lines.add(Sha256.hex(token) + " " + analyst.name());
         }

@@ -22,7 +22,7 @@ public final class ControlPort {
         this.network = network;
     }
 
-    public SortedMap<String, Traffic> traffic() throws IOException {
+    public SortedMap<String, LinkTraffic> traffic() throws IOException {
         return send(new Order(network.secret(), null));
     }
 
@@ -30,7 +30,7 @@ public final class ControlPort {
         send(new Order(network.secret(), nodes));
     }
 
-    private SortedMap<String, Traffic> send(Order order) throws IOException {
+    private SortedMap<String, LinkTraffic> send(Order order) throws IOException {
         try (Socket socket = new Socket()) {
             socket.connect(Shaper.loopback(network.controlPort()), TIMEOUT_MS);
             socket.setSoTimeout(TIMEOUT_MS);

@@ -56,10 +56,10 @@ final class Shaper implements AutoCloseable {
         notifyAll();
     }
 
-    SortedMap<String, Traffic> traffic() {
-        SortedMap<String, Traffic> traffic = new TreeMap<>();
+    SortedMap<String, LinkTraffic> traffic() {
+        SortedMap<String, LinkTraffic> traffic = new TreeMap<>();
         out.forEach((node, line) ->
-                traffic.put(node, new Traffic(line.bytes(), in.get(node).bytes())));
+                traffic.put(node, new LinkTraffic(line.bytes(), in.get(node).bytes())));
         return traffic;
     }
 

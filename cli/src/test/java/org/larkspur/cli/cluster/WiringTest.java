@@ -18,7 +18,7 @@ import org.larkspur.site.SiteConfig;
 class WiringTest {
     private static final List<String> COORDINATORS = List.of("coordinator-1", "coordinator-2", "coordinator-3");
 
-    private final Layout layout = new Layout(
+    private final ClusterLayout layout = new ClusterLayout(
             "--rows 1",
             new TreeMap<>(Map.of("bank", 0.75, "union", 0.25)),
             List.of(),

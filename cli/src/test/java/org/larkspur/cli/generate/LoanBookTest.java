@@ -90,7 +90,7 @@ class LoanBookTest {
     }
 
     private static double[] loan(LoanBook book, long row) {
-        Dataset loans = book.datasets().getFirst();
+        DatasetRecipe loans = book.datasets().getFirst();
         double[] values = new double[loans.width()];
         loans.fill(book.borrower(row), values);
         return values;

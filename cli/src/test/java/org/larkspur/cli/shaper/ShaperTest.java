@@ -40,7 +40,7 @@ class ShaperTest {
     void aPeersLinkIsNeitherDelayedNorCounted() throws Exception {
         try (TestNetwork network = new TestNetwork(2000, 1, "peer")) {
             assertThat(bestRoundTripMs(network.connect("peer"))).isLessThan(500);
-            assertThat(network.shaper.traffic().get("peer")).isEqualTo(new Traffic(0, 0));
+            assertThat(network.shaper.traffic().get("peer")).isEqualTo(new LinkTraffic(0, 0));
         }
     }
 
@@ -52,7 +52,7 @@ class ShaperTest {
             CompletableFuture<Double> down = transfer(ends.hub(), ends.site(), 10 * MB);
             assertThat(up.get()).isBetween(835.0, 1500.0);
             assertThat(down.get()).isBetween(835.0, 1500.0);
-            assertThat(network.shaper.traffic().get("a")).isEqualTo(new Traffic(10 * MB, 10 * MB));
+            assertThat(network.shaper.traffic().get("a")).isEqualTo(new LinkTraffic(10 * MB, 10 * MB));
         }
     }
 

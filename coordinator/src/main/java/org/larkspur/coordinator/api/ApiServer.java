@@ -42,7 +42,7 @@ public final class ApiServer implements AutoCloseable {
             settings.http.prefer405over404 = true;
             // Exact doubles hardly compress.
             settings.http.compressionStrategy = CompressionStrategy.NONE;
-            settings.jetty.addConnector((jetty, http) -> Listener.open(jetty, http, config));
+            settings.jetty.addConnector((jetty, http) -> HttpsListener.open(jetty, http, config));
             settings.requestLogger.http((http, millis) -> meters.timer(
                             "larkspur.api.requests", "status", Integer.toString(http.statusCode()))
                     .record(Duration.ofNanos((long) (millis * 1e6))));

@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.larkspur.coordinator.jobs.AttemptReport;
-import org.larkspur.coordinator.jobs.Failure;
+import org.larkspur.coordinator.jobs.JobError;
 import org.larkspur.coordinator.jobs.JobRequest;
 import org.larkspur.coordinator.jobs.JobStatus;
 import org.larkspur.coordinator.ledger.Job;
@@ -20,7 +20,7 @@ record JobView(
         Map<String, Double> estimatedError,
         List<String> printed,
         AttemptReport.Stats stats,
-        Failure error,
+        JobError error,
         String script,
         Map<String, Object> args,
         double tolerance) {

@@ -3,14 +3,14 @@ package org.larkspur.coordinator.api;
 import java.util.Map;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
-import org.larkspur.coordinator.jobs.Failure;
+import org.larkspur.coordinator.jobs.JobError;
 
 /** A request that gets an error object instead of its answer. */
 final class Rejection extends RuntimeException {
     private final int status;
-    private final transient Failure failure;
+    private final transient JobError failure;
 
-    private Rejection(int status, Failure failure) {
+    private Rejection(int status, JobError failure) {
         super(failure.message(), null, false, false);
         this.status = status;
         this.failure = failure;
@@ -22,11 +22,11 @@ final class Rejection extends RuntimeException {
             case POLICY_DENIED -> 403;
             default -> 422;
         };
-        return new Rejection(status, Failure.of(refusal));
+        return new Rejection(status, JobError.of(refusal));
     }
 
     static Rejection malformed(int status, String message) {
-        return new Rejection(status, new Failure(ErrorCode.SCRIPT_ERROR, message, "/openapi.yaml describes the API."));
+        return new Rejection(status, new JobError(ErrorCode.SCRIPT_ERROR, message, "/openapi.yaml describes the API."));
     }
 
     static Rejection malformed(String message) {
@@ -34,11 +34,11 @@ final class Rejection extends RuntimeException {
     }
 
     static Rejection tooLarge(String message) {
-        return new Rejection(413, new Failure(ErrorCode.LIMIT_EXCEEDED, message, "Send less."));
+        return new Rejection(413, new JobError(ErrorCode.LIMIT_EXCEEDED, message, "Send less."));
     }
 
     static Rejection overloaded(String message) {
-        return new Rejection(429, new Failure(ErrorCode.LIMIT_EXCEEDED, message, "Try again when some have ended."));
+        return new Rejection(429, new JobError(ErrorCode.LIMIT_EXCEEDED, message, "Try again when some have ended."));
     }
 
     static Rejection unauthorized() {
@@ -66,7 +66,7 @@ final class Rejection extends RuntimeException {
     }
 
     static Rejection internal() {
-        return new Rejection(500, Failure.INTERNAL);
+        return new Rejection(500, JobError.INTERNAL);
     }
 
     int status() {
@@ -78,6 +78,6 @@ final class Rejection extends RuntimeException {
     }
 
     private static Rejection of(int status, String code, String message, String hint) {
-        return new Rejection(status, new Failure(code, message, null, hint, null));
+        return new Rejection(status, new JobError(code, message, null, hint, null));
     }
 }

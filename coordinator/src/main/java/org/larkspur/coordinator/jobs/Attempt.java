@@ -108,12 +108,12 @@ final class Attempt {
             log = new RecoveryLog();
             run();
         } catch (LarkspurException e) {
-            fail(Failure.of(e));
+            fail(JobError.of(e));
         } catch (Throwable e) {
             if (!abandoned) {
                 LOG.error("job {}: unexpected fault", id, e);
             }
-            fail(Failure.INTERNAL);
+            fail(JobError.INTERNAL);
         }
     }
 
@@ -131,7 +131,7 @@ final class Attempt {
         context.checkpointer().add(id, log);
     }
 
-    private void fail(Failure failure) {
+    private void fail(JobError failure) {
         if (!abandoned) {
             JobDocuments.fail(context.leaderTerm(), id.job(), progress().failed(failure));
             LOG.info("job {}: failed with {}", id, failure.code());

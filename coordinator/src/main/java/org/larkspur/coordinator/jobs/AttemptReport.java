@@ -18,7 +18,7 @@ import org.larkspur.prediction.runtime.LoopProgress;
  * @param error null unless the job has failed
  */
 public record AttemptReport(
-        SortedMap<String, String> versions, Stats stats, List<Output> outputs, List<String> printed, Failure error) {
+        SortedMap<String, String> versions, Stats stats, List<Output> outputs, List<String> printed, JobError error) {
 
     static final AttemptReport BLANK =
             new AttemptReport(new TreeMap<>(), new Stats(0, 0, 0, 0, 0, 0), List.of(), List.of(), null);
@@ -66,7 +66,7 @@ public record AttemptReport(
         return new AttemptReport(versions, stats, described, abridge(result.printed()), null);
     }
 
-    AttemptReport failed(Failure failure) {
+    AttemptReport failed(JobError failure) {
         return new AttemptReport(versions, stats, List.of(), List.of(), failure);
     }
 

@@ -84,7 +84,7 @@ final class Dispatcher {
     }
 
     /** Records the failure first and stops the thread second, so the job ends at once whatever the thread is at. */
-    void fail(JobId id, Failure failure) {
+    void fail(JobId id, JobError failure) {
         JobDocuments.fail(leaderTerm, id, progress(id).failed(failure));
         LOG.info("job {}: told to end with {}", id, failure.code());
         synchronized (this) {
@@ -169,8 +169,8 @@ final class Dispatcher {
         startWhatFits();
     }
 
-    private Failure outOfTime() {
-        return new Failure(
+    private JobError outOfTime() {
+        return new JobError(
                 ErrorCode.LIMIT_EXCEEDED,
                 "the job ran for %d minutes, the longest allowed"
                         .formatted(limits.runTime().toMinutes()),

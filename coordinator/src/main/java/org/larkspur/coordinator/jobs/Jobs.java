@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Jobs implements Leadership, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
-    private static final Failure CANCELLED =
-            new Failure(ErrorCode.CANCELLED, "the job was cancelled", "Submit it again to run it.");
+    private static final JobError CANCELLED =
+            new JobError(ErrorCode.CANCELLED, "the job was cancelled", "Submit it again to run it.");
 
     private final Ledger ledger;
     private final Engine engine;

@@ -63,7 +63,7 @@ final class JobTable {
     }
 
     /** @return false if the entry is void, because its leader term is over */
-    synchronized boolean apply(Entry entry) throws IOException {
+    synchronized boolean apply(LedgerEntry entry) throws IOException {
         if (entry.term() != term && !(entry.command() instanceof Command.Inaugurate)) {
             return false;
         }
@@ -123,7 +123,7 @@ final class JobTable {
         return new Image(term, rows().toList(), Map.copyOf(values));
     }
 
-    private void accept(Command.Accept accept, Entry entry) throws IOException {
+    private void accept(Command.Accept accept, LedgerEntry entry) throws IOException {
         if (row(accept.job()).isEmpty()
                 && requested(accept.analyst(), accept.requestId()).isEmpty()) {
             write(
@@ -133,7 +133,7 @@ final class JobTable {
         }
     }
 
-    private void start(AttemptId attempt, long time, Entry entry) throws IOException {
+    private void start(AttemptId attempt, long time, LedgerEntry entry) throws IOException {
         Row row = unfinished.get(attempt.job());
         if (row != null && attempt.number() > row.job().attempt()) {
             write(
@@ -143,14 +143,14 @@ final class JobTable {
         }
     }
 
-    private void resume(AttemptId attempt, Entry entry) throws IOException {
+    private void resume(AttemptId attempt, LedgerEntry entry) throws IOException {
         Row row = current(attempt);
         if (row != null) {
             write(row.job(), row.without(Document.OUTPUTS).documents(), entry.attachments());
         }
     }
 
-    private void checkpoint(Command.Checkpoint checkpoint, Entry entry) throws IOException {
+    private void checkpoint(Command.Checkpoint checkpoint, LedgerEntry entry) throws IOException {
         ByteBuffer pieces = ByteBuffer.wrap(entry.attachments().get(Document.RECOVERY));
         for (Command.Checkpoint.Piece piece : checkpoint.pieces()) {
             byte[] bytes = new byte[piece.length()];
@@ -170,14 +170,14 @@ final class JobTable {
         return row.without(Document.RECOVERY);
     }
 
-    private void extend(AttemptId attempt, Entry entry) throws IOException {
+    private void extend(AttemptId attempt, LedgerEntry entry) throws IOException {
         Row row = current(attempt);
         if (row != null) {
             write(row.job(), row.documents(), entry.attachments());
         }
     }
 
-    private void complete(AttemptId attempt, long time, Entry entry) throws IOException {
+    private void complete(AttemptId attempt, long time, LedgerEntry entry) throws IOException {
         Row row = current(attempt);
         if (row != null) {
             write(row.job().ended(Outcome.COMPLETED, time), dropRecovery(row).documents(), entry.attachments());
@@ -185,7 +185,7 @@ final class JobTable {
         }
     }
 
-    private void fail(JobId id, long time, Entry entry) throws IOException {
+    private void fail(JobId id, long time, LedgerEntry entry) throws IOException {
         Row row = unfinished.get(id);
         if (row != null) {
             write(

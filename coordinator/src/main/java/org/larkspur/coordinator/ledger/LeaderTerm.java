@@ -39,7 +39,7 @@ public final class LeaderTerm {
 
     /** Commands that one thread submits are applied in that order. The future fails with {@link NotLeading}. */
     public CompletableFuture<Void> submit(Command command) {
-        return submit(new Entry(term, command, Map.of()));
+        return submit(new LedgerEntry(term, command, Map.of()));
     }
 
     /**
@@ -48,7 +48,7 @@ public final class LeaderTerm {
      * @throws NotLeading if the leader term ends first
      */
     public void commit(Command command, Map<Document, byte[]> attachments) {
-        Entry entry = new Entry(term, command, attachments);
+        LedgerEntry entry = new LedgerEntry(term, command, attachments);
         if (entry.attachedBytes() > MAX_ATTACHED_BYTES) {
             throw new IllegalArgumentException(entry.attachedBytes() + " bytes do not fit in one entry");
         }
@@ -100,7 +100,7 @@ public final class LeaderTerm {
         return submit(new Command.Confirm());
     }
 
-    private CompletableFuture<Void> submit(Entry entry) {
+    private CompletableFuture<Void> submit(LedgerEntry entry) {
         CompletableFuture<Void> write = new CompletableFuture<>();
         inFlight.add(write);
         @SuppressWarnings("CollectionUndefinedEquality") // Each write is equal only to itself.

@@ -194,7 +194,7 @@ public final class Ledger implements Closeable {
         // Terms must grow even if the log is lost. The high-water mark ensures that, and the clock if the mark is lost
         // too.
         long leastTerm = Math.max(mark().ledTerm() + 1, System.currentTimeMillis());
-        long term = replica.append(new Entry(0, new Command.Inaugurate(leastTerm), Map.of()))
+        long term = replica.append(new LedgerEntry(0, new Command.Inaugurate(leastTerm), Map.of()))
                 .get();
         mark().led(term);
         LeaderTerm held = new LeaderTerm(replica, term, config.isAlone());

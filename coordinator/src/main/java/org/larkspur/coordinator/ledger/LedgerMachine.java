@@ -92,8 +92,8 @@ final class LedgerMachine extends BaseStateMachine {
         LogEntryProto logged = transaction.getLogEntry();
         try {
             recoveryGuard.advanceMark();
-            boolean valid =
-                    table.apply(Entry.decode(logged.getStateMachineLogEntry().getLogData()));
+            boolean valid = table.apply(
+                    LedgerEntry.decode(logged.getStateMachineLogEntry().getLogData()));
             updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
             return CompletableFuture.completedFuture(valid ? Message.valueOf(Long.toString(table.term())) : VOID);
         } catch (IOException e) {

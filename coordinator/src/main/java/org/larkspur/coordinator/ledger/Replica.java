@@ -120,7 +120,7 @@ final class Replica implements Closeable {
     }
 
     /** @return the term in force once the entry has been applied; fails if the entry is void or its fate unknown */
-    CompletableFuture<Long> append(Entry entry) {
+    CompletableFuture<Long> append(LedgerEntry entry) {
         try {
             return server.submitClientRequestAsync(RaftClientRequest.newBuilder()
                             .setClientId(client)

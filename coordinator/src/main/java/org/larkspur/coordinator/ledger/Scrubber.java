@@ -49,7 +49,7 @@ final class Scrubber {
 
     /** Answers a peer from this disk alone, with no bytes if it has no sound copy. */
     static byte[] readForPeer(LedgerMachine machine, byte[] request) throws IOException {
-        Piece piece = Entry.JSON.readValue(request, Piece.class);
+        Piece piece = LedgerEntry.JSON.readValue(request, Piece.class);
         List<Extent> extents = machine.table()
                 .row(piece.job())
                 .map(row -> row.documents().get(piece.document()))
@@ -88,7 +88,7 @@ final class Scrubber {
     private Optional<byte[]> copyFromPeers(Piece piece, Extent extent) {
         for (PeerClient peer : peers) {
             try {
-                byte[] copy = peer.call(PeerCall.PIECE, Entry.JSON.writeValueAsBytes(piece));
+                byte[] copy = peer.call(PeerCall.PIECE, LedgerEntry.JSON.writeValueAsBytes(piece));
                 if (copy.length == extent.length() && Checksum.of(copy) == extent.checksum()) {
                     return Optional.of(copy);
                 }

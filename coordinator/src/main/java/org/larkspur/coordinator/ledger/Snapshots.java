@@ -57,7 +57,7 @@ final class Snapshots implements StateMachineStorage {
         }
         JobTable.Image image;
         try (InputStream in = new GZIPInputStream(Files.newInputStream(imageFile(newest.get())))) {
-            image = Entry.JSON.readValue(in.readAllBytes(), JobTable.Image.class);
+            image = LedgerEntry.JSON.readValue(in.readAllBytes(), JobTable.Image.class);
         }
         // Ratis does not sync the files of a snapshot that it receives.
         for (Path file : files()) {
@@ -72,7 +72,7 @@ final class Snapshots implements StateMachineStorage {
     void save(TermIndex lastEntry, JobTable.Image image) throws IOException {
         Path draft = folder.resolve("draft");
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft), 1 << 16)) {
-            Entry.JSON.writeValue(out, image);
+            LedgerEntry.JSON.writeValue(out, image);
         }
         Durable.move(draft, imageFile(lastEntry));
         adopt(lastEntry, image);

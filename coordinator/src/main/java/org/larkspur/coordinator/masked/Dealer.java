@@ -18,9 +18,9 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.DealerRandomness;
 import org.larkspur.protocol.masked.FixedPoint;
+import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.protocol.masked.Masks;
-import org.larkspur.protocol.masked.Order;
-import org.larkspur.protocol.masked.Shape;
+import org.larkspur.protocol.masked.SecretCountShape;
 
 /**
  * Deals the masks for one try at one pairing, and works out their product while the sites exchange rows. Its seeds are
@@ -60,7 +60,7 @@ public final class Dealer implements AutoCloseable {
      */
     public static Map<SiteId, Wire.Supplies> supply(
             Pairing pairing, Wire.Order callers, Wire.Order hosts, CpuThrottle throttle) throws InterruptedException {
-        Order order = Order.of(pairing.rows(), callers);
+        SecretCountShape order = SecretCountShape.of(pairing.rows(), callers);
         if (!order.isFor(hosts)) {
             throw new IllegalArgumentException("the orders differ");
         }
@@ -81,7 +81,7 @@ public final class Dealer implements AutoCloseable {
      * @throws ArithmeticException if the masks do not cancel
      */
     public MomentTable open(Wire.Share caller, Wire.Share host) throws InterruptedException {
-        Shape shape = pairing.shape();
+        MaskedProductShape shape = pairing.shape();
         RingMatrix sum = cellsOf(caller, shape.callerCols());
         sum.add(cellsOf(host, shape.hostCols()));
         sum.add(resultOf(correction));

@@ -13,7 +13,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
-import org.larkspur.protocol.masked.Shape;
+import org.larkspur.protocol.masked.MaskedProductShape;
 
 /**
  * One caller's rows of a masked product, at pinned versions. This is what is built, retried and kept on its own, so that
@@ -58,8 +58,8 @@ public record Pairing(Party caller, Party host, long firstRow, long rows, int th
         return party.site.equals(caller.site) ? host : caller;
     }
 
-    public Shape shape() {
-        return new Shape(rows, caller.side.resultRows(), host.side.resultRows());
+    public MaskedProductShape shape() {
+        return new MaskedProductShape(rows, caller.side.resultRows(), host.side.resultRows());
     }
 
     /** What the party is asked to confirm before a job may use the result. */

@@ -68,7 +68,8 @@ class JobTableTest {
     @Test
     void aNewAttemptHasNoRepliesOfAnEarlierOneHoweverLateTheyCome() throws IOException {
         Command checkpoint = new Command.Checkpoint(List.of(new Command.Checkpoint.Piece(attempt(1), 3)));
-        Entry stored = Entry.decode(new Entry(0, checkpoint, Map.of(Document.RECOVERY, new byte[3])).encode());
+        LedgerEntry stored =
+                LedgerEntry.decode(new LedgerEntry(0, checkpoint, Map.of(Document.RECOVERY, new byte[3])).encode());
         accept(JOB);
         apply(new Command.Start(attempt(1), 2));
         table.apply(stored);
@@ -104,7 +105,7 @@ class JobTableTest {
         apply(new Command.Inaugurate(7));
 
         assertThat(table.term()).isEqualTo(51);
-        assertThat(table.apply(new Entry(50, new Command.Accept(JOB, ADA, null, 1), Map.of())))
+        assertThat(table.apply(new LedgerEntry(50, new Command.Accept(JOB, ADA, null, 1), Map.of())))
                 .isFalse();
         assertThat(table.unfinished()).isEmpty();
     }
@@ -132,7 +133,8 @@ class JobTableTest {
         accept(JOB);
         end("a", 5, "12345");
 
-        JobTable.Image image = Entry.JSON.readValue(Entry.JSON.writeValueAsBytes(table.image()), JobTable.Image.class);
+        JobTable.Image image =
+                LedgerEntry.JSON.readValue(LedgerEntry.JSON.writeValueAsBytes(table.image()), JobTable.Image.class);
         JobTable restored = new JobTable(image, Retention.STANDARD, packs);
 
         assertThat(restored.term()).isEqualTo(50);
@@ -161,11 +163,11 @@ class JobTableTest {
     }
 
     private void apply(Command command) throws IOException {
-        table.apply(Entry.decode(new Entry(table.term(), command, Map.of()).encode()));
+        table.apply(LedgerEntry.decode(new LedgerEntry(table.term(), command, Map.of()).encode()));
     }
 
     private void apply(Command command, String outputs) throws IOException {
         Map<Document, byte[]> attached = Map.of(Document.OUTPUTS, outputs.getBytes(StandardCharsets.UTF_8));
-        table.apply(Entry.decode(new Entry(table.term(), command, attached).encode()));
+        table.apply(LedgerEntry.decode(new LedgerEntry(table.term(), command, attached).encode()));
     }
 }

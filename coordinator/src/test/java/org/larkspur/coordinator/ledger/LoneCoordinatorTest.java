@@ -85,7 +85,8 @@ class LoneCoordinatorTest {
             for (int i = 0; i < 24; i++) {
                 node.ledger
                         .replica()
-                        .append(new Entry(cluster.terms.getLast(), checkpoint, Map.of(Document.RECOVERY, replies)))
+                        .append(new LedgerEntry(
+                                cluster.terms.getLast(), checkpoint, Map.of(Document.RECOVERY, replies)))
                         .join();
             }
             assertThat(Folders.size(node.stateDir)).isGreaterThan(96 << 20);

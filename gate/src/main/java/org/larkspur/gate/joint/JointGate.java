@@ -22,7 +22,7 @@ import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.PeerWire.Outline;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.CpuThrottle;
-import org.larkspur.protocol.masked.Shape;
+import org.larkspur.protocol.masked.MaskedProductShape;
 
 /**
  * Judges one masked product together with the peer, before a value is masked. The two sites' own statistics settle what
@@ -54,13 +54,13 @@ public final class JointGate {
         ByteString multiply(MaskedOperand operand, int[] exponents) throws IOException, InterruptedException;
     }
 
-    private final Shape shape;
+    private final MaskedProductShape shape;
     private final Rules rules;
     private final Peer peer;
     private final CpuThrottle throttle;
 
     /** @param rules the stricter of the two sites' */
-    public JointGate(Shape shape, Rules rules, Peer peer, CpuThrottle throttle) {
+    public JointGate(MaskedProductShape shape, Rules rules, Peer peer, CpuThrottle throttle) {
         this.shape = shape;
         this.rules = rules;
         this.peer = peer;

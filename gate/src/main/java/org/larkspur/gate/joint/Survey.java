@@ -8,7 +8,7 @@ import org.larkspur.gate.Declined;
 import org.larkspur.gate.Rules;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.masked.CpuThrottle;
-import org.larkspur.protocol.masked.Shape;
+import org.larkspur.protocol.masked.MaskedProductShape;
 
 /**
  * An operand's own statistics on the rows of one product, from which its cells are certified before they exist. As in any
@@ -19,13 +19,13 @@ final class Survey {
     private static final int MOST_CODES = 16;
 
     private final Aspects aspects;
-    private final Shape shape;
+    private final MaskedProductShape shape;
     private final Rules rules;
     private final List<ColumnSurvey> columns;
     private final RowSubsets sets;
 
     /** @throws Declined if a column or a filter is unlawful on these rows, whatever it is multiplied with */
-    Survey(Aspects aspects, Shape shape, Rules rules, CpuThrottle throttle) throws InterruptedException {
+    Survey(Aspects aspects, MaskedProductShape shape, Rules rules, CpuThrottle throttle) throws InterruptedException {
         this.aspects = aspects;
         this.shape = shape;
         this.rules = rules;

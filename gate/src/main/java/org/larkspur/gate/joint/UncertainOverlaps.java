@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.gate.Declined;
-import org.larkspur.protocol.masked.Order;
+import org.larkspur.protocol.masked.SecretCountShape;
 
 /**
  * The pairs of a set of the caller's rows and a set of the host's that must share no rows or enough, and of which neither
@@ -24,7 +24,7 @@ public final class UncertainOverlaps {
         Pair pair = new Pair(
                 rows.computeIfAbsent(callerSet, _ -> rows.size()), cols.computeIfAbsent(hostSet, _ -> cols.size()));
         leastShared.merge(pair, least, Math::max);
-        if (!Order.fits(rows.size(), cols.size(), leastShared.size())) {
+        if (!SecretCountShape.fits(rows.size(), cols.size(), leastShared.size())) {
             throw Declined.because(Refusal.UNCERTIFIED_CELL);
         }
     }
@@ -33,8 +33,8 @@ public final class UncertainOverlaps {
         return leastShared.isEmpty();
     }
 
-    public Order order(long all) {
-        return new Order(all, rows.size(), cols.size(), leastShared.size());
+    public SecretCountShape order(long all) {
+        return new SecretCountShape(all, rows.size(), cols.size(), leastShared.size());
     }
 
     public Set<Integer> callerSets() {

@@ -8,8 +8,8 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.language.operator.Axis;
 import org.larkspur.language.operator.Elementwise;
-import org.larkspur.language.operator.Folds;
 import org.larkspur.language.operator.MatrixProduct;
+import org.larkspur.language.operator.Reductions;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.ValueText;
 import org.larkspur.language.value.Central;
@@ -47,7 +47,7 @@ final class Arithmetic {
                 "target, pattern",
                 call -> call.apply(
                         BinaryOp.GREATER,
-                        Folds.fold(call.graph(), RowFold.SUM, Axis.ALL, matches(call)),
+                        Reductions.fold(call.graph(), RowFold.SUM, Axis.ALL, matches(call)),
                         Central.ZERO));
     }
 

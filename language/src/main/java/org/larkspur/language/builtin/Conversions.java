@@ -5,8 +5,8 @@ import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.language.operator.Concatenation;
 import org.larkspur.language.operator.Discontinuities;
-import org.larkspur.language.operator.Joins;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.ValueText;
 import org.larkspur.language.syntax.Definition;
@@ -93,7 +93,7 @@ public final class Conversions {
     private static Value toMatrix(Call call) {
         return switch (unwrapped(call.value("x"))) {
             case Central central -> central.as(Central.Type.MATRIX);
-            case Items items when items.total() > 0 -> Joins.stacked(call.graph(), items.values());
+            case Items items when items.total() > 0 -> Concatenation.stacked(call.graph(), items.values());
             case Items _, Text _ -> call.central("x");
             case Value tall -> tall;
         };

@@ -11,7 +11,7 @@ import org.larkspur.kernels.dense.Solvers;
 import org.larkspur.kernels.dense.Spectra;
 import org.larkspur.language.operator.Axis;
 import org.larkspur.language.operator.Disturbance;
-import org.larkspur.language.operator.Folds;
+import org.larkspur.language.operator.Reductions;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Diagonal;
@@ -41,7 +41,7 @@ final class LinearAlgebra {
         library.define(
                 "trace",
                 "X",
-                call -> Folds.fold(
+                call -> Reductions.fold(
                         call.graph(),
                         RowFold.SUM,
                         Axis.ALL,
@@ -130,7 +130,7 @@ final class LinearAlgebra {
             return weights;
         }
         if (call.value("X") instanceof OuterProduct pairing) {
-            return Folds.fold(
+            return Reductions.fold(
                     call.graph(),
                     RowFold.SUM,
                     Axis.ROW,

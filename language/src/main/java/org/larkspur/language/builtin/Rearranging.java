@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.language.operator.Concatenation;
 import org.larkspur.language.operator.Filters;
-import org.larkspur.language.operator.Joins;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.Slices;
 import org.larkspur.language.operator.Span;
@@ -33,8 +33,8 @@ final class Rearranging {
         library.define("t", "X", call -> Shapes.transpose(call.graph(), call.value("X")));
         library.define("[", INDICES, Rearranging::read);
         library.define("[<-", INDICES + ", value", Rearranging::write);
-        library.define("cbind", "x, ...", call -> Joins.sideBySide(call.graph(), parts(call)));
-        library.define("rbind", "x, ...", call -> Joins.stacked(call.graph(), parts(call)));
+        library.define("cbind", "x, ...", call -> Concatenation.sideBySide(call.graph(), parts(call)));
+        library.define("rbind", "x, ...", call -> Concatenation.stacked(call.graph(), parts(call)));
         library.define("append", "x, y", Rearranging::append);
         library.define("removeEmpty", "target, margin, select?, empty.return?", Rearranging::removeEmpty);
         library.define("list", "...", call -> Items.of(call.further(), call.furtherNames()));
@@ -54,7 +54,8 @@ final class Rearranging {
             List<Column> all = columns.stream()
                     .flatMap(column -> Labels.of(column).cols().stream())
                     .toList();
-            return new Labels(Labels.of(columns.getFirst()).rows(), all).on(Joins.sideBySide(call.graph(), columns));
+            return new Labels(Labels.of(columns.getFirst()).rows(), all)
+                    .on(Concatenation.sideBySide(call.graph(), columns));
         }
         return slice(call, span(call, "col", "lastCol"));
     }
@@ -144,7 +145,7 @@ final class Rearranging {
                                 .toList(),
                         Stream.concat(items.names().stream(), Stream.of("")).toList());
             }
-            default -> Joins.sideBySide(graph, call.all());
+            default -> Concatenation.sideBySide(graph, call.all());
         };
     }
 

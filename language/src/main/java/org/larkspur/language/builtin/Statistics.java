@@ -6,13 +6,13 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.language.operator.Axis;
 import org.larkspur.language.operator.Elementwise;
-import org.larkspur.language.operator.Folds;
 import org.larkspur.language.operator.Groups;
+import org.larkspur.language.operator.Reductions;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Value;
 
-/** Folds and tables. Over the rows of a value at the sites, each of them is an aggregate. */
+/** Reductions and tables. Over the rows of a value at the sites, each of them is an aggregate. */
 final class Statistics {
     private Statistics() {}
 
@@ -24,13 +24,14 @@ final class Statistics {
         onEachAxis(library, "sum", "Sums", fold(RowFold.SUM));
         onEachAxis(library, "prod", "Prods", fold(RowFold.PRODUCT));
         library.define("mean avg", "X, W?", Statistics::mean);
-        onRowsAndColumns(library, "Means", Folds::mean);
-        onEachAxis(library, "var", "Vars", Folds::variance);
+        onRowsAndColumns(library, "Means", Reductions::mean);
+        onEachAxis(library, "var", "Vars", Reductions::variance);
         onEachAxis(
                 library,
                 "sd",
                 "Sds",
-                (graph, axis, input) -> Elementwise.unary(graph, UnaryOp.SQRT, Folds.variance(graph, axis, input)));
+                (graph, axis, input) ->
+                        Elementwise.unary(graph, UnaryOp.SQRT, Reductions.variance(graph, axis, input)));
         onRowsAndColumns(library, "Mins", fold(RowFold.MIN));
         onRowsAndColumns(library, "Maxs", fold(RowFold.MAX));
         define(library, "rowIndexMin", Axis.ROW, fold(RowFold.INDEX_OF_MIN));
@@ -42,7 +43,7 @@ final class Statistics {
     }
 
     private static Statistic fold(RowFold function) {
-        return (graph, axis, input) -> Folds.fold(graph, function, axis, input);
+        return (graph, axis, input) -> Reductions.fold(graph, function, axis, input);
     }
 
     private static void onEachAxis(Library library, String names, String plural, Statistic statistic) {
@@ -62,20 +63,20 @@ final class Statistics {
     private static Value mean(Call call) {
         Graph graph = call.graph();
         if (!call.has("W")) {
-            return Folds.mean(graph, Axis.ALL, call.value("X"));
+            return Reductions.mean(graph, Axis.ALL, call.value("X"));
         }
         Value weighted = Elementwise.binary(graph, BinaryOp.MULTIPLY, call.value("X"), call.value("W"));
         return Elementwise.binary(
                 graph,
                 BinaryOp.DIVIDE,
-                Folds.fold(graph, RowFold.SUM, Axis.ALL, weighted),
-                Folds.fold(graph, RowFold.SUM, Axis.ALL, call.value("W")));
+                Reductions.fold(graph, RowFold.SUM, Axis.ALL, weighted),
+                Reductions.fold(graph, RowFold.SUM, Axis.ALL, call.value("W")));
     }
 
     /** Of one operand's cells, or cell by cell of several. */
     private static Value extreme(Call call, RowFold ofOne, BinaryOp ofSeveral) {
         if (call.further().isEmpty()) {
-            return Folds.fold(call.graph(), ofOne, Axis.ALL, call.value("x"));
+            return Reductions.fold(call.graph(), ofOne, Axis.ALL, call.value("x"));
         }
         return call.all().stream()
                 .reduce((left, right) -> call.apply(ofSeveral, left, right))

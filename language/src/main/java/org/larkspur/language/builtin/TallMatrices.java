@@ -11,8 +11,8 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.language.operator.Axis;
 import org.larkspur.language.operator.Elementwise;
-import org.larkspur.language.operator.Folds;
 import org.larkspur.language.operator.MatrixProduct;
+import org.larkspur.language.operator.Reductions;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Graph;
@@ -40,8 +40,8 @@ final class TallMatrices {
         List<Value> ofGram = LinearAlgebra.singular(graph, gram(graph, matrix)).values();
         Value values = Elementwise.unary(graph, UnaryOp.SQRT, ofGram.get(1));
         Value right = ofGram.get(2);
-        Value scaled =
-                Elementwise.binary(graph, BinaryOp.DIVIDE, right, Folds.fold(graph, RowFold.SUM, Axis.COLUMN, values));
+        Value scaled = Elementwise.binary(
+                graph, BinaryOp.DIVIDE, right, Reductions.fold(graph, RowFold.SUM, Axis.COLUMN, values));
         return Items.of(List.of(MatrixProduct.times(graph, matrix, scaled), values, right));
     }
 

@@ -33,7 +33,7 @@ final class Machine {
     private final Program program;
     private final Map<String, Object> args;
     private final Graph graph;
-    private final List<Frame> frames;
+    private final List<CallFrame> frames;
     private final List<Value> stack;
     private final BranchHistory history;
 
@@ -41,7 +41,7 @@ final class Machine {
         this.program = program;
         this.args = args;
         this.graph = graph;
-        this.frames = new ArrayList<>(List.of(new Frame(program.main())));
+        this.frames = new ArrayList<>(List.of(new CallFrame(program.main())));
         this.stack = new ArrayList<>();
         this.history = new BranchHistory(program.branches());
     }
@@ -51,7 +51,7 @@ final class Machine {
         args = original.args;
         graph = original.graph;
         frames = new ArrayList<>(original.frames);
-        frames.replaceAll(Frame::copy);
+        frames.replaceAll(CallFrame::copy);
         stack = new ArrayList<>(original.stack);
         history = new BranchHistory(original.history);
     }
@@ -73,13 +73,13 @@ final class Machine {
         return lineOf(frames.get(depth));
     }
 
-    private static int lineOf(Frame frame) {
+    private static int lineOf(CallFrame frame) {
         return frame.routine.lines()[frame.position];
     }
 
     /** Runs the next instruction, which is not a branch. */
     void step() {
-        Frame frame = frames.getLast();
+        CallFrame frame = frames.getLast();
         int following = frame.position + 1;
         switch (frame.instruction()) {
             case Instruction.Load(int slot) -> stack.add(frame.get(slot));
@@ -108,7 +108,7 @@ final class Machine {
     void take(Instruction.Branch branch, boolean outcome) {
         stack.removeLast();
         history.record(branch, outcome);
-        Frame frame = frames.getLast();
+        CallFrame frame = frames.getLast();
         frame.position = outcome ? frame.position + 1 : branch.otherwise();
     }
 
@@ -154,7 +154,7 @@ final class Machine {
         int[] positions = invoke.positions();
         int first = stack.size() - positions.length;
         boolean scalar = positions.length > 0 && stack.get(first) instanceof Central central && central.isScalar();
-        Frame callee = new Frame(program.functions().get(scalar ? invoke.forScalars() : invoke.routine()));
+        CallFrame callee = new CallFrame(program.functions().get(scalar ? invoke.forScalars() : invoke.routine()));
         graph.meter().work(callee.slots.length);
         for (int i = 0; i < positions.length; i++) {
             Definition.Parameter declared =
@@ -165,8 +165,8 @@ final class Machine {
         frames.add(callee);
     }
 
-    private void leave(Frame callee) {
-        Frame caller = frames.get(frames.size() - 2);
+    private void leave(CallFrame callee) {
+        CallFrame caller = frames.get(frames.size() - 2);
         Value[] results = new Value[((Instruction.Invoke) caller.instruction()).results()];
         for (int i = 0; i < results.length; i++) {
             Definition.Parameter declared =

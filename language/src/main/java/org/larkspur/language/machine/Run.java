@@ -21,10 +21,10 @@ import org.larkspur.language.value.Datasets;
 import org.larkspur.language.value.Effects;
 import org.larkspur.language.value.Footprint;
 import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.GraphWalk;
 import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Limits;
 import org.larkspur.language.value.Meter;
-import org.larkspur.language.value.Sweep;
 import org.larkspur.language.value.Trace;
 
 /**
@@ -95,7 +95,7 @@ sealed class Run implements Execution permits RehearsedRun {
             if (!atBackEdge || !pending || graph.backlog().allowsIteration()) {
                 run();
             }
-            Sweep sweep = sweep();
+            GraphWalk sweep = sweep();
             if (sweep.finish()) {
                 return sweep.startTrip();
             }
@@ -105,8 +105,8 @@ sealed class Run implements Execution permits RehearsedRun {
         }
     }
 
-    private Sweep sweep() {
-        Sweep sweep = graph.sweep();
+    private GraphWalk sweep() {
+        GraphWalk sweep = graph.sweep();
         Effects effects = graph.effects();
         Consumer<Lazy<?>> visitor = sweep::certain;
         Consumer<Lazy<?>> variables = recovers ? sweep::live : sweep::certain;

@@ -1,6 +1,6 @@
 package org.larkspur.language.operator;
 
-/** What a fold gives one result for. */
+/** What a reduction gives one result for. */
 public enum Axis {
     ALL,
     ROW,

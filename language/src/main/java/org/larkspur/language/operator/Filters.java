@@ -29,7 +29,7 @@ public final class Filters {
         if (target instanceof Diagonal(Value weights) && select.isEmpty()) {
             return new Selection(weights);
         }
-        Value chosen = select.orElseGet(() -> Folds.fold(
+        Value chosen = select.orElseGet(() -> Reductions.fold(
                 graph, RowFold.MAX, Axis.ROW, Elementwise.binary(graph, BinaryOp.NOT_EQUAL, target, Central.ZERO)));
         if (target instanceof Rows rows && rows.transposed()) {
             int[] kept = nonZero(graph, chosen, rows.width());
@@ -65,7 +65,7 @@ public final class Filters {
      */
     private static void requireWideWithinCohort(Graph graph, Rows filter) {
         Value taken = Elementwise.binary(graph, BinaryOp.NOT_EQUAL, filter, Central.ZERO);
-        graph.effects().check(((Central) Folds.fold(graph, RowFold.SUM, Axis.ALL, taken)).cells());
+        graph.effects().check(((Central) Reductions.fold(graph, RowFold.SUM, Axis.ALL, taken)).cells());
     }
 
     private static int[] nonZero(Graph graph, Value select, int length) {

@@ -62,7 +62,7 @@ public final class Groups {
             Graph graph, Value target, Value groups, Value weights, String function, Optional<Central> count) {
         Value members = indicators(graph, groups, count.orElseGet(() -> greatest(graph, groups)));
         Value counted = weighted(graph, members, weights);
-        Central totals = (Central) Shapes.transpose(graph, Folds.fold(graph, RowFold.SUM, Axis.COLUMN, counted));
+        Central totals = (Central) Shapes.transpose(graph, Reductions.fold(graph, RowFold.SUM, Axis.COLUMN, counted));
         Value sizes = weights == Central.ONE ? totals : GroupSums.keptApart(graph, totals, members, weights);
         Function<Value, Value> sums = cells -> GroupSums.keptApart(
                 graph, GroupSums.product(graph, counted, cells), members, weighted(graph, cells, weights));
@@ -82,7 +82,7 @@ public final class Groups {
                 Value deviations = Elementwise.binary(graph, BinaryOp.SUBTRACT, target, centres);
                 Value squares = sums.apply(Elementwise.binary(graph, BinaryOp.POWER, deviations, Central.integer(2)));
                 Value variances =
-                        Elementwise.binary(graph, BinaryOp.DIVIDE, squares, Folds.degreesOfFreedom(graph, sizes));
+                        Elementwise.binary(graph, BinaryOp.DIVIDE, squares, Reductions.degreesOfFreedom(graph, sizes));
                 yield Elementwise.binary(graph, BinaryOp.ADD, variances, zeroOrNaN);
             }
             case "min" -> orZero.apply(extremes(graph, RowFold.MIN, members, target));
@@ -95,7 +95,7 @@ public final class Groups {
         requireColumn(graph, target);
         Central never = Central.number(function == RowFold.MIN ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
         Value spread = Elementwise.choose(graph, members, target, never);
-        return Shapes.transpose(graph, Folds.fold(graph, function, Axis.COLUMN, spread));
+        return Shapes.transpose(graph, Reductions.fold(graph, function, Axis.COLUMN, spread));
     }
 
     /** The length of a value that is 1, 2, 3 and so on. */
@@ -112,7 +112,7 @@ public final class Groups {
         requireColumn(graph, codes);
         long width = Span.whole(graph, count);
         Value tooLow = Elementwise.binary(graph, BinaryOp.LESS, codes, Central.ONE);
-        Central faults = (Central) Folds.fold(graph, RowFold.SUM, Axis.ALL, tooLow);
+        Central faults = (Central) Reductions.fold(graph, RowFold.SUM, Axis.ALL, tooLow);
         if (width < 1) {
             throw codeBelowOne();
         }
@@ -133,7 +133,7 @@ public final class Groups {
     }
 
     private static Central greatest(Graph graph, Value codes) {
-        return (Central) Folds.fold(graph, RowFold.MAX, Axis.ALL, codes);
+        return (Central) Reductions.fold(graph, RowFold.MAX, Axis.ALL, codes);
     }
 
     private static Central centralTable(

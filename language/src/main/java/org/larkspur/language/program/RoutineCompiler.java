@@ -18,7 +18,7 @@ import org.larkspur.language.value.Value;
 /** Compiles one function, or the main body. */
 final class RoutineCompiler {
     private final Scope scope;
-    private final Assembly assembly = new Assembly();
+    private final RoutineBuilder builder = new RoutineBuilder();
     private Optional<Instruction.Loop> innermostWhile = Optional.empty();
     private Set<String> testedByWhile = Set.of();
     private int loopDepth;
@@ -32,25 +32,24 @@ final class RoutineCompiler {
         RoutineCompiler compiler = new RoutineCompiler(scope);
         compiler.parameters(definition);
         compiler.block(definition.body());
-        compiler.assembly.emit(new Instruction.Return(), definition.line());
-        return compiler.assembly.finish(definition, withLines);
+        compiler.builder.emit(new Instruction.Return(), definition.line());
+        return compiler.builder.finish(definition, withLines);
     }
 
     private void parameters(Definition definition) {
         int line = definition.line();
         List<Definition.Parameter> parameters = definition.parameters();
         for (int slot = 0; slot < parameters.size(); slot++) {
-            if (assembly.slotToAssign(parameters.get(slot).name(), line) != slot) {
+            if (builder.slotToAssign(parameters.get(slot).name(), line) != slot) {
                 throw Errors.script("two parameters have the same name", "Rename one of them.")
                         .at(line);
             }
         }
         for (Definition.Parameter parameter : parameters) {
             parameter.fallback().ifPresent(fallback -> {
-                int skip = assembly.reserve(line);
+                int skip = builder.reserve(line);
                 assign(parameter.name(), fallback);
-                assembly.fill(
-                        skip, new Instruction.SkipIfGiven(assembly.slot(parameter.name(), line), assembly.here()));
+                builder.fill(skip, new Instruction.SkipIfGiven(builder.slot(parameter.name(), line), builder.here()));
             });
         }
     }
@@ -78,7 +77,7 @@ final class RoutineCompiler {
 
     private void store(String variable, Expr value, int line) {
         scope.readNames().assign(variable, value);
-        assembly.emit(new Instruction.Store(assembly.slotToAssign(variable, line)), line);
+        builder.emit(new Instruction.Store(builder.slotToAssign(variable, line)), line);
     }
 
     private void choice(Statement.If choice) {
@@ -88,12 +87,12 @@ final class RoutineCompiler {
     private void choice(Statement.If choice, Instruction.Role role, Optional<Instruction.Loop> loop) {
         int line = choice.condition().line();
         expression(choice.condition());
-        int branch = assembly.reserve(line);
+        int branch = builder.reserve(line);
         block(choice.then());
-        int skip = assembly.reserve(line);
+        int skip = builder.reserve(line);
         block(choice.otherwise());
-        assembly.fill(skip, new Instruction.Jump(assembly.here()));
-        assembly.fill(branch, new Instruction.Branch(scope.newBranch(), skip + 1, assembly.here(), role, loop));
+        builder.fill(skip, new Instruction.Jump(builder.here()));
+        builder.fill(branch, new Instruction.Branch(scope.newBranch(), skip + 1, builder.here(), role, loop));
     }
 
     private void whileLoop(Statement.While loop) {
@@ -137,24 +136,24 @@ final class RoutineCompiler {
     }
 
     private void loop(Instruction.Loop self, Expr condition, Runnable body) {
-        int top = assembly.here();
+        int top = builder.here();
         loopDepth++;
         expression(condition);
-        int branch = assembly.reserve(condition.line());
+        int branch = builder.reserve(condition.line());
         body.run();
         loopDepth--;
-        assembly.emit(new Instruction.Repeat(top, inParfor), condition.line());
-        int end = assembly.here();
-        assembly.fill(
+        builder.emit(new Instruction.Repeat(top, inParfor), condition.line());
+        int end = builder.here();
+        builder.fill(
                 branch, new Instruction.Branch(self.id(), end, end, Instruction.Role.TESTS_LOOP, Optional.of(self)));
     }
 
     private void expression(Expr expr) {
         switch (expr) {
-            case Expr.Literal(Object value, int line) -> assembly.emit(new Instruction.Push(Value.of(value)), line);
+            case Expr.Literal(Object value, int line) -> builder.emit(new Instruction.Push(Value.of(value)), line);
             case Expr.Variable(String name, int line) ->
-                assembly.emit(new Instruction.Load(assembly.slot(name, line)), line);
-            case Expr.Argument(String name, int line) -> assembly.emit(new Instruction.Argument(name, false), line);
+                builder.emit(new Instruction.Load(builder.slot(name, line)), line);
+            case Expr.Argument(String name, int line) -> builder.emit(new Instruction.Argument(name, false), line);
             case Expr.Application call when call.function().equals("ifdef") -> ifDefined(call);
             case Expr.Application call -> call(call, 1);
         }
@@ -166,7 +165,7 @@ final class RoutineCompiler {
                     .at(call.line());
         }
         expression(call.operand(1));
-        assembly.emit(new Instruction.Argument(argument.name(), true), call.line());
+        builder.emit(new Instruction.Argument(argument.name(), true), call.line());
     }
 
     private void call(Expr.Application call, int wanted) {
@@ -174,7 +173,7 @@ final class RoutineCompiler {
             expression(operand.value());
         }
         Optional<Scope.Callee> callee = scope.find(call.function());
-        assembly.emit(callee.isPresent() ? invoke(call, callee.get(), wanted) : apply(call, wanted), call.line());
+        builder.emit(callee.isPresent() ? invoke(call, callee.get(), wanted) : apply(call, wanted), call.line());
     }
 
     private Instruction invoke(Expr.Application call, Scope.Callee callee, int wanted) {

@@ -23,7 +23,7 @@ import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rounding;
 
-/** One run's operator DAG. A node whose inputs are known is computed at once; any other waits for a {@link Sweep}. */
+/** One run's operator DAG. A node whose inputs are known is computed at once; any other waits for a {@link GraphWalk}. */
 public final class Graph {
     private static final int CELLS_OF_A_NODE = 16;
 
@@ -32,7 +32,7 @@ public final class Graph {
     private final Meter meter;
     private final Optional<Trace> rehearsal;
     private final Effects effects;
-    private final Backlog backlog = new Backlog();
+    private final LoopLookahead backlog = new LoopLookahead();
     private final Sizes sizes = new Sizes();
     private final Memo memo = new Memo();
     private final Map<Lazy<Matrix>, RowSet> counted = new WeakHashMap<>();
@@ -311,8 +311,8 @@ public final class Graph {
         return Optional.ofNullable(counted.get(number.cells()));
     }
 
-    public Sweep sweep() {
-        return new Sweep(this, ++sweeps);
+    public GraphWalk sweep() {
+        return new GraphWalk(this, ++sweeps);
     }
 
     void startTrip() {
@@ -348,7 +348,7 @@ public final class Graph {
         return sizes;
     }
 
-    public Backlog backlog() {
+    public LoopLookahead backlog() {
         return backlog;
     }
 }

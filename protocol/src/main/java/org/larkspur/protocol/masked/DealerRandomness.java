@@ -8,7 +8,7 @@ import org.larkspur.protocol.Wire;
  * What one site draws from the dealer for a secret count. All of it comes from a seed, but for a correction to the host's
  * shares. The caller's shares are random, so the correction tells the host nothing.
  */
-public record DealerRandomness(Order order, Wire.Supplies dealt) {
+public record DealerRandomness(SecretCountShape order, Wire.Supplies dealt) {
     /** The dealer's first half of the work, for either site. */
     public static Wire.Supplies seeded(Wire.Order order) {
         if (order.getTicket().size() != Masks.SEED_BYTES) {
@@ -21,7 +21,8 @@ public record DealerRandomness(Order order, Wire.Supplies dealt) {
     }
 
     /** The second half: the host's supplies with their corrections. It takes a pass over both sites' masks. */
-    public static Wire.Supplies corrected(Order order, Wire.Supplies callers, Wire.Supplies hosts, CpuThrottle throttle)
+    public static Wire.Supplies corrected(
+            SecretCountShape order, Wire.Supplies callers, Wire.Supplies hosts, CpuThrottle throttle)
             throws InterruptedException {
         DealerRandomness caller = new DealerRandomness(order, callers);
         DealerRandomness host = new DealerRandomness(order, hosts);
@@ -39,7 +40,7 @@ public record DealerRandomness(Order order, Wire.Supplies dealt) {
     /** @throws IllegalArgumentException if the order is not one that a site could have placed */
     public static boolean wellFormed(Wire.Deal deal) {
         Wire.Supplies dealt = deal.getSupplies();
-        Order order = Order.of(deal.getRows(), dealt.getOrder());
+        SecretCountShape order = SecretCountShape.of(deal.getRows(), dealt.getOrder());
         return dealt.getSeed().size() == Masks.SEED_BYTES
                 && dealt.getProductCorrection().size() == (deal.getCalls() ? 0 : order.productBytes())
                 && dealt.getTripleCorrection().size() == (deal.getCalls() ? 0 : order.tripleBytes());

@@ -75,7 +75,7 @@ public final class Masks {
     }
 
     /** The dealer's term, t(R) S. It draws the masks block by block, as the two sites do. */
-    public static RingMatrix product(Shape shape, Masks callers, Masks hosts, CpuThrottle throttle)
+    public static RingMatrix product(MaskedProductShape shape, Masks callers, Masks hosts, CpuThrottle throttle)
             throws InterruptedException {
         RingMatrix left = shape.newBlock(shape.callerCols());
         RingMatrix right = shape.newBlock(shape.hostCols());

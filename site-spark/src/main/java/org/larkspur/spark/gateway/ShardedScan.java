@@ -25,8 +25,8 @@ import org.larkspur.site.store.SiteStore;
 import org.larkspur.spark.wire.CancellableWait;
 import org.larkspur.spark.wire.GatewayEndpoint;
 import org.larkspur.spark.wire.ObjectCodec;
-import org.larkspur.spark.wire.Outcome;
 import org.larkspur.spark.wire.PassRequest;
+import org.larkspur.spark.wire.ShardOutcome;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -128,7 +128,7 @@ public final class ShardedScan implements Scan {
 
     /** The workers stand idle from their last block to their next, so what lies between is spread over the cores. */
     private void runBatch(List<WaitingConsumer<?>> batch) {
-        List<Outcome.Report> reports = reportsOrNone(batch);
+        List<ShardOutcome.Report> reports = reportsOrNone(batch);
         IntStream.range(0, batch.size())
                 .parallel()
                 .forEach(i -> complete(
@@ -136,10 +136,10 @@ public final class ShardedScan implements Scan {
                         reports.stream().map(report -> report.outcomes().get(i)).toList()));
     }
 
-    private void complete(WaitingConsumer<?> waitingConsumer, List<Outcome> outcomes) {
+    private void complete(WaitingConsumer<?> waitingConsumer, List<ShardOutcome> outcomes) {
         if (closed || waitingConsumer.request().cancelled()) {
             waitingConsumer.done().completeExceptionally(new CancellationException());
-        } else if (outcomes.isEmpty() || outcomes.contains(new Outcome.Unfinished())) {
+        } else if (outcomes.isEmpty() || outcomes.contains(new ShardOutcome.Unfinished())) {
             waitingConsumer.follow(
                     submitInGateway(waitingConsumer.request(), waitingConsumer.cohort(), waitingConsumer.consumer()));
         } else {
@@ -149,10 +149,10 @@ public final class ShardedScan implements Scan {
         }
     }
 
-    private void time(WaitingConsumer<?> waitingConsumer, List<Outcome> outcomes) {
+    private void time(WaitingConsumer<?> waitingConsumer, List<ShardOutcome> outcomes) {
         long[] nanos = outcomes.stream()
-                .filter(Outcome.Found.class::isInstance)
-                .mapToLong(outcome -> ((Outcome.Found) outcome).nanos())
+                .filter(ShardOutcome.Found.class::isInstance)
+                .mapToLong(outcome -> ((ShardOutcome.Found) outcome).nanos())
                 .toArray();
         if (nanos.length == outcomes.size() && !waitingConsumer.consumer().brief()) {
             balance.timed(waitingConsumer.registration().cut(), nanos);
@@ -160,7 +160,7 @@ public final class ShardedScan implements Scan {
     }
 
     /** Only the type and the place of a failure are logged, since its message might hold a value. */
-    private List<Outcome.Report> reportsOrNone(List<WaitingConsumer<?>> batch) {
+    private List<ShardOutcome.Report> reportsOrNone(List<WaitingConsumer<?>> batch) {
         try {
             return reportsOn(batch);
         } catch (RuntimeException | OutOfMemoryError e) {
@@ -171,7 +171,7 @@ public final class ShardedScan implements Scan {
     }
 
     /** One report for each shard, or none. */
-    private List<Outcome.Report> reportsOn(List<WaitingConsumer<?>> batch) {
+    private List<ShardOutcome.Report> reportsOn(List<WaitingConsumer<?>> batch) {
         byte[] payload = ObjectCodec.packTight(new PassRequest.Batch(
                 Panel.LANES,
                 batch.parallelStream().map(WaitingConsumer::passRequest).toList()));
@@ -200,12 +200,12 @@ public final class ShardedScan implements Scan {
         return Optional.of(job.join());
     }
 
-    private List<Outcome.Report> read(List<byte[]> results) {
-        List<Outcome.Report> reports = results.parallelStream()
-                .map(bytes -> ObjectCodec.unpackTight(bytes, Outcome.Report.class))
+    private List<ShardOutcome.Report> read(List<byte[]> results) {
+        List<ShardOutcome.Report> reports = results.parallelStream()
+                .map(bytes -> ObjectCodec.unpackTight(bytes, ShardOutcome.Report.class))
                 .toList();
         List<Integer> expected = IntStream.range(0, registry.shards()).boxed().toList();
-        if (!reports.stream().map(Outcome.Report::shard).toList().equals(expected)) {
+        if (!reports.stream().map(ShardOutcome.Report::shard).toList().equals(expected)) {
             throw new IllegalStateException("the reports are not one for each shard");
         }
         return reports;

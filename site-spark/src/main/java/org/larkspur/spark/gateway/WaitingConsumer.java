@@ -12,8 +12,8 @@ import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Shardable;
 import org.larkspur.spark.wire.ObjectCodec;
-import org.larkspur.spark.wire.Outcome;
 import org.larkspur.spark.wire.PassRequest;
+import org.larkspur.spark.wire.ShardOutcome;
 
 /** A consumer that waits in the gateway while its copies scan the shards. */
 record WaitingConsumer<F>(
@@ -36,7 +36,7 @@ record WaitingConsumer<F>(
     }
 
     /** Ends the pass with one outcome from each shard, none of them unfinished. The consumer is given all or none. */
-    void completeWith(List<Outcome> outcomes) {
+    void completeWith(List<ShardOutcome> outcomes) {
         try {
             done.complete(addUp(outcomes.stream().map(WaitingConsumer::found).toList()));
         } catch (RuntimeException | OutOfMemoryError e) {
@@ -55,19 +55,19 @@ record WaitingConsumer<F>(
         });
     }
 
-    private static Outcome.Found found(Outcome outcome) {
+    private static ShardOutcome.Found found(ShardOutcome outcome) {
         return switch (outcome) {
-            case Outcome.Found found -> found;
-            case Outcome.Stopped(Verdict.Refused(Refusal refusal)) -> throw Declined.because(refusal);
-            case Outcome.Stopped _ -> throw Declined.forgotten();
-            case Outcome.Unfinished _ -> throw new IllegalArgumentException("a shard is missing");
+            case ShardOutcome.Found found -> found;
+            case ShardOutcome.Stopped(Verdict.Refused(Refusal refusal)) -> throw Declined.because(refusal);
+            case ShardOutcome.Stopped _ -> throw Declined.forgotten();
+            case ShardOutcome.Unfinished _ -> throw new IllegalArgumentException("a shard is missing");
         };
     }
 
     @SuppressWarnings("unchecked")
-    private PassResult addUp(List<Outcome.Found> found) {
+    private PassResult addUp(List<ShardOutcome.Found> found) {
         FilterCounts filterCounts = found.stream()
-                .map(Outcome.Found::filterCounts)
+                .map(ShardOutcome.Found::filterCounts)
                 .reduce((sum, more) -> sum.plus(more, request.rules()))
                 .orElseThrow();
         if (filterCounts.rows() != request.table(cohort.base()).rows()) {

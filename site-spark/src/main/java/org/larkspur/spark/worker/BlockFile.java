@@ -25,7 +25,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.DirectReader;
-import org.larkspur.site.store.Mapped;
+import org.larkspur.site.store.MappedFiles;
 import org.larkspur.site.store.PageCachePolicy;
 import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.GatewayCall;
@@ -66,7 +66,7 @@ final class BlockFile implements AutoCloseable {
         Files.createDirectories(file.getParent());
         try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
             Arena arena = Arena.ofAuto();
-            cells = Mapped.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, rows() * rowBytes(), arena), arena);
+            cells = MappedFiles.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, rows() * rowBytes(), arena), arena);
         }
         fileKey = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
         disk = new DirectReader(file, cells, rowBytes());

@@ -19,8 +19,8 @@ import org.larkspur.site.scan.Shardable;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.ObjectCodec;
-import org.larkspur.spark.wire.Outcome;
 import org.larkspur.spark.wire.PassRequest;
+import org.larkspur.spark.wire.ShardOutcome;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,11 +64,11 @@ final class ShardConsumer {
     }
 
     /** Fails only if a block could not be had. */
-    CompletableFuture<Outcome> submit(Scan scan) {
+    CompletableFuture<ShardOutcome> submit(Scan scan) {
         long start = System.nanoTime();
-        return consumer.thenCompose(made -> scan.submit(request, cohort, made).<Outcome>thenApply(pass -> {
+        return consumer.thenCompose(made -> scan.submit(request, cohort, made).<ShardOutcome>thenApply(pass -> {
                     request.drafts().handOver(!made.satisfied());
-                    return new Outcome.Found(pass.filterCounts(), made.findings(), System.nanoTime() - start);
+                    return new ShardOutcome.Found(pass.filterCounts(), made.findings(), System.nanoTime() - start);
                 }))
                 .exceptionally(this::outcomeOf);
     }
@@ -77,7 +77,7 @@ final class ShardConsumer {
         request.drafts().abandon();
     }
 
-    private Outcome outcomeOf(Throwable failure) {
+    private ShardOutcome outcomeOf(Throwable failure) {
         request.drafts().handOver(false);
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         if (!(cause instanceof CancellationException)) {
@@ -92,6 +92,6 @@ final class ShardConsumer {
         }
         // This also logs what was unforeseen, without its message.
         Verdict verdict = Declined.verdictOf(cause);
-        return cause instanceof Declined ? new Outcome.Stopped(verdict) : new Outcome.Unfinished();
+        return cause instanceof Declined ? new ShardOutcome.Stopped(verdict) : new ShardOutcome.Unfinished();
     }
 }

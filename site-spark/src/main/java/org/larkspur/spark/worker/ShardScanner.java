@@ -27,9 +27,9 @@ import org.larkspur.spark.wire.CancellableWait;
 import org.larkspur.spark.wire.GatewayCall;
 import org.larkspur.spark.wire.GatewayEndpoint;
 import org.larkspur.spark.wire.ObjectCodec;
-import org.larkspur.spark.wire.Outcome;
 import org.larkspur.spark.wire.PassRequest;
 import org.larkspur.spark.wire.ShardAssignment;
+import org.larkspur.spark.wire.ShardOutcome;
 import org.larkspur.spark.wire.WorkerIncarnation;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,7 +141,8 @@ public final class ShardScanner implements AutoCloseable {
         if (batch.lanes() != Panel.LANES) {
             throw new IOException("this worker's vectors are narrower than the gateway's");
         }
-        CompletableFuture<List<Outcome>> passes = submit(batch, shard, prefetchFor(batch, shard, abandoned), abandoned);
+        CompletableFuture<List<ShardOutcome>> passes =
+                submit(batch, shard, prefetchFor(batch, shard, abandoned), abandoned);
         warming = false;
         return reportOn(shard, passes);
     }
@@ -164,7 +165,7 @@ public final class ShardScanner implements AutoCloseable {
     }
 
     /** Returns once the passes are over, well or badly. */
-    private CompletableFuture<List<Outcome>> submit(
+    private CompletableFuture<List<ShardOutcome>> submit(
             PassRequest.Batch batch, int shard, Map<DataVersion, List<TableCopy>> tables, BooleanSupplier abandoned) {
         List<ShardConsumer> shardConsumers = batch.passRequests().parallelStream()
                 .map(passRequest -> new ShardConsumer(
@@ -179,7 +180,7 @@ public final class ShardScanner implements AutoCloseable {
             shardConsumers.forEach(ShardConsumer::abandon);
         }
         // All are made before any is submitted, so that they share one pass.
-        List<CompletableFuture<Outcome>> passes = shardConsumers.stream()
+        List<CompletableFuture<ShardOutcome>> passes = shardConsumers.stream()
                 .map(shardConsumer -> shardConsumer.submit(scan))
                 .toList();
         CompletableFuture<Void> all = CompletableFuture.allOf(passes.toArray(CompletableFuture[]::new));
@@ -190,11 +191,11 @@ public final class ShardScanner implements AutoCloseable {
         return all.thenApply(_ -> passes.stream().map(CompletableFuture::join).toList());
     }
 
-    private static byte[] reportOn(int shard, CompletableFuture<List<Outcome>> passes) throws IOException {
+    private static byte[] reportOn(int shard, CompletableFuture<List<ShardOutcome>> passes) throws IOException {
         if (passes.isCompletedExceptionally()) {
             throw new IOException("a block could not be read", passes.exceptionNow());
         }
-        return ObjectCodec.packTight(new Outcome.Report(shard, passes.join()));
+        return ObjectCodec.packTight(new ShardOutcome.Report(shard, passes.join()));
     }
 
     /** A failure is logged when it begins, and not four times a second. */

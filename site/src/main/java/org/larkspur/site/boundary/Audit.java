@@ -38,7 +38,7 @@ public final class Audit {
     private final Anchors anchors;
     private final Receipts receipts = new Receipts();
     private final OptIns optIns = new OptIns();
-    private final List<Findings.Problem> problems = new ArrayList<>();
+    private final List<AuditFindings.Problem> problems = new ArrayList<>();
     /** Heads that the chain must still pass through, by who vouches for them. */
     private final Map<String, LogHead> awaited = new LinkedHashMap<>();
 
@@ -52,15 +52,15 @@ public final class Audit {
         this.anchors = anchors;
     }
 
-    public static Findings of(Path folder, Anchors anchors) throws IOException {
+    public static AuditFindings of(Path folder, Anchors anchors) throws IOException {
         return of(folder, Optional.empty(), anchors);
     }
 
-    public static Findings of(Path folder, Optional<Path> archive, Anchors anchors) throws IOException {
+    public static AuditFindings of(Path folder, Optional<Path> archive, Anchors anchors) throws IOException {
         return new Audit(folder, archive, anchors).run();
     }
 
-    private Findings run() throws IOException {
+    private AuditFindings run() throws IOException {
         readSeal();
         Set<String> segments = new TreeSet<>();
         for (Path place : places) {
@@ -178,7 +178,7 @@ public final class Audit {
 
     private void report(String place, String what) {
         if (problemCount++ < MAX_PROBLEMS) {
-            problems.add(new Findings.Problem(place, what));
+            problems.add(new AuditFindings.Problem(place, what));
         }
     }
 }

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.site.boundary.Findings.RefusedAnalyst;
+import org.larkspur.site.boundary.AuditFindings.RefusedAnalyst;
 
 /** Adds lines up by who received them. */
 final class Receipts {
@@ -24,18 +24,18 @@ final class Receipts {
     private record Refused(long step, long times, boolean wentOn) {}
 
     private final Map<Owner, Refused> refusedJobs = new HashMap<>();
-    private final SortedMap<String, Received> byRecipient = new TreeMap<>();
-    private final SortedMap<String, Received> byAnalyst = new TreeMap<>();
-    private final Map<Owner, Received> byJob = new LinkedHashMap<>();
+    private final SortedMap<String, ReceiptTotals> byRecipient = new TreeMap<>();
+    private final SortedMap<String, ReceiptTotals> byAnalyst = new TreeMap<>();
+    private final Map<Owner, ReceiptTotals> byJob = new LinkedHashMap<>();
     private final SortedMap<String, Long> refusals = new TreeMap<>();
-    private Received total = Received.NOTHING;
+    private ReceiptTotals total = ReceiptTotals.NOTHING;
 
     void add(JsonNode line) {
         String what = line.path("what").asText();
         Optional<String> refusal = REFUSALS.stream().filter(what::endsWith).findAny();
         String time = line.path("time").asText();
         JsonNode minRows = line.path("min_rows");
-        Received received = new Received(
+        ReceiptTotals received = new ReceiptTotals(
                 1,
                 line.path("kind").asText().equals("aggregate") ? 1 : 0,
                 refusal.isPresent() ? 1 : 0,
@@ -45,13 +45,13 @@ final class Receipts {
                 time,
                 time);
         total = total.then(received);
-        byRecipient.merge(line.path("to").asText(), received, Received::then);
+        byRecipient.merge(line.path("to").asText(), received, ReceiptTotals::then);
         refusal.ifPresent(reason -> refusals.merge(reason, 1L, Long::sum));
         if (line.path("analyst").isTextual()) {
             Owner owner =
                     new Owner(line.get("analyst").asText(), line.path("job").asText());
-            byAnalyst.merge(owner.analyst(), received, Received::then);
-            byJob.merge(owner, received, Received::then);
+            byAnalyst.merge(owner.analyst(), received, ReceiptTotals::then);
+            byJob.merge(owner, received, ReceiptTotals::then);
             long step = line.path("step").asLong();
             int refused = refusal.isPresent() || what.equals(Release.WITHHELD) ? 1 : 0;
             Refused before = refusedJobs.getOrDefault(owner, new Refused(step, 0, false));
@@ -73,13 +73,14 @@ final class Receipts {
                 .toList();
     }
 
-    Findings findings(String site, LogHead head, long anchor, long problemCount, List<Findings.Problem> problems) {
-        List<Findings.Job> jobs = byJob.entrySet().stream()
-                .map(job ->
-                        new Findings.Job(job.getKey().analyst(), job.getKey().job(), job.getValue()))
-                .sorted(Comparator.comparing(Findings.Job::analyst))
+    AuditFindings findings(
+            String site, LogHead head, long anchor, long problemCount, List<AuditFindings.Problem> problems) {
+        List<AuditFindings.Job> jobs = byJob.entrySet().stream()
+                .map(job -> new AuditFindings.Job(
+                        job.getKey().analyst(), job.getKey().job(), job.getValue()))
+                .sorted(Comparator.comparing(AuditFindings.Job::analyst))
                 .toList();
-        return new Findings(
+        return new AuditFindings(
                 site,
                 head,
                 anchor,

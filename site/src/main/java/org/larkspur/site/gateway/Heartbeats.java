@@ -38,7 +38,7 @@ final class Heartbeats {
                     .setLogHead(Wire.Anchor.newBuilder().setSeq(head.seq()).setHash(head.hash()))
                     .build();
             int copies = quiet ? SERIES : 1;
-            outbox.postHeartbeats(Dispatch.heartbeats(coordinator, heartbeat, copies), copies);
+            outbox.postHeartbeats(OutgoingMessage.heartbeats(coordinator, heartbeat, copies), copies);
         }
     }
 

@@ -64,16 +64,16 @@ final class MaskedSteps {
                     } else if (due) {
                         outbox.post(
                                 failure == null
-                                        ? Dispatch.share(coordinator, stamp, logged, side, share)
+                                        ? OutgoingMessage.share(coordinator, stamp, logged, side, share)
                                         : refusal(purpose, logged, failure));
                     }
                 });
     }
 
-    private Dispatch refusal(Purpose purpose, Purpose logged, Throwable failure) {
+    private OutgoingMessage refusal(Purpose purpose, Purpose logged, Throwable failure) {
         return failure instanceof CancellationException
-                ? Dispatch.busy(coordinator, purpose)
-                : Dispatch.refusal(coordinator, purpose.stamp(), logged, (Refusal)
+                ? OutgoingMessage.busy(coordinator, purpose)
+                : OutgoingMessage.refusal(coordinator, purpose.stamp(), logged, (Refusal)
                         Declined.verdictOf(failure).answer());
     }
 }

@@ -46,18 +46,18 @@ final class Outbox {
     }
 
     /** Dispatches leave in the order of these calls. */
-    void post(Dispatch dispatch) {
+    void post(OutgoingMessage outgoing) {
         activity.incrementAndGet();
-        logThen(dispatch, message -> {
+        logThen(outgoing, message -> {
             activity.incrementAndGet();
-            links.get(dispatch.linkKind()).send(message);
+            links.get(outgoing.linkKind()).send(message);
         });
     }
 
-    /** Sends the first of the dispatch's copies, and keeps the others for {@link #repeatHeartbeat}. */
-    void postHeartbeats(Dispatch dispatch, int copies) {
+    /** Sends the first of the message's copies, and keeps the others for {@link #repeatHeartbeat}. */
+    void postHeartbeats(OutgoingMessage outgoing, int copies) {
         spareHeartbeats.clear();
-        logThen(dispatch, series -> {
+        logThen(outgoing, series -> {
             int size = series.size() / copies;
             spareHeartbeats.clear();
             links.get(LinkKind.MAIN).send(series.substring(0, size));
@@ -85,7 +85,7 @@ final class Outbox {
     boolean hasRoomFor(List<Verdict> verdicts) {
         unsent.update(0, backlog());
         boolean paidFor = verdicts.stream().noneMatch(verdict -> verdict.answer() instanceof MomentTable);
-        return unsent.hasRoomFor(Dispatch.sizeOf(verdicts), paidFor);
+        return unsent.hasRoomFor(OutgoingMessage.sizeOf(verdicts), paidFor);
     }
 
     boolean isClosed() {
@@ -108,16 +108,16 @@ final class Outbox {
     }
 
     /**
-     * A dispatch that cannot be logged ends the session, since the coordinator would otherwise wait for ever: it asks
+     * A message that cannot be logged ends the session, since the coordinator would otherwise wait for ever: it asks
      * again when the site is back, and gives up if the site stays away.
      */
-    private synchronized void logThen(Dispatch dispatch, Consumer<ByteString> send) {
+    private synchronized void logThen(OutgoingMessage outgoing, Consumer<ByteString> send) {
         if (!closed) {
-            long bytes = dispatch.releases().stream()
+            long bytes = outgoing.releases().stream()
                     .mapToLong(release -> release.payload().length)
                     .sum();
             unsent.update(bytes, backlog());
-            var _ = log.append(dispatch.releases()).whenComplete((logged, failure) -> {
+            var _ = log.append(outgoing.releases()).whenComplete((logged, failure) -> {
                 if (failure == null) {
                     send.accept(UnsafeByteOperations.unsafeWrap(logged.message()));
                     unsent.update(-bytes, backlog());

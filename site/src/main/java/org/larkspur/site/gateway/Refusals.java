@@ -12,7 +12,7 @@ record Refusals(String coordinator, Outbox outbox) {
 
     void refuse(Purpose purpose, Refusal refusal) {
         note(purpose, refusal);
-        outbox.post(Dispatch.refusal(coordinator, purpose, refusal));
+        outbox.post(OutgoingMessage.refusal(coordinator, purpose, refusal));
     }
 
     static void note(Purpose purpose, Refusal refusal) {
@@ -30,7 +30,7 @@ record Refusals(String coordinator, Outbox outbox) {
                 return Optional.of(grant);
             }
             case Attempts.Refused<T>(Refusal refusal) -> refuse(purpose, refusal);
-            case Attempts.Busy<T> _ -> outbox.post(Dispatch.busy(coordinator, purpose));
+            case Attempts.Busy<T> _ -> outbox.post(OutgoingMessage.busy(coordinator, purpose));
 
             case Attempts.Fenced<T> _ ->
                 LOG.debug("{} no longer leads, so {} is not served", coordinator, purpose.stamp());

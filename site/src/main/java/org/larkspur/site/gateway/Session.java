@@ -124,7 +124,7 @@ final class Session {
         }
         if (!announced.equals(Optional.of(current))) {
             announced = Optional.of(current);
-            outbox.post(Dispatch.announcement(coordinator, current, site.logHead()));
+            outbox.post(OutgoingMessage.announcement(coordinator, current, site.logHead()));
         }
     }
 
@@ -145,7 +145,7 @@ final class Session {
                     .filter(name -> !name.isEmpty())
                     .map(DataVersion::new);
         } catch (IllegalArgumentException malformed) {
-            outbox.post(Dispatch.unreadable(coordinator, stamp));
+            outbox.post(OutgoingMessage.unreadable(coordinator, stamp));
             return;
         }
         refusals.granted(
@@ -173,7 +173,7 @@ final class Session {
     private synchronized void opened(Purpose purpose, Lease lease) {
         Optional<CatalogAnnouncement> news =
                 Optional.of(announcementOf(lease.snapshot())).filter(it -> !announced.equals(Optional.of(it)));
-        outbox.post(Dispatch.opened(coordinator, purpose, news, lease.nextStep(), site.logHead()));
+        outbox.post(OutgoingMessage.opened(coordinator, purpose, news, lease.nextStep(), site.logHead()));
     }
 
     /** Listens to one link. All that comes on the bulk link is a sign of life. */

@@ -47,7 +47,7 @@ final class Steps {
         try {
             purpose = new Purpose(new AnalystId(step.getAnalyst()), stamp, new DataVersion(step.getVersion()));
         } catch (IllegalArgumentException malformed) {
-            outbox.post(Dispatch.unreadable(coordinator, stamp));
+            outbox.post(OutgoingMessage.unreadable(coordinator, stamp));
             return;
         }
         if (decoded.isEmpty()) {
@@ -98,8 +98,8 @@ final class Steps {
             Purpose purpose, List<Lineage> fragments, List<Verdict> verdicts, boolean inFull, List<Wire.Reuse> reuses) {
         if (!site.mayServe()) {
             outbox.close();
-        } else if (verdicts.stream().anyMatch(Dispatch::isBulky) && !outbox.hasRoomFor(verdicts)) {
-            outbox.post(Dispatch.busy(coordinator, purpose));
+        } else if (verdicts.stream().anyMatch(OutgoingMessage::isBulky) && !outbox.hasRoomFor(verdicts)) {
+            outbox.post(OutgoingMessage.busy(coordinator, purpose));
         } else if (!outbox.isClosed()) {
             for (Verdict verdict : verdicts) {
                 if (verdict instanceof Verdict.Refused(Refusal refusal)) {
@@ -107,7 +107,7 @@ final class Steps {
                     break;
                 }
             }
-            outbox.post(Dispatch.answers(coordinator, purpose, fragments, verdicts, sentTables, inFull)
+            outbox.post(OutgoingMessage.answers(coordinator, purpose, fragments, verdicts, sentTables, inFull)
                     .confirming(coordinator, purpose, reuses));
         }
     }
@@ -117,7 +117,7 @@ final class Steps {
         if (!site.mayServe()) {
             outbox.close();
         } else if (failure instanceof CancellationException) {
-            outbox.post(Dispatch.busy(coordinator, purpose));
+            outbox.post(OutgoingMessage.busy(coordinator, purpose));
         } else {
             LOG.error(
                     "job {}: step {} failed with {} at {}",

@@ -26,7 +26,7 @@ public final class ImportProcess {
     private ImportProcess() {}
 
     /** @param shownAs the file as its owner knows it */
-    record Task(Path source, Path schema, Path shownAs, Draft draft) {}
+    record Task(Path source, Path schema, Path shownAs, TableDraft draft) {}
 
     /** @return each task's table, in order */
     static List<TableId> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException {
@@ -88,7 +88,7 @@ public final class ImportProcess {
             for (int i = 1; i < arguments.length; i += 3) {
                 RowSource source = SourceFiles.open(
                         Path.of(arguments[i]), SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE));
-                TableId table = TableWriter.write(source, new Draft(Path.of(arguments[i + 2])), keySecret);
+                TableId table = TableWriter.write(source, new TableDraft(Path.of(arguments[i + 2])), keySecret);
                 reports.println(WRITTEN + table.hex());
             }
         } catch (ImportException e) {

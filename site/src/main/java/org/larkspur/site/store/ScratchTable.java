@@ -16,7 +16,7 @@ public final class ScratchTable implements AutoCloseable {
     private final Table table;
 
     public ScratchTable(DatasetName name, RowSource rows, Path folder) throws IOException {
-        Draft draft = new Draft(Files.createDirectories(folder).resolve(name.name()));
+        TableDraft draft = new TableDraft(Files.createDirectories(folder).resolve(name.name()));
         Path secret = folder.resolve("no-secret");
         try {
             TableWriter.write(rows, draft, new Secret(Files.write(secret, new byte[SECRET_BYTES])));

@@ -52,7 +52,7 @@ final class TableDirectory implements AutoCloseable {
     }
 
     /** Syncing is not needed for safety. It is done so that the writing does not hold up the boundary log's syncs later. */
-    void install(Draft draft, TableId id) throws IOException {
+    void install(TableDraft draft, TableId id) throws IOException {
         if (!mapped.containsKey(id)) {
             Files.createDirectories(tables);
             Durable.move(draft.table(), pathOf(id));

@@ -46,7 +46,7 @@ final class TableFile implements AutoCloseable {
         Optional<TableFile> file;
         try (FileChannel channel = FileChannel.open(path)) {
             MemorySegment bytes =
-                    Mapped.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
+                    MappedFiles.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
             file = Footer.of(bytes).map(footer -> new TableFile(path, stamp, arena, bytes, footer));
         } catch (IOException e) {
             file = Optional.empty();

@@ -63,7 +63,7 @@ final class TableImporter {
     List<Part> fromMemory(Map<DatasetName, RowSource> datasets) throws IOException {
         List<Part> parts = new ArrayList<>();
         for (Map.Entry<DatasetName, RowSource> dataset : datasets.entrySet()) {
-            Draft draft = draftOf(dataset.getKey());
+            TableDraft draft = draftOf(dataset.getKey());
             try {
                 parts.add(install(
                         draft,
@@ -132,7 +132,7 @@ final class TableImporter {
         return parts;
     }
 
-    private Part install(Draft draft, Part part) throws IOException {
+    private Part install(TableDraft draft, Part part) throws IOException {
         Durable.copy(draft.fingerprints(), archive.fingerprints(part.table()));
         directory.install(draft, part.table());
         return part;
@@ -166,15 +166,15 @@ final class TableImporter {
                 "column 'key' has a duplicate: two rows have the same key (KEY_MISMATCH). A dataset that is never joined may leave the column out");
     }
 
-    private Draft draftOf(DatasetName dataset) throws IOException {
-        return new Draft(directory.draftFolder().resolve(dataset.name()));
+    private TableDraft draftOf(DatasetName dataset) throws IOException {
+        return new TableDraft(directory.draftFolder().resolve(dataset.name()));
     }
 
     /** Made from the archive's list of the table's keys, unless the state disk has it. That list is checked by its digest. */
     TableFile keyHashesOf(TableFile table) throws IOException {
         TableId id = KeyHashes.idFor(table.footer().keys());
         if (directory.find(id).isEmpty()) {
-            Draft draft = draftOf(KeyHashes.NAME);
+            TableDraft draft = draftOf(KeyHashes.NAME);
             Path keys = archive.fingerprints(table.footer().id());
             if (!TableWriter.write(new KeyHashes(keys, keySecret), draft, keySecret)
                     .equals(id)) {

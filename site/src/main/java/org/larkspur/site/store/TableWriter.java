@@ -56,7 +56,7 @@ final class TableWriter implements RowSource.Sink {
     }
 
     /** Most files come in key order, so that is tried first. Those that do not are found out within a few rows. */
-    static TableId write(RowSource source, Draft draft, Secret keySecret) throws IOException {
+    static TableId write(RowSource source, TableDraft draft, Secret keySecret) throws IOException {
         try {
             return writeAscending(source, draft, keySecret);
         } catch (OutOfOrder e) {
@@ -64,7 +64,7 @@ final class TableWriter implements RowSource.Sink {
         }
     }
 
-    private static TableId writeAscending(RowSource source, Draft draft, Secret keySecret) throws IOException {
+    private static TableId writeAscending(RowSource source, TableDraft draft, Secret keySecret) throws IOException {
         try (FileChannel table = FileChannel.open(draft.table(), CREATE, TRUNCATE_EXISTING, WRITE);
                 FileChannel fingerprints = FileChannel.open(draft.fingerprints(), CREATE, TRUNCATE_EXISTING, WRITE)) {
             TableWriter writer = new TableWriter(source, table, fingerprints, keySecret);

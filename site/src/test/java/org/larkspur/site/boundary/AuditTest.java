@@ -50,11 +50,15 @@ class AuditTest {
 
     @Test
     void reportsWhoReceivedWhat() throws IOException {
-        Findings findings = Audit.of(folder, anchor("lender-01", head));
+        AuditFindings findings = Audit.of(folder, anchor("lender-01", head));
         assertThat(findings.clean()).isTrue();
         assertThat(findings.anchor()).isEqualTo(5);
         assertThat(findings.byAnalyst().get("ada"))
-                .extracting(Received::aggregates, Received::cells, Received::bytes, Received::fewestRows)
+                .extracting(
+                        ReceiptTotals::aggregates,
+                        ReceiptTotals::cells,
+                        ReceiptTotals::bytes,
+                        ReceiptTotals::fewestRows)
                 .containsExactly(3L, 1200L, 18L, 51L);
         assertThat(findings.jobs())
                 .extracting(job -> job.job() + " " + job.received().lines())

@@ -246,7 +246,7 @@ class BoundaryLogTest {
     }
 
     private void assertWhole(long lines) throws IOException {
-        Findings findings = Audit.of(first, Anchors.NONE);
+        AuditFindings findings = Audit.of(first, Anchors.NONE);
         assertThat(findings.problems()).isEmpty();
         assertThat(findings.head().seq()).isEqualTo(lines);
         assertThat(Logs.text(second)).isEqualTo(Logs.text(first));

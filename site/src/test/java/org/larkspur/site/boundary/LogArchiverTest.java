@@ -133,7 +133,7 @@ class LogArchiverTest {
             assertThat(log.holds(earlyLine)).isTrue();
             Logs.append(log, 1);
         }
-        for (Findings findings : List.of(audit(first, archive), audit(second, secondArchive))) {
+        for (AuditFindings findings : List.of(audit(first, archive), audit(second, secondArchive))) {
             assertThat(findings.problems()).isEmpty();
             assertThat(findings.total().lines()).isEqualTo(31);
         }
@@ -149,7 +149,7 @@ class LogArchiverTest {
         return new BoundaryLog(Logs.SITE, first, second, 2000, FileChannel::write);
     }
 
-    private static Findings audit(Path log, Path archive) throws IOException {
+    private static AuditFindings audit(Path log, Path archive) throws IOException {
         return Audit.of(log, Optional.of(archive), Anchors.NONE);
     }
 }

@@ -4,10 +4,10 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 
 /** Tokens and keys that are nothing but chance. */
-public final class Secrets {
+public final class RandomSecrets {
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private Secrets() {}
+    private RandomSecrets() {}
 
     /** 192 bits, in hexadecimal. */
     public static String fresh() {

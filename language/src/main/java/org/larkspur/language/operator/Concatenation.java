@@ -13,8 +13,8 @@ import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Value;
 
 /** {@code cbind} and {@code rbind}. */
-public final class Joins {
-    private Joins() {}
+public final class Concatenation {
+    private Concatenation() {}
 
     public static Value stacked(Graph graph, List<Value> parts) {
         List<Value> turned =

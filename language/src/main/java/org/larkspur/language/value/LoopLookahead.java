@@ -7,7 +7,7 @@ import java.util.List;
  * Decides how far a loop runs ahead of its aggregates. It goes on while iterations bring new aggregates that could be
  * asked at once, as in a loop over columns. It waits when all of an iteration's aggregates need earlier ones.
  */
-public final class Backlog {
+public final class LoopLookahead {
     private static final int MAX_QUESTIONS = 400;
     private static final int MAX_NODES = 20_000;
     private static final long MAX_CELLS = 1 << 22;

@@ -8,22 +8,22 @@ import org.larkspur.protocol.Wire;
  * The size of one secret count: how many sets of rows each site brings, and of how many pairs of them the overlap is to
  * be judged. That is all that the dealer learns of it.
  */
-public record Order(long rows, int callerSets, int hostSets, int pairs) {
+public record SecretCountShape(long rows, int callerSets, int hostSets, int pairs) {
     /** Their triples are at most 11 MB. */
     public static final int MOST_PAIRS = 1 << 14;
 
-    public Order {
+    public SecretCountShape {
         if (rows < 0 || !fits(callerSets, hostSets, pairs)) {
             throw new IllegalArgumentException("not the size of a secret count");
         }
     }
 
-    public static Order of(long rows, Wire.Order order) {
-        return new Order(rows, order.getCallerSets(), order.getHostSets(), order.getPairs());
+    public static SecretCountShape of(long rows, Wire.Order order) {
+        return new SecretCountShape(rows, order.getCallerSets(), order.getHostSets(), order.getPairs());
     }
 
     public static boolean fits(int callerSets, int hostSets, int pairs) {
-        return callerSets > 0 && Shape.fits(callerSets + 1, hostSets) && pairs > 0 && pairs <= MOST_PAIRS;
+        return callerSets > 0 && MaskedProductShape.fits(callerSets + 1, hostSets) && pairs > 0 && pairs <= MOST_PAIRS;
     }
 
     public Wire.Order withTicket(ByteString ticket) {
@@ -40,8 +40,8 @@ public record Order(long rows, int callerSets, int hostSets, int pairs) {
     }
 
     /** The product of the sets' indicators. The caller's last column checks the others. */
-    public Shape shape() {
-        return new Shape(rows, callerSets + 1, hostSets);
+    public MaskedProductShape shape() {
+        return new MaskedProductShape(rows, callerSets + 1, hostSets);
     }
 
     /** An overlap less its bound lies between -rows - 1 and rows, so the bit above these is its sign. */

@@ -17,7 +17,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
  *
  * @param term of the leader term that wrote it; the entry is void if another has begun since
  */
-record Entry(long term, Command command, Map<Document, byte[]> attachments) {
+record LedgerEntry(long term, Command command, Map<Document, byte[]> attachments) {
     static final ObjectMapper JSON = JsonMapper.builder()
             .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
             .registerSubtypes(Command.class.getPermittedSubclasses())
@@ -35,12 +35,12 @@ record Entry(long term, Command command, Map<Document, byte[]> attachments) {
         return UnsafeByteOperations.unsafeWrap(out.array());
     }
 
-    static Entry decode(ByteString encoded) throws IOException {
+    static LedgerEntry decode(ByteString encoded) throws IOException {
         ByteBuffer in = encoded.asReadOnlyByteBuffer();
         Header header = JSON.readValue(take(in, in.getInt()), Header.class);
         Map<Document, byte[]> attachments = new EnumMap<>(Document.class);
         header.lengths().forEach((document, length) -> attachments.put(document, take(in, length)));
-        return new Entry(header.term(), header.command(), attachments);
+        return new LedgerEntry(header.term(), header.command(), attachments);
     }
 
     int attachedBytes() {

@@ -6,7 +6,7 @@ package org.larkspur.site.boundary;
  * @param fewestRows the least {@code min_rows} among them, or null if none had one
  * @param first the time of the first line, or null if there is none
  */
-public record Received(
+public record ReceiptTotals(
         long lines,
         long aggregates,
         long refusals,
@@ -15,11 +15,11 @@ public record Received(
         Long fewestRows,
         String first,
         String last) {
-    static final Received NOTHING = new Received(0, 0, 0, 0, 0, null, null, null);
+    static final ReceiptTotals NOTHING = new ReceiptTotals(0, 0, 0, 0, 0, null, null, null);
 
-    Received then(Received next) {
+    ReceiptTotals then(ReceiptTotals next) {
         boolean nextHasFewer = fewestRows == null || (next.fewestRows != null && next.fewestRows < fewestRows);
-        return new Received(
+        return new ReceiptTotals(
                 lines + next.lines,
                 aggregates + next.aggregates,
                 refusals + next.refusals,

@@ -14,7 +14,7 @@ import org.larkspur.language.Progress;
  * One walk over the pending nodes that some roots reach. It computes what has become computable, and finds the
  * aggregates that can be asked now. What no root reaches is never computed and never asked.
  */
-public final class Sweep {
+public final class GraphWalk {
     /** What does not fit in one round trip waits for the next. */
     private static final int MAX_DEMANDS = 1000;
 
@@ -27,7 +27,7 @@ public final class Sweep {
     private int pending;
     private long cells;
 
-    Sweep(Graph graph, int number) {
+    GraphWalk(Graph graph, int number) {
         this.graph = graph;
         this.number = number;
     }

@@ -28,19 +28,19 @@ import org.larkspur.site.boundary.Release;
  * One message on its way out, cut into the parts that each get a line in the boundary log. The factories below are all
  * that a site can say. Cells get into one only from a {@link Cleared} or a {@link Share}, and free text not at all.
  */
-final class Dispatch {
+final class OutgoingMessage {
     /** A larger reply would delay the iterations behind it by more than half a millisecond. */
     private static final int BULK_BYTES = 64 << 10;
 
     private final LinkKind linkKind;
     private final List<Release> releases;
 
-    private Dispatch(LinkKind linkKind, List<Release> releases) {
+    private OutgoingMessage(LinkKind linkKind, List<Release> releases) {
         this.linkKind = linkKind;
         this.releases = releases;
     }
 
-    static Dispatch announcement(String to, CatalogAnnouncement announcement, LogHead head) {
+    static OutgoingMessage announcement(String to, CatalogAnnouncement announcement, LogHead head) {
         Wire.FromSite message = Wire.FromSite.newBuilder()
                 .setAnnouncement(announcement.announced(head).encode())
                 .build();
@@ -48,7 +48,7 @@ final class Dispatch {
     }
 
     /** One line for so many copies of a heartbeat, one after another. */
-    static Dispatch heartbeats(String to, Wire.Heartbeat heartbeat, int copies) {
+    static OutgoingMessage heartbeats(String to, Wire.Heartbeat heartbeat, int copies) {
         ByteString one =
                 Wire.FromSite.newBuilder().setHeartbeat(heartbeat).build().toByteString();
         byte[] all = ByteString.copyFrom(Collections.nCopies(copies, one)).toByteArray();
@@ -56,7 +56,7 @@ final class Dispatch {
     }
 
     /** @param unannounced that of the pinned version, unless it is the one that the coordinator last heard of */
-    static Dispatch opened(
+    static OutgoingMessage opened(
             String to, Purpose purpose, Optional<CatalogAnnouncement> unannounced, long nextStep, LogHead head) {
         Wire.Opened.Builder opened = Wire.Opened.newBuilder().setNextStep(nextStep);
         unannounced.ifPresent(
@@ -68,17 +68,17 @@ final class Dispatch {
                 stamped(purpose.stamp()).setVersion(purpose.version().name()).setOpened(opened));
     }
 
-    static Dispatch refusal(String to, Purpose purpose, Refusal refusal) {
+    static OutgoingMessage refusal(String to, Purpose purpose, Refusal refusal) {
         return control(to, refusal.name(), purpose, stamped(purpose.stamp()).setRefused(refusal.name()));
     }
 
     /** For a request that does not even name an analyst and a version. */
-    static Dispatch unreadable(String to, Stamp stamp) {
+    static OutgoingMessage unreadable(String to, Stamp stamp) {
         String refusal = Refusal.MALFORMED.name();
         return control(Release.control(to, refusal, bytesOf(stamped(stamp).setRefused(refusal))));
     }
 
-    static Dispatch busy(String to, Purpose purpose) {
+    static OutgoingMessage busy(String to, Purpose purpose) {
         return control(to, "busy", purpose, stamped(purpose.stamp()).setBusy(Wire.Nothing.getDefaultInstance()));
     }
 
@@ -86,7 +86,7 @@ final class Dispatch {
      * Each verdict is a part that parses by itself, and the parts one after another parse as the whole reply. Tables
      * and their confirmations all take the bulk link, so that no confirmation overtakes its table.
      */
-    static Dispatch answers(
+    static OutgoingMessage answers(
             String to,
             Purpose purpose,
             List<Lineage> fragments,
@@ -112,20 +112,20 @@ final class Dispatch {
                     stamped(purpose.stamp()).setVersion(purpose.version().name());
             return control(to, "done", purpose, reply.setAnswers(Wire.Answers.getDefaultInstance()));
         }
-        boolean bulky = bytes > BULK_BYTES || verdicts.stream().anyMatch(Dispatch::isBulky);
-        return new Dispatch(bulky ? LinkKind.BULK : LinkKind.MAIN, releases);
+        boolean bulky = bytes > BULK_BYTES || verdicts.stream().anyMatch(OutgoingMessage::isBulky);
+        return new OutgoingMessage(bulky ? LinkKind.BULK : LinkKind.MAIN, releases);
     }
 
     /** For a masked product, whose reply has the step's stamp, and whose line names the job that asked. */
-    static Dispatch refusal(String to, Stamp stamp, Purpose purpose, Refusal refusal) {
+    static OutgoingMessage refusal(String to, Stamp stamp, Purpose purpose, Refusal refusal) {
         return control(to, refusal.name(), purpose, stamped(stamp).setRefused(refusal.name()));
     }
 
-    static Dispatch share(String to, Stamp stamp, Purpose purpose, Lineage side, Share share) {
+    static OutgoingMessage share(String to, Stamp stamp, Purpose purpose, Lineage side, Share share) {
         Wire.Reply.Builder reply =
                 stamped(stamp).setVersion(purpose.version().name()).setShare(share.message());
         boolean order = share.message().hasOrder();
-        return new Dispatch(
+        return new OutgoingMessage(
                 LinkKind.BULK,
                 List.of(new Release(
                         order ? Release.Kind.CONTROL : Release.Kind.AGGREGATE,
@@ -139,7 +139,7 @@ final class Dispatch {
     }
 
     /** The same answers, and a confirmation of each masked product that the step uses again. */
-    Dispatch confirming(String to, Purpose purpose, List<Wire.Reuse> reuses) {
+    OutgoingMessage confirming(String to, Purpose purpose, List<Wire.Reuse> reuses) {
         if (reuses.isEmpty()) {
             return this;
         }
@@ -152,7 +152,7 @@ final class Dispatch {
                     Optional.of(Identifiers.decode(reuse.getSide())),
                     bytesOf(Wire.Reply.newBuilder().addReused(reuse.getSide()))));
         }
-        return new Dispatch(linkKind, all);
+        return new OutgoingMessage(linkKind, all);
     }
 
     static boolean isBulky(Verdict verdict) {
@@ -233,12 +233,12 @@ final class Dispatch {
         }
     }
 
-    private static Dispatch control(String to, String what, Purpose purpose, Wire.Reply.Builder reply) {
+    private static OutgoingMessage control(String to, String what, Purpose purpose, Wire.Reply.Builder reply) {
         return control(Release.control(to, what, purpose, Optional.empty(), bytesOf(reply)));
     }
 
-    private static Dispatch control(Release release) {
-        return new Dispatch(LinkKind.MAIN, List.of(release));
+    private static OutgoingMessage control(Release release) {
+        return new OutgoingMessage(LinkKind.MAIN, List.of(release));
     }
 
     private static Wire.Reply.Builder stamped(Stamp stamp) {

@@ -4,8 +4,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
 /** Files as the kernels want to see them. */
-public final class Mapped {
-    private Mapped() {}
+public final class MappedFiles {
+    private MappedFiles() {}
 
     /**
      * The same bytes with the same lifetime, in the class of segment that the kernels use. All slicing shares one call

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** One named matrix, as a recipe for a borrower's row. */
-record Dataset(String name, List<Column> columns) {
+record DatasetRecipe(String name, List<Column> columns) {
     @FunctionalInterface
     interface Recipe {
         /** The value of one column. {@code row} holds the columns before it. */

@@ -5,20 +5,20 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.RefusalDetail;
 
 /** The {@code error} object of the API. */
-public record Failure(String code, String message, Integer line, String hint, RefusalDetail refusal) {
+public record JobError(String code, String message, Integer line, String hint, RefusalDetail refusal) {
     private static final int MAX_CHARACTERS = 10_000;
 
     /** Says nothing of the cause, whose text nobody has checked for what it reveals. */
-    public static final Failure INTERNAL = new Failure(
+    public static final JobError INTERNAL = new JobError(
             ErrorCode.INTERNAL, "the coordinator met an unexpected fault", "This is a bug. Its log has the details.");
 
-    public Failure(ErrorCode code, String message, String hint) {
+    public JobError(ErrorCode code, String message, String hint) {
         this(code.name(), message, null, hint, null);
     }
 
-    public static Failure of(LarkspurException e) {
+    public static JobError of(LarkspurException e) {
         Integer line = e.line() == LarkspurException.NO_LINE ? null : e.line();
-        return new Failure(
+        return new JobError(
                 e.code().name(),
                 shorten(e.getMessage()),
                 line,

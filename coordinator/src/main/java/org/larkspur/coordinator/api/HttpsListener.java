@@ -16,14 +16,14 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 
 /** Jetty's part: TLS, the limits on connections, and errors in requests too broken to reach a route. */
-final class Listener {
+final class HttpsListener {
     private static final int MAX_CONNECTIONS = 16_384;
     /** A whole burst connects at once, and a dropped SYN costs a second. */
     private static final int BACKLOG = 2048;
 
     private static final Duration IDLE = Duration.ofMinutes(2);
 
-    private Listener() {}
+    private HttpsListener() {}
 
     static Connector open(Server jetty, HttpConfiguration http, ApiConfig config) {
         SslContextFactory.Server tls = new SslContextFactory.Server();
@@ -37,7 +37,7 @@ final class Listener {
         connector.setAcceptQueueSize(BACKLOG);
         connector.setIdleTimeout(IDLE.toMillis());
         jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, connector));
-        jetty.setErrorHandler(Listener::reject);
+        jetty.setErrorHandler(HttpsListener::reject);
         return connector;
     }
 

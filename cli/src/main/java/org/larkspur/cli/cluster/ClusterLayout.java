@@ -18,7 +18,7 @@ import org.larkspur.cli.Exit;
  * @param secret for the shaper's control port
  * @param cut the nodes whose links are silent
  */
-record Layout(
+record ClusterLayout(
         String origin,
         SortedMap<String, Double> shares,
         List<String> partners,
@@ -29,7 +29,7 @@ record Layout(
         int firstPort,
         Set<String> cut) {
 
-    Layout {
+    ClusterLayout {
         for (String site : conditions.workers().keySet()) {
             if (!shares.containsKey(site)) {
                 throw new CommandFailure(Exit.USAGE, "there is no site " + site + "; the sites are " + shares.keySet());
@@ -84,11 +84,11 @@ record Layout(
                 sparkClusters().stream().map(SparkProcesses::site).toList());
     }
 
-    Layout with(ClusterSettings changed, int newFirstPort) {
-        return new Layout(origin, shares, partners, coordinators, tokens, secret, changed, newFirstPort, cut);
+    ClusterLayout with(ClusterSettings changed, int newFirstPort) {
+        return new ClusterLayout(origin, shares, partners, coordinators, tokens, secret, changed, newFirstPort, cut);
     }
 
-    Layout withCut(Set<String> nodes) {
-        return new Layout(origin, shares, partners, coordinators, tokens, secret, conditions, firstPort, nodes);
+    ClusterLayout withCut(Set<String> nodes) {
+        return new ClusterLayout(origin, shares, partners, coordinators, tokens, secret, conditions, firstPort, nodes);
     }
 }

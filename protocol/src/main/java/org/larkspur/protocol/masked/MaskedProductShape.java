@@ -8,7 +8,7 @@ import org.larkspur.kernels.ring.RingMatrix;
  * @param callerCols the width of the operand of the site that dials, with its column of ones
  * @param hostCols the same for the site that listens
  */
-public record Shape(long rows, int callerCols, int hostCols) {
+public record MaskedProductShape(long rows, int callerCols, int hostCols) {
     public static final int MOST_CELLS = 1 << 18;
     public static final int MOST_COLUMNS = 2048;
 
@@ -17,7 +17,7 @@ public record Shape(long rows, int callerCols, int hostCols) {
 
     private static final int ROWS_IN_A_VECTOR = 8;
 
-    public Shape {
+    public MaskedProductShape {
         if (rows < 0 || !fits(callerCols, hostCols)) {
             throw new IllegalArgumentException("not the shape of a masked product");
         }

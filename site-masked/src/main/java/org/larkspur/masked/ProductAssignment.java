@@ -8,9 +8,9 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.DealerRandomness;
+import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.protocol.masked.Masks;
-import org.larkspur.protocol.masked.Order;
-import org.larkspur.protocol.masked.Shape;
+import org.larkspur.protocol.masked.SecretCountShape;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.gateway.MaskedExchange;
 
@@ -21,21 +21,21 @@ import org.larkspur.site.gateway.MaskedExchange;
  * @param purpose the same in the name of the job that asked, for the boundary log
  * @param side its left operand, times its weight and on its cohort's rows, is what will be masked
  */
-record Assignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment.Moments side) {
+record ProductAssignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment.Moments side) {
     /** @throws IllegalArgumentException if the step is not one side of a masked product */
-    static Assignment of(Purpose step, Wire.Deal deal, Work work) {
+    static ProductAssignment of(Purpose step, Wire.Deal deal, Work work) {
         if (work.fragments().size() != 1
                 || !(work.fragments().getFirst() instanceof Fragment.Moments side)
                 || !side.right().equals(RowExpr.ONE)
-                || !RowExpr.inputsFirst(side.roots()).stream().allMatch(Assignment::isRepeatable)
+                || !RowExpr.inputsFirst(side.roots()).stream().allMatch(ProductAssignment::isRepeatable)
                 || deal.getSeed().size() != Masks.SEED_BYTES
                 || deal.getFirstRow() < 0
                 || deal.getRows() < 0
                 || (deal.hasSupplies() && !DealerRandomness.wellFormed(deal))
-                || !Shape.fits(side.resultRows(), deal.getPeerCols())) {
+                || !MaskedProductShape.fits(side.resultRows(), deal.getPeerCols())) {
             throw new IllegalArgumentException("not one side of a masked product");
         }
-        return new Assignment(step.stamp(), MaskedExchange.logged(step, deal), deal, side);
+        return new ProductAssignment(step.stamp(), MaskedExchange.logged(step, deal), deal, side);
     }
 
     /** Masks cancel only if every pass sees the same bits. A product's sums are taken in no fixed order. */
@@ -61,11 +61,13 @@ record Assignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment.Moments
     /** The size of the dealer's corrections for a secret count. The caller gets none, but works with as much. */
     long suppliesBytes() {
         return deal.hasSupplies()
-                ? Order.of(deal.getRows(), deal.getSupplies().getOrder()).correctionBytes()
+                ? SecretCountShape.of(deal.getRows(), deal.getSupplies().getOrder())
+                        .correctionBytes()
                 : 0;
     }
 
-    Shape shape() {
-        return new Shape(deal.getRows(), calls() ? cols() : deal.getPeerCols(), calls() ? deal.getPeerCols() : cols());
+    MaskedProductShape shape() {
+        return new MaskedProductShape(
+                deal.getRows(), calls() ? cols() : deal.getPeerCols(), calls() ? deal.getPeerCols() : cols());
     }
 }

@@ -3,7 +3,7 @@ package org.larkspur.site.store;
 import java.nio.file.Path;
 
 /** The files of one table while it is being written. Nothing reads them until they are moved into place. */
-record Draft(Path stem) {
+record TableDraft(Path stem) {
     Path table() {
         return with(".table");
     }

@@ -25,10 +25,10 @@ import org.larkspur.language.value.Tall;
 import org.larkspur.language.value.Value;
 
 /** Sums, extremes, means and variances: of all cells, of each row or of each column. */
-public final class Folds {
+public final class Reductions {
     private static final RowOp MULTIPLY = new RowOp.Binary(BinaryOp.MULTIPLY);
 
-    private Folds() {}
+    private Reductions() {}
 
     public static Value fold(Graph graph, RowFold function, Axis axis, Value input) {
         if (input instanceof Tall tall && tall.transposed()) {

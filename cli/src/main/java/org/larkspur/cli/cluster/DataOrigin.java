@@ -9,11 +9,11 @@ import org.larkspur.cli.generate.FileFormat;
 import org.larkspur.cli.generate.LoanBook;
 
 /** Where a new cluster's data comes from. As text it is the options that say so. */
-public sealed interface Origin {
+public sealed interface DataOrigin {
     /** @param scratch where files may be made */
     List<DataFile> files(Path scratch) throws IOException;
 
-    record Folder(Path data) implements Origin {
+    record Folder(Path data) implements DataOrigin {
         public Folder {
             data = data.toAbsolutePath().normalize();
         }
@@ -29,7 +29,7 @@ public sealed interface Origin {
         }
     }
 
-    record Generated(long rows) implements Origin {
+    record Generated(long rows) implements DataOrigin {
         private static final long SEED = 1;
 
         @Override

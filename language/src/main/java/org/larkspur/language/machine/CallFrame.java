@@ -9,7 +9,7 @@ import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Value;
 
 /** One call in progress. */
-final class Frame {
+final class CallFrame {
     final Routine routine;
 
     /** Null where a variable has no value. */
@@ -18,18 +18,18 @@ final class Frame {
     /** A caller stays at its call until the callee returns. */
     int position;
 
-    Frame(Routine routine) {
+    CallFrame(Routine routine) {
         this(routine, new Value[routine.variables().size()], 0);
     }
 
-    private Frame(Routine routine, Value[] slots, int position) {
+    private CallFrame(Routine routine, Value[] slots, int position) {
         this.routine = routine;
         this.slots = slots;
         this.position = position;
     }
 
-    Frame copy() {
-        return new Frame(routine, slots.clone(), position);
+    CallFrame copy() {
+        return new CallFrame(routine, slots.clone(), position);
     }
 
     Instruction instruction() {

@@ -12,22 +12,22 @@ import java.util.SortedMap;
  * @param refusals how often the site refused, by reason
  * @param refusedAnalysts the most often refused first
  */
-public record Findings(
+public record AuditFindings(
         String site,
         LogHead head,
         long anchor,
         long problemCount,
         List<Problem> problems,
-        Received total,
-        SortedMap<String, Received> byRecipient,
-        SortedMap<String, Received> byAnalyst,
+        ReceiptTotals total,
+        SortedMap<String, ReceiptTotals> byRecipient,
+        SortedMap<String, ReceiptTotals> byAnalyst,
         List<Job> jobs,
         SortedMap<String, Long> refusals,
         List<RefusedAnalyst> refusedAnalysts) {
 
     public record Problem(String place, String what) {}
 
-    public record Job(String analyst, String job, Received received) {}
+    public record Job(String analyst, String job, ReceiptTotals received) {}
 
     /**
      * A refusal tells something of a few rows, and a run of them can find one borrower's value. A job need not fail to

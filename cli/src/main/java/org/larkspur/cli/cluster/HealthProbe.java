@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import org.larkspur.cli.client.Https;
 
 /** Asks nodes how they are. */
-final class Health {
+final class HealthProbe {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final Pattern READY_WORKERS = Pattern.compile("(?m)^larkspur_site_workers (\\d+)");
 
@@ -25,7 +25,7 @@ final class Health {
     private final Wiring wiring;
     private final HttpClient http;
 
-    Health(Wiring wiring) throws IOException {
+    HealthProbe(Wiring wiring) throws IOException {
         this.wiring = wiring;
         this.http = Https.trusting(wiring.folder().authority());
     }

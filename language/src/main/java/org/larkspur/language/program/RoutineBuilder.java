@@ -11,7 +11,7 @@ import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 
 /** The instructions and variables of a routine, while it is being compiled. */
-final class Assembly {
+final class RoutineBuilder {
     private static final int MAX_VARIABLES = 4000;
     private static final Map<String, Double> CONSTANTS =
             Map.of("pi", Math.PI, "Inf", Double.POSITIVE_INFINITY, "NaN", Double.NaN);
