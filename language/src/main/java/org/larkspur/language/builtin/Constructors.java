@@ -18,6 +18,8 @@ import org.larkspur.language.value.Value;
 
 /** The functions that make a matrix out of nothing. */
 final class Constructors {
+    private static final int WORK_OF_A_DRAW = 10;
+
     private static final Pattern SPACES = Pattern.compile("\\s+");
 
     private Constructors() {}
@@ -132,6 +134,8 @@ final class Constructors {
             double cell = pdf.equals("normal") ? random.nextGaussian() : min + (max - min) * random.nextDouble();
             return random.nextDouble() < sparsity ? cell : 0;
         };
-        return call.tabulate(rows, cols, draw);
+        Value drawn = call.tabulate(rows, cols, draw);
+        call.graph().meter().work((double) WORK_OF_A_DRAW * rows * cols);
+        return drawn;
     }
 }

@@ -146,7 +146,7 @@ final class ExpressionParser {
 
     private Expr.Application bounded(Expr.Application application) {
         if (application.height() > MAX_HEIGHT) {
-            throw tokens.tooDeep();
+            throw tokens.tooLarge("an expression chains more than " + MAX_HEIGHT + " operators");
         }
         return application;
     }

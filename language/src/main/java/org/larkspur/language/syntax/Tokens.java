@@ -69,19 +69,15 @@ final class Tokens {
 
     <T> T nested(Supplier<T> part) {
         if (++nesting > MAX_NESTING) {
-            throw tooDeep();
+            throw tooLarge("the script nests more than " + MAX_NESTING + " deep");
         }
         T parsed = part.get();
         nesting--;
         return parsed;
     }
 
-    LarkspurException tooDeep() {
-        return new LarkspurException(
-                ErrorCode.LIMIT_EXCEEDED,
-                "the script nests too deeply",
-                "Give some of the parts names.",
-                peek().line());
+    LarkspurException tooLarge(String message) {
+        return new LarkspurException(ErrorCode.LIMIT_EXCEEDED, message, "Give some of the parts names.", peek().line());
     }
 
     /** When a line breaks off, the fault is on that line and not on the one where it shows. */

@@ -111,7 +111,9 @@ public final class Effects {
         List<String> lines =
                 printed.stream().filter(Lazy::isKnown).map(Lazy::get).toList();
         if (lines.stream().mapToLong(String::length).sum() > MAX_PRINTED_CHARACTERS) {
-            throw Errors.limit("the script printed too much text", "Write large matrices instead of printing them.");
+            throw Errors.limit(
+                    "the script printed more than " + MAX_PRINTED_CHARACTERS + " characters",
+                    "Write large matrices instead of printing them.");
         }
         return new Progress.Finished(List.copyOf(outputs.values()), lines);
     }

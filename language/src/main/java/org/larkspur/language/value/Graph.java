@@ -125,6 +125,7 @@ public final class Graph {
     /** @param fragment if it turns out empty, nothing is asked and the aggregate is all zeros */
     Central aggregate(int rows, int cols, Lazy<Optional<Fragment>> fragment) {
         requireRoom(rows, cols);
+        meter.useAggregate();
         Lazy<Matrix> node =
                 new Lazy<>(Lazy.Kind.AGGREGATE, line, () -> Matrix.filled(rows, cols, 0), new Lazy<?>[] {fragment});
         if (rehearsal.isPresent()) {
@@ -284,7 +285,9 @@ public final class Graph {
             throw Errors.addressesRows("a matrix of the script's own making with one row for each borrower");
         }
         throw Errors.limit(
-                "a " + rows + " x " + cols + " matrix is too large for the coordinator", "Use a smaller matrix.");
+                "a %d x %d matrix is too large for the coordinator, which holds %d cells in one"
+                        .formatted(rows, cols, meter.mostMatrixCells()),
+                "Use a smaller matrix.");
     }
 
     /** The transpose of a known matrix, made once and kept as long as the matrix is. */

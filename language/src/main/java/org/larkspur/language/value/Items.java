@@ -27,7 +27,9 @@ public record Items(List<Value> values, List<String> names, int depth, int total
             }
         }
         if (depth > MAX_DEPTH || total > MAX_TOTAL) {
-            throw Errors.limit("the list is too large or too deeply nested", "Keep the values in a matrix.");
+            throw Errors.limit(
+                    "a list has more than %d items, or nests more than %d deep".formatted(MAX_TOTAL, MAX_DEPTH),
+                    "Keep the values in a matrix.");
         }
         return new Items(List.copyOf(values), List.copyOf(names), depth, (int) total);
     }

@@ -11,6 +11,9 @@ public final class Meter {
     /** Live memory is counted by a walk over all values, once it may have grown by a quarter, and by at least this. */
     private static final long LEAST_CELLS_BETWEEN_COUNTS = 1 << 18;
 
+    /** A loop over remembered answers makes no round trip, and its operations take many times longer than most. */
+    private static final long MOST_USES_OF_AGGREGATES = 1_000_000;
+
     private final Limits limits;
     private final LongSupplier liveCells;
     private final MemoryAccount memory = MemoryAccount.current();
@@ -22,6 +25,7 @@ public final class Meter {
     private long instructions;
     private double work;
     private long aggregates;
+    private long usesOfAggregates;
     private long allocated;
 
     public Meter(Limits limits, LongSupplier liveCells) {
@@ -60,6 +64,15 @@ public final class Meter {
             throw Errors.limit(
                     "the script asked for more than " + limits.aggregates() + " aggregates",
                     "Look for a loop that never ends, or aggregate many columns at once.");
+        }
+    }
+
+    /** Whether or not the sites need to be asked. */
+    void useAggregate() {
+        if (++usesOfAggregates > MOST_USES_OF_AGGREGATES) {
+            throw Errors.limit(
+                    "the script used aggregates more than " + MOST_USES_OF_AGGREGATES + " times",
+                    "Look for a loop that never ends, or compute before the loop what does not change in it.");
         }
     }
 
@@ -113,6 +126,10 @@ public final class Meter {
 
     public long instructions() {
         return instructions;
+    }
+
+    long mostMatrixCells() {
+        return limits.matrixCells();
     }
 
     long mostOutputCells() {

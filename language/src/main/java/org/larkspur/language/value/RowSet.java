@@ -19,7 +19,8 @@ public record RowSet(FederationMap base, List<Lazy<RowExpr>> filters) {
 
     public RowSet and(Lazy<RowExpr> filter) {
         if (filters.size() == MAX_FILTERS) {
-            throw Errors.limit("the rows are filtered too many times", "Combine the conditions with &.");
+            throw Errors.limit(
+                    "the rows are filtered more than " + MAX_FILTERS + " times", "Combine the conditions with &.");
         }
         return new RowSet(
                 base, Stream.concat(filters.stream(), Stream.of(filter)).toList());

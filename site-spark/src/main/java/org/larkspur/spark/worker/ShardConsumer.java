@@ -85,7 +85,7 @@ final class ShardConsumer {
             Object reason = cause instanceof Declined declined
                     ? declined.verdict()
                     : cause.getClass().getName();
-            LOG.warn("A consumer of {} failed on {}: {}", request.attempt(), request.shard(), reason);
+            LOG.warn("job {}: a consumer failed on {}: {}", request.attempt(), request.shard(), reason);
         }
         if (cause instanceof UncheckedIOException unreadable) {
             throw unreadable;
