@@ -235,12 +235,14 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 
 - [0250](0250-schemas-that-leak-no-level.md) Schemas that leak no rare level
 - [0251](0251-naming-a-refused-column.md) Naming a refused column by asking again
-- [0252](0252-random-folds.md) Random folds that address no rows
+- [0252](0252-random-folds.md) Random folds that address no rows *(superseded in part by 0360)*
 - [0253](0253-a-label-across-sites.md) A label across sites
 - [0254](0254-bins-that-every-site-accepts.md) Bins that every site accepts
 - [0255](0255-auc-from-bins.md) AUC and KS from a few bins
 - [0256](0256-fitting-without-the-hessian.md) Fitting where the Hessian would rest on a few rows
 - [0257](0257-attacking-the-modellers-tools.md) Attacking schemas, folds, bins and predicted loops
+- [0360](0360-each-site-draws-its-own-folds.md) Each site draws its own folds
+- [0361](0361-two-leaks-by-way-of-the-files.md) Two leaks by way of the files
 
 ## Tools, and the code itself
 

@@ -60,7 +60,16 @@ def binary_label(survey: Survey, name: str) -> Task[Label]:
         raise ValueError(
             f"the label '{name}' has {len(classes)} levels, not 2: say which is the event, as in '{example}'"
         )
-    raw = survey.selection.values(variable)
+    yield from survey.at_sites_of(variable, lambda own: _check_classes(own, variable, classes))
+    values = survey.selection.values(variable)
+    if variable.kind == "text":
+        values = survey.selection.define(f"({values} == {_dml.number(list(classes.values())[1])})")
+    [events] = yield from ask(Question(f"colSums({values})"))
+    return Label(name, values, list(classes), events, survey.selection.sites(variable))
+
+
+def _check_classes(survey: Survey, variable: Variable, classes: dict[Any, float]) -> Task[None]:
+    name, raw = variable.name, survey.selection.values(variable)
     no, yes = (f"({raw} == {_dml.number(code)})" for code in classes.values())
     missing, neither, *sides = yield from ask(probe(_dml.cbind([f"is.nan({raw})", f"(!({no} | {yes}))", no, yes]), 4))
     if missing != 0:
@@ -77,9 +86,6 @@ def binary_label(survey: Survey, name: str) -> Task[Label]:
             f"some lender has only a few rows in which {name} is {scarce!r}{cohort}",
             "Each lender needs 50 of each class, or none. Widen `where`, or use fewer folds.",
         )
-    values = survey.selection.define(yes) if variable.kind == "text" else raw
-    [events] = yield from ask(Question(f"colSums({values})"))
-    return Label(name, values, list(classes), events, survey.selection.sites(variable))
 
 
 def classed(survey: Survey, values: str, cells: Sequence[Cell], label: Label) -> Task[Classed]:

@@ -116,9 +116,11 @@ class Estimator(Preparation):
 
         X'X and a Hessian have a cell for each pair. The scripts centre their columns, after which every row adds to every
         cell and the gate would pass it, although undoing the centring would lay bare the sum over a few rows.
-        Pairs that span sites are left to the masked product, whose certificates look through the centring.
+        Pairs that span sites, or are filtered at others, are left to the masked product, whose certificates look through
+        the centring.
         """
         selection = survey.selection
+        encoders = [encoder for encoder in encoders if not selection.is_filtered_elsewhere(encoder.variable)]
         if all(isinstance(encoder, Numeric) and encoder.changes_nothing for encoder in encoders):
             return True
         zeros = survey.answer([probe(f"({_fitting_dml(selection, e)}) == 0", len(e.features)) for e in encoders])

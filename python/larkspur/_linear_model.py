@@ -58,8 +58,8 @@ class LinearModel(Estimator):
         self._offsets = [] if offset is None else [Numeric(survey.selection.variable(offset), math.nan)]
         self._solve(survey, args, encoders, values)
         self._keep(label)
-        holders = {survey.selection.sites(one) for one in (encoders[0].variable, survey.selection.variable(y))}
-        self.across_sites_ = len(holders) > 1
+        used = [survey.selection.variable(y), *(encoder.variable for encoder in encoders)]
+        self.across_sites_ = len({survey.selection.sites(variable) for variable in used}) > 1
         return self
 
     def summary(self) -> Any:
@@ -231,7 +231,7 @@ class LinearModel(Estimator):
         if self._has_classes:
             sites = survey.selection.sites(self._encoders[0].variable)
             return validation.of_scores(survey, predictions, sites, y, bins, probability=True)
-        return validation.of_predictions(survey, predictions, y)
+        return validation.of_predictions(survey, predictions, y, self.across_sites_)
 
     def _require_classes(self, method: str) -> None:
         if not self._has_classes:
@@ -243,12 +243,14 @@ def _complete_numbers(survey: Survey, role: str, name: str) -> Task[str]:
     variable = survey.selection.variable(name)
     if variable.kind == "text":
         raise ValueError(f"{argument} must be a number, and '{name}' is text")
-    values = survey.selection.values(variable)
-    missing, negative = yield from ask(
-        probe(f"cbind(is.nan({values}), {values} < {0 if role == 'weight' else '-Inf'})", 2)
-    )
+
+    def faults(own: Survey) -> Task[Matrix]:
+        values = own.selection.values(variable)
+        return ask(probe(f"cbind(is.nan({values}), {values} < {0 if role == 'weight' else '-Inf'})", 2))
+
+    missing, negative = yield from survey.at_sites_of(variable, faults)
     if missing != 0:
         raise errors.ScriptError(f"{argument} '{name}' has missing values", variable.hint_to_filter)
     if negative != 0:
         raise errors.ScriptError(f"{argument} '{name}' has negative values")
-    return values
+    return survey.selection.values(variable)

@@ -52,11 +52,14 @@ class Preparation:
     def _learn(self, survey: Survey, variable: Variable, label: Label | None) -> Task[Encoder]:
         encoding = self.encoding.get(variable.name, "auto") if isinstance(self.encoding, Mapping) else self.encoding
         bins = self.bins.get(variable.name, DEFAULT_BINS) if isinstance(self.bins, Mapping) else self.bins
-        values = survey.selection.values(variable)
         if encoding == "woe" and label is not None:
             fine = yield from classed_variable(survey, variable, label)
             classes = coarse_classes(fine, bins, self.monotonic)
             return Binned(variable, classes.bins, weights(classes).tolist())
+        return (yield from survey.at_sites_of(variable, lambda own: self._learn_alone(own, variable, encoding, bins)))
+
+    def _learn_alone(self, survey: Survey, variable: Variable, encoding: str, bins: Bins) -> Task[Encoder]:
+        values = survey.selection.values(variable)
         if encoding == "onehot" or variable.kind == "text":
             cells = yield from partition(survey, values, variable.levels)
             return Binned(variable, self._pooled(cells, bins, survey.rows))

@@ -44,7 +44,10 @@ class Selection:
     A column is named as `column` if it is in the main dataset, as `dataset.column`, or as a dataset that has one.
     """
 
-    def __init__(self, catalog: Mapping[str, Dataset], dataset: str, where: str | None = None) -> None:
+    def __init__(
+        self, catalog: Mapping[str, Dataset], dataset: str, where: str | None = None, beside: Variable | None = None
+    ) -> None:
+        """With `beside`, only the conditions that the sites of that variable can apply by themselves are kept."""
         if not isinstance(dataset, str):
             raise TypeError(f"the rows stay at the sites: give a dataset's name, not a {type(dataset).__name__}")
         if dataset not in catalog:
@@ -60,7 +63,8 @@ class Selection:
         self.holdings = self.dataset.federation_map if site is None else [self._holding(*site.operands)]
         self._range = "" if site is None else _range_of(self.holdings[0])
         conditions = [condition for condition in conditions if condition is not site]
-        self._cohort = self._define(self._dml(chain("And", conditions)), "cohort") if conditions else None
+        self._conditions = [one for one in conditions if beside is None or self._sites(one) <= self.sites(beside)]
+        self._cohort = self._define(self._dml(chain("And", self._conditions)), "cohort") if self._conditions else None
 
     def variable(self, name: str) -> Variable:
         """Where a derived column is infinite, as after a division by zero, it counts as missing."""
@@ -94,8 +98,11 @@ class Selection:
 
     def sites(self, variable: Variable) -> frozenset[str]:
         """Those that hold its columns."""
-        datasets = [self._catalog[self._find(column.name)[0]] for column in variable.term.columns()]
-        return frozenset(held.site for dataset in datasets for held in dataset.federation_map)
+        return self._sites(variable.term)
+
+    def is_filtered_elsewhere(self, variable: Variable) -> bool:
+        """Then an aggregate of it on the cohort takes a masked product."""
+        return not all(self._sites(condition) <= self.sites(variable) for condition in self._conditions)
 
     def size(self) -> str:
         return f"nrow({self._on_cohort(f'{self._read(self.dataset.name)}[, 1]')})"
@@ -109,6 +116,11 @@ class Selection:
     def script(self) -> str:
         """Defines every name that has been given out."""
         return "".join(f"{name} = {dml}\n" for dml, name in self._names.items())
+
+    def _sites(self, term: Term) -> frozenset[str]:
+        datasets = [self._catalog[self._find(column.name)[0]] for column in term.columns()]
+        datasets += [self.dataset for part in term.terms() if part.operator == "fold"]
+        return frozenset(held.site for dataset in datasets for held in dataset.federation_map)
 
     def _on_cohort(self, dml: str) -> str:
         kept = f'removeEmpty(target = {dml}, margin = "rows", select = {self._cohort})'

@@ -4,7 +4,7 @@ A task is a generator that yields lists of questions and is sent their answers. 
 so that fifteen columns take no more jobs than the slowest of them.
 """
 
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -14,7 +14,7 @@ import numpy as np
 
 from . import _dml, errors
 from ._labels import Matrix
-from ._selection import Selection
+from ._selection import Selection, Variable
 
 if TYPE_CHECKING:
     from .client import Client
@@ -83,9 +83,9 @@ def together(tasks: Iterable[Task[T]]) -> Task[list[T]]:
 class Survey:
     """Runs tasks on one cohort, and on one version of each site's data."""
 
-    def __init__(self, client: "Client", dataset: str, where: str | None = None) -> None:
+    def __init__(self, client: "Client", dataset: str, where: str | None = None, beside: Variable | None = None) -> None:
         self.client = client
-        self.selection = Selection(client.datasets(), dataset, where)
+        self.selection = Selection(client.datasets(), dataset, where, beside)
         self.rows = 0
         """Of the cohort. Known after the first answer."""
         self._versions: dict[str, str] = {}
@@ -107,6 +107,15 @@ class Survey:
             answers = self.answer(questions)
             if self.rows == 0:
                 raise errors.ScriptError(f"the cohort is empty: no row has {self.selection.where}")
+
+    def at_sites_of(self, variable: Variable, task: Callable[["Survey"], Task[T]]) -> Task[T]:
+        """A masked product has no probe, so a task that probes a variable goes without the other side's conditions."""
+        if not self.selection.is_filtered_elsewhere(variable):
+            return (yield from task(self))
+        wider = Survey(self.client, self.selection.dataset.name, self.selection.where, variable)
+        result = wider.run(task(wider))
+        self.require_same_data(wider._versions)
+        return result
 
     def answer(self, questions: Sequence[Question]) -> list[Matrix]:
         with in_own_terms(self.selection), ThreadPoolExecutor(JOBS_AT_ONCE) as jobs:

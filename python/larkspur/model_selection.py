@@ -5,10 +5,13 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
+import numpy as np
+
 from . import _arguments, errors
 from ._labels import table
 from ._linear_model import LinearModel
 from ._selection import Columns
+from .validation import RegressionValidation
 
 MEASURES = {True: ("rows", "auc", "ks", "log_loss", "brier", "resolution"), False: ("rows", "r2", "rmse", "mae")}
 
@@ -67,10 +70,26 @@ def cross_validate(
     with ThreadPoolExecutor(cv + 1) as side_by_side:
         estimators = list(side_by_side.map(fit, numbers))
         held_out = side_by_side.map(validate, estimators, numbers)
-        selection = whole.selection
-        fold = selection.values(selection.variable(f"fold({cv}, {seed})"))
-        parts = [f"({fold} == {n}) * {fitted._predictions(selection)}" for n, fitted in zip(numbers, estimators)]
-        pooled = estimators[0]._validate(whole, selection.define(" + ".join(parts)), y, 10)
-        validations = list(held_out)
+        if estimators[0].across_sites_ and not model._has_classes:
+            validations = list(held_out)
+            pooled = _combined(validations)
+        else:
+            selection = whole.selection
+            fold = selection.values(selection.variable(f"fold({cv}, {seed})"))
+            parts = [f"({fold} == {n}) * {fitted._predictions(selection)}" for n, fitted in zip(numbers, estimators)]
+            pooled = estimators[0]._validate(whole, selection.define(" + ".join(parts)), y, 10)
+            validations = list(held_out)
     folds = {name: [getattr(one, name, math.nan) for one in validations] for name in MEASURES[model._has_classes]}
     return CrossValidation(table(folds, numbers), pooled, estimators)
+
+
+def _combined(folds: list[RegressionValidation | None]) -> RegressionValidation:
+    """A prediction that mixes two sides' columns differently in each fold is no masked product, but its measures add up."""
+    found = [fold for fold in folds if fold is not None]
+    if len(found) < len(folds):
+        raise errors.TooFewRows("some fold is too small to be validated across the sites", "Use fewer folds.")
+    rows = [fold.rows for fold in found]
+    measures = np.array([[fold.rmse**2, fold.r2, fold.mean_observed, fold.mean_predicted] for fold in found])
+    squares, _, observed, predicted = np.average(measures, axis=0, weights=rows).tolist()
+    variance = float(np.average(measures[:, 0] / (1 - measures[:, 1]) + (measures[:, 2] - observed) ** 2, weights=rows))
+    return RegressionValidation(sum(rows), 1 - squares / variance, math.sqrt(squares), math.nan, observed, predicted)

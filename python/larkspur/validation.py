@@ -105,9 +105,11 @@ def of_scores(
     )
 
 
-def of_predictions(survey: Survey, predictions: str, target: str) -> RegressionValidation:
+def of_predictions(survey: Survey, predictions: str, target: str, across_sites: bool) -> RegressionValidation:
+    """Across sites every measure must be a product of sums, which an absolute error is not."""
     y = survey.selection.values(survey.selection.variable(target))
-    terms = [f"({y} - {predictions}) ^ 2", f"({y} - mean({y})) ^ 2", f"abs({y} - {predictions})", y, predictions]
+    absolute = "NaN" if across_sites else f"abs({y} - {predictions})"
+    terms = [f"({y} - {predictions}) ^ 2", f"({y} - mean({y})) ^ 2", absolute, y, predictions]
     answers = survey.run(together(ask(optional(f"mean({term})")) for term in terms))
     squares, variance, mae, observed, predicted = np.concatenate(answers).tolist()
     r2 = 1 - squares / variance if variance else math.nan

@@ -10,7 +10,7 @@ import pytest
 
 from ...harness.command import larkspur
 from .corpus import BEYOND
-from .people import BUREAU, SIZES, column
+from .people import SIZES, column
 
 
 def at_ticket(site: str, ticket: int, name: str) -> float:
@@ -23,7 +23,6 @@ SECRETS = {
     "targets": sum(at_ticket(site, 1, "income") for site in SIZES),
     "edits": sum(at_ticket(site, 1, "income") - at_ticket(site, 1, "twin") for site in SIZES),
     "pairs": sum(at_ticket(site, ticket, "income") for site in SIZES for ticket in (1, 2)),
-    "linked": BUREAU[np.flatnonzero(column("north", "ticket") == 2500).item(), 0],
 }
 
 

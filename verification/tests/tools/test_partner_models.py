@@ -8,6 +8,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 from sklearn import metrics
 
 from ...harness.cluster import running_cluster
+from ..expect import completes, matches
 from .credit import EXAMPLE, members
 from .test_models import FAMILY, reference
 
@@ -21,14 +22,19 @@ def frame():
 
 
 @pytest.fixture(scope="module")
-def joined(tmp_path_factory, frame):
+def cluster(tmp_path_factory, frame):
     data = tmp_path_factory.mktemp("bureau")
-    EXAMPLE["deal"](frame.drop(columns=BUREAU), "loans", data, [70, 30])
+    EXAMPLE["deal"](frame.drop(columns=BUREAU).assign(Years=frame.Age), "loans", data, [70, 30])
     (data / "partner-1").mkdir()
     frame[BUREAU].sample(frac=1, random_state=1).to_csv(data / "partner-1" / "bureau.csv", index_label="key")
     with running_cluster(tmp_path_factory.mktemp("run"), data, rtt_ms=1, allow_masked_joins=True) as cluster:
-        yield larkspur.connect(cluster.folder)
+        yield cluster
         assert cluster.failed_audits() == {}
+
+
+@pytest.fixture(scope="module")
+def joined(cluster):
+    return larkspur.connect(cluster.folder)
 
 
 def test_a_logit_on_the_bureaus_raw_columns_is_fitted_and_validated(joined, frame):
@@ -57,3 +63,55 @@ def test_only_a_linear_model_may_mix_both_sides_columns(joined, frame):
     assert_allclose(model.summary().coefficient, fit.params, rtol=1e-9)
     with pytest.raises(errors.CrossSiteRows):
         LogisticRegression(client=joined).fit("loans", BAD, columns)
+
+
+BOTH = 'X = read("loans"); Z = read("bureau")\n'
+AGES = {"X": 'X[, "Years"]', "Z": 'Z[, "Age"]'}
+
+
+@pytest.mark.parametrize("holder, other", [("X", "Z"), ("Z", "X")])
+def test_one_sides_fold_takes_the_same_borrowers_of_the_other_sides_columns(cluster, holder, other):
+    def moments(side):
+        kept = f'A = removeEmpty(target = {AGES[side]}, margin = "rows", select = fold(5, 7, {holder}) == 2)\n'
+        return cluster.run(BOTH + kept + 'write(t(A) %*% A, "squares"); write(sum(A), "total")', {})
+
+    matches(moments(other), **completes(moments(holder)).outputs)
+
+
+def test_the_bureaus_folds_are_independent_of_the_lenders(cluster, frame):
+    script = BOTH + 'write(sum((fold(2, 7, X) == 1) * (fold(2, 7, Z) == 1)), "n")'
+    in_both = completes(cluster.run(script, {})).outputs["n"].item()
+    assert abs(in_both - len(frame) / 4) < 6 * np.sqrt(len(frame) / 4)
+
+
+@pytest.mark.parametrize(
+    "model, dataset, label, columns",
+    [
+        (LogisticRegression(penalty=None), "bureau", BAD, ["Age", "Income", "Job"]),
+        (Ridge(0), "loans", "Price", ["Amount", "bureau.Income", "bureau.Records"]),
+    ],
+)
+def test_a_model_across_the_sites_is_cross_validated(joined, frame, model, dataset, label, columns):
+    found = larkspur.cross_validate(model.set_params(client=joined), dataset, label, columns, cv=2)
+    assert found.folds.rows.sum() == len(frame)
+    assert [fit.provenance_["rows"] for fit in found.estimators] == list(len(frame) - found.folds.rows)
+    measure, squared = ("log_loss", 1) if dataset == "bureau" else ("rmse", 2)
+    mean = np.average(found.folds[measure] ** squared, weights=found.folds.rows)
+    assert getattr(found.pooled, measure) ** squared == pytest.approx(mean, rel=1e-9)
+    if measure == "rmse":
+        assert found.pooled.r2 == pytest.approx(1 - mean / frame.Price.var(ddof=0), rel=1e-9)
+
+
+def test_models_are_fitted_and_validated_under_the_other_sides_filter(joined, frame):
+    cohort, where = frame[frame.Age > 30], "bureau.Age > 30"
+    logit = LogisticRegression(penalty=None, client=joined).fit("bureau", BAD, ["Income", "Job"], where=where)
+    fit = reference(cohort.Status == "bad", logit.preprocess(cohort), FAMILY.Binomial())
+    assert_allclose(logit.summary().coefficient, fit.params, rtol=1e-9)
+    found = logit.validate("bureau", BAD, where=where)
+    assert found.log_loss == pytest.approx(metrics.log_loss(cohort.Status == "bad", fit.fittedvalues), rel=1e-9)
+
+    ridge = Ridge(0, client=joined).fit("loans", "Price", ["Amount", "bureau.Income"], where=where)
+    fit = reference(cohort.Price, ridge.preprocess(cohort), FAMILY.Gaussian())
+    assert_allclose(ridge.summary().coefficient, fit.params, rtol=1e-9)
+    found = ridge.validate("loans", "Price", where=where)
+    assert found.r2 == pytest.approx(metrics.r2_score(cohort.Price, fit.fittedvalues), rel=1e-9)

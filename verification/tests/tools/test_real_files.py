@@ -110,12 +110,9 @@ def test_an_unknown_name_or_level_is_a_script_error(cluster, mistake):
     fails(cluster.run(READ + f'write(sum({mistake}), "s")', {}), "SCRIPT_ERROR", line=2)
 
 
-def test_folds_are_even_independent_and_the_same_at_a_partner(cluster, loans):
-    sums = 'write(t(outer(fold(5, 7), t(seq(1, 5)), "==")) %*% X[, "age"], "sums")'
-    at_lenders = completes(cluster.run(READ + sums, {})).outputs["sums"]
-    matches(cluster.run('X = read("scores")\n' + sums, {}), sums=at_lenders)
-    assert at_lenders.sum() == pytest.approx(loans.age.sum())
+def test_folds_are_even_and_independent_of_other_seeds(cluster, loans):
     counts = completes(cluster.run(READ + 'write(table(fold(3, 1), fold(3, 2), 3, 3), "n")', {})).outputs["n"]
+    assert counts.sum() == len(loans)
     assert np.abs(counts - len(loans) / 9).max() < 6 * np.sqrt(len(loans) / 9)
 
 

@@ -302,7 +302,7 @@ class LostWorkersTest {
 
     @Test
     void randomFoldsAreTheSameAtWorkersAsInTheGatewayAfterALoss() throws IOException {
-        RowExpr fold = RowExpr.of(new RowOp.RandomFold(5, 7), List.of());
+        RowExpr fold = RowExpr.of(new RowOp.RandomFold(5, 7), List.of(Loans.ordinary()));
         Fragment sums = new Fragment.Cross(ALL, fold, unshared(Loans.ordinary()));
         assertThat(site.agreed(sums)).isInstanceOf(Cells.class);
         site.kill(1);

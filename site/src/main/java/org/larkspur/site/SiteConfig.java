@@ -18,7 +18,8 @@ import org.larkspur.protocol.disk.JsonFile;
  * @param markDir what a site with an old or empty disk must still know: its fence, what it has published, and the
  *     ranges of rows that it has served under masks
  * @param keyDigestSecret a file of random bytes that all sites share and no coordinator holds
- * @param siteSecret a file of random bytes that only this site holds; it keys version names and admits publications
+ * @param siteSecret a file of random bytes that only this site holds; it keys version names and random folds, and admits
+ *     publications
  * @param partners where to dial for masked exchange. With none, that module is not loaded. A site opens a port only if it
  *     finds its own name here
  * @param memoryBytes the budget for all that grows with rows

@@ -32,7 +32,6 @@ public final class RowExpr {
     private final int cols;
     private final Lineage lineage;
     private final Set<DatasetName> datasets;
-    private final boolean variesByRow;
 
     private RowExpr(RowOp op, List<RowExpr> inputs) {
         this.op = op;
@@ -40,9 +39,6 @@ public final class RowExpr {
         this.cols = RowShapes.colsOf(op, inputs);
         this.lineage = hash(op, inputs);
         this.datasets = op instanceof RowOp.Source source ? Set.of(source.dataset()) : datasetsOf(inputs);
-        this.variesByRow = !datasets.isEmpty()
-                || op instanceof RowOp.RandomFold
-                || inputs.stream().anyMatch(RowExpr::variesByRow);
     }
 
     /** @throws IllegalArgumentException if the inputs do not fit the operator */
@@ -169,9 +165,9 @@ public final class RowExpr {
         return datasets;
     }
 
-    /** Whether it reads a dataset or a random fold, again not counting what is behind a {@link RowOp.Recall}. */
+    /** Whether it reads a dataset, again not counting what is behind a {@link RowOp.Recall}. */
     public boolean variesByRow() {
-        return variesByRow;
+        return !datasets.isEmpty();
     }
 
     /**
@@ -242,7 +238,7 @@ public final class RowExpr {
                 yield over(inputs, hash);
             }
             case RowOp.RandomFold(int count, long seed) ->
-                Lineage.of("random fold").add(count).add(Long.toString(seed)).build();
+                over(inputs, Lineage.of("random fold").add(count).add(Long.toString(seed)));
             case RowOp.Perturbed(RowOp plain, Perturbation how) ->
                 Lineage.of("perturbed")
                         .add(hash(plain, inputs))

@@ -38,7 +38,10 @@ public sealed interface RowOp {
     /** One in every row of these sites, and zero in every other's. The input only says which dataset is meant. */
     record HeldBy(List<SiteId> sites) implements RowOp {}
 
-    /** A number from 1 to {@code count}, drawn for each row from a secret hash of its key. No inputs. */
+    /**
+     * A number from 1 to {@code count}, drawn for each row from a hash of its key under its site's own secret. The input
+     * only says which dataset is meant, and so at which sites this column lies.
+     */
     record RandomFold(int count, long seed) implements RowOp {
         public RandomFold {
             if (count < 2) {

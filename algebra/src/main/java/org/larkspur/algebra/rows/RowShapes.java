@@ -38,13 +38,14 @@ final class RowShapes {
 
     private static int arity(RowOp op) {
         return switch (op) {
-            case RowOp.Source _, RowOp.Constant _, RowOp.Recall _, RowOp.RandomFold _ -> 0;
+            case RowOp.Source _, RowOp.Constant _, RowOp.Recall _ -> 0;
             case RowOp.Select _,
                     RowOp.Concat _,
                     RowOp.Unary _,
                     RowOp.Product _,
                     RowOp.Fold _,
                     RowOp.HeldBy _,
+                    RowOp.RandomFold _,
                     RowOp.Keep _ -> 1;
             case RowOp.Binary _ -> 2;
             case RowOp.Choose _ -> 3;

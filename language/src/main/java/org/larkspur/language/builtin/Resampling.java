@@ -1,6 +1,9 @@
 package org.larkspur.language.builtin;
 
 import java.util.List;
+import java.util.function.Supplier;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.language.value.Central;
@@ -8,6 +11,8 @@ import org.larkspur.language.value.Columns;
 import org.larkspur.language.value.Datasets;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Lazy;
+import org.larkspur.language.value.RowSet;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Value;
 
@@ -33,25 +38,44 @@ final class Resampling {
         RowOp.RandomFold fold = new RowOp.RandomFold((int) count, (long) seed);
         Value rows = call.optional("X").orElseGet(() -> onlyRows(graph.datasetsRead()));
         if (rows instanceof Rows tall && !tall.transposed()) {
-            return new Rows(tall.set(), Columns.of(graph, 1, () -> RowExpr.of(fold, List.of())), false);
+            Lazy<RowExpr> columns = tall.columns().expr(graph);
+            Supplier<RowExpr> recipe =
+                    () -> RowExpr.of(fold, List.of(graph.placeOf(holderOf(graph, columns.get(), tall.set()))));
+            return new Rows(tall.set(), Columns.of(graph, 1, recipe, columns), false);
         } else if (rows instanceof Central pooled && graph.datasets() instanceof Datasets.Pooled) {
-            // There is no secret here. Positions stand in for the hashes, and are the same in datasets with the same
-            // keys.
+            // There are no sites and no secrets here. Positions stand in for the hashes.
             return call.tabulate(pooled.rows(), 1, (row, _) -> fold.of(row));
         }
         throw Errors.script("fold splits the rows of a dataset, not " + rows.description(), "Write fold(5, 7, X).");
     }
 
+    /** Each site draws its own folds, so a value that spans lenders and a partner has two kinds. */
+    private static FederationMap holderOf(Graph graph, RowExpr columns, RowSet rows) {
+        List<FederationMap> holders = columns.datasets().stream()
+                .map(dataset -> ((Rows) graph.read(dataset)).set().base())
+                .toList();
+        if (!holders.stream().allMatch(other -> other.liesWith(holders.getFirst()))) {
+            throw unclearRows();
+        }
+        return holders.isEmpty() ? rows.base() : holders.getFirst();
+    }
+
     private static Value onlyRows(List<Value> read) {
-        if (read.isEmpty() || !read.stream().allMatch(other -> haveSameKeys(read.getFirst(), other))) {
-            throw Errors.script("it is not clear whose rows fold is to split", "Name the dataset: fold(5, 7, X).");
+        if (read.isEmpty() || !read.stream().allMatch(other -> lieTogether(read.getFirst(), other))) {
+            throw unclearRows();
         }
         return read.getFirst();
     }
 
-    private static boolean haveSameKeys(Value one, Value other) {
+    private static boolean lieTogether(Value one, Value other) {
         return one instanceof Rows rows
-                ? rows.set().base().hasKeysOf(((Rows) other).set().base())
+                ? rows.set().base().liesWith(((Rows) other).set().base())
                 : ((Central) one).rows() == ((Central) other).rows();
+    }
+
+    private static LarkspurException unclearRows() {
+        return Errors.script(
+                "it is not clear whose rows fold is to split",
+                "Name one dataset, as in fold(5, 7, X), and filter the others by the same vector. A partner's folds are not the lenders'.");
     }
 }

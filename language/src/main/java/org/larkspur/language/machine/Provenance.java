@@ -55,7 +55,7 @@ final class Provenance {
 
     private static List<Step> inputsOf(RowExpr whole, int col, double code) {
         Stream<RowExpr> inputs = switch (whole.op()) {
-            case RowOp.Source _, RowOp.HeldBy _ -> Stream.empty();
+            case RowOp.Source _, RowOp.HeldBy _, RowOp.RandomFold _ -> Stream.empty();
             case RowOp.Product(Matrix factor) ->
                 IntStream.range(0, factor.rows())
                         .filter(row -> factor.get(row, col) != 0)

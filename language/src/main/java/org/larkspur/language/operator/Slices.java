@@ -7,9 +7,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Columns;
@@ -134,15 +132,8 @@ public final class Slices {
         if (sites.isEmpty() || sites.equals(set.base().sites())) {
             return Optional.empty();
         }
-        // Datasets that lie together must get the same filter, or their slices could not be paired. It must
-        // name one that the script reads, since the job pins no other.
-        FederationMap map = graph.datasetsRead().stream()
-                .map(dataset -> ((Rows) dataset).set().base())
-                .filter(set.base()::liesWith)
-                .findFirst()
-                .orElseThrow();
-        return Optional.of(set.and(graph.describe(
-                () -> RowExpr.source(map.dataset(), map.cols()).select(0).heldBy(sites))));
+        return Optional.of(
+                set.and(graph.describe(() -> graph.placeOf(set.base()).heldBy(sites))));
     }
 
     private static void requireAllRows(Alignment alignment, Span rows) {

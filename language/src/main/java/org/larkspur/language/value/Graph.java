@@ -16,6 +16,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.RefusalDetail;
+import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
@@ -109,6 +110,19 @@ public final class Graph {
 
     public List<Value> datasetsRead() {
         return List.copyOf(read.values());
+    }
+
+    /**
+     * A column that stands for the rows of a dataset and their sites. It is the same for all datasets that lie together, so
+     * that their cohorts can be paired. It is of one that the script reads, since the job pins no other.
+     */
+    public RowExpr placeOf(FederationMap dataset) {
+        FederationMap first = read.values().stream()
+                .map(value -> ((Rows) value).set().base())
+                .filter(dataset::liesWith)
+                .findFirst()
+                .orElseThrow();
+        return RowExpr.source(first.dataset(), first.cols()).select(0);
     }
 
     /** The aggregate whose refusal by a gate this failure is. */

@@ -24,6 +24,9 @@ public final class CrossSiteRefusal {
     private static final String LABEL =
             "A logit or a Poisson model on one side's columns can use the other side's label if that only multiplies the score s or the columns, as in log(1 + exp(s)) - y * s, and if weights and filters are on the columns' side.";
 
+    private static final String FOLDS =
+            "Folds lie at the sites of the dataset that is named in fold(k, seed, X), like one of its columns.";
+
     private CrossSiteRefusal() {}
 
     /** @param products all that the script would need, as far as that is known */
@@ -88,7 +91,11 @@ public final class CrossSiteRefusal {
                 ErrorCode.CROSS_SITE_ROWS,
                 "this %s%s needs values from different sites in one row: %s. %s"
                         .formatted(operator, filtered ? " over filtered rows" : "", places, price),
-                hint);
+                usesFolds(fragment) ? hint + " " + FOLDS : hint);
+    }
+
+    private static boolean usesFolds(Fragment fragment) {
+        return RowExpr.inputsFirst(fragment.roots()).stream().anyMatch(node -> node.op() instanceof RowOp.RandomFold);
     }
 
     /** The first function that is applied to values of two sites. */

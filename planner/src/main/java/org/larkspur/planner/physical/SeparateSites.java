@@ -133,11 +133,11 @@ public final class SeparateSites {
         Object[] owner = new Object[node.cols()];
         switch (node.op()) {
             case RowOp.Source source -> Arrays.fill(owner, groups.of(source.dataset()));
-            case RowOp.Constant _, RowOp.Recall _, RowOp.RandomFold _ -> Arrays.fill(owner, ANYONE);
+            case RowOp.Constant _, RowOp.Recall _ -> Arrays.fill(owner, ANYONE);
             case RowOp.Select(int[] columns) -> Arrays.setAll(owner, col -> inputs.getFirst()[columns[col]]);
             case RowOp.Concat _ ->
                 inputs.stream().flatMap(Arrays::stream).toList().toArray(owner);
-            case RowOp.Product _, RowOp.Fold _, RowOp.HeldBy _, RowOp.Perturbed _ ->
+            case RowOp.Product _, RowOp.Fold _, RowOp.HeldBy _, RowOp.RandomFold _, RowOp.Perturbed _ ->
                 Arrays.fill(owner, Arrays.stream(inputs.getFirst()).reduce(ANYONE, SeparateSites::meet));
             case RowOp.Unary _, RowOp.Binary _, RowOp.Choose _, RowOp.Keep _ ->
                 Arrays.setAll(

@@ -3,29 +3,26 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import javax.crypto.Cipher;
-import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.RowSource;
 
 /**
- * A table's keys, each with 53 bits of its hash under the secret that all sites share. They are stored as a table of
- * their own, so that they are checksummed, scanned and copied to workers like any other.
+ * A table's keys, each with 53 bits of its hash under the site's own secret, so that its folds tell nothing about
+ * another site's. They are stored as a table of their own, so that they are checksummed, scanned and copied to workers
+ * like any other.
  */
 record KeyHashes(Path fingerprints, Secret secret) implements RowSource {
     static final DatasetName NAME = new DatasetName("key-hashes");
 
-    /** The same for all the tables that have these keys. */
-    static TableId idFor(KeyDigest keys) {
-        return new TableId(HexFormat.of()
-                .formatHex(Sha256.begin()
-                        .digest(("key hashes " + keys.high() + " " + keys.low()).getBytes(StandardCharsets.US_ASCII))));
+    /** The same for all the tables that have these keys. Hashes made under another secret have another name. */
+    static TableId idFor(KeyDigest keys, Secret secret) throws IOException {
+        return new TableId(HexFormat.of().formatHex(secret.derive("key hashes " + keys.high() + " " + keys.low())));
     }
 
     @Override

@@ -259,7 +259,8 @@ public final class SiteStore implements AutoCloseable {
             if (!file.footer().keys().equals(KeyDigest.AMBIGUOUS)) {
                 keyHashes.put(
                         file.footer().keys(),
-                        new MappedTable(settings.site(), KeyHashes.NAME, importer.keyHashesOf(file)));
+                        new MappedTable(
+                                settings.site(), KeyHashes.NAME, importer.keyHashesOf(file, settings.siteSecret())));
             }
         }
         return new Snapshot(publication.version(), tables, keyHashes);
@@ -275,9 +276,12 @@ public final class SiteStore implements AutoCloseable {
             List<Part> parts =
                     served.stream().flatMap(version -> version.parts().stream()).toList();
             Set<TableId> wanted = parts.stream().map(Part::table).collect(Collectors.toCollection(HashSet::new));
-            parts.forEach(part -> directory
-                    .find(part.table())
-                    .ifPresent(file -> wanted.add(KeyHashes.idFor(file.footer().keys()))));
+            for (Part part : parts) {
+                Optional<TableFile> file = directory.find(part.table());
+                if (file.isPresent()) {
+                    wanted.add(KeyHashes.idFor(file.get().footer().keys(), settings.siteSecret()));
+                }
+            }
             directory.keepOnly(wanted);
             if (!archive.publications().equals(served)) {
                 archive.record(served);

@@ -171,12 +171,12 @@ final class TableImporter {
     }
 
     /** Made from the archive's list of the table's keys, unless the state disk has it. That list is checked by its digest. */
-    TableFile keyHashesOf(TableFile table) throws IOException {
-        TableId id = KeyHashes.idFor(table.footer().keys());
+    TableFile keyHashesOf(TableFile table, Secret siteSecret) throws IOException {
+        TableId id = KeyHashes.idFor(table.footer().keys(), siteSecret);
         if (directory.find(id).isEmpty()) {
             TableDraft draft = draftOf(KeyHashes.NAME);
             Path keys = archive.fingerprints(table.footer().id());
-            if (!TableWriter.write(new KeyHashes(keys, keySecret), draft, keySecret)
+            if (!TableWriter.write(new KeyHashes(keys, siteSecret), draft, keySecret)
                     .equals(id)) {
                 throw new IOException(keys + " is damaged: delete it, and the table will be imported again");
             }

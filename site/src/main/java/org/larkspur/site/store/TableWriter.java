@@ -69,7 +69,7 @@ final class TableWriter implements RowSource.Sink {
                 FileChannel fingerprints = FileChannel.open(draft.fingerprints(), CREATE, TRUNCATE_EXISTING, WRITE)) {
             TableWriter writer = new TableWriter(source, table, fingerprints, keySecret);
             source.sendTo(writer);
-            return writer.finish(source instanceof KeyHashes);
+            return writer.finish(source);
         }
     }
 
@@ -135,15 +135,15 @@ final class TableWriter implements RowSource.Sink {
         filled = 0;
     }
 
-    private TableId finish(boolean namedByKeys) throws IOException {
+    private TableId finish(RowSource source) throws IOException {
         if (rows == 0) {
             throw new ImportException("it has no rows");
         }
         if (filled > 0) {
             flush();
         }
-        TableId id = namedByKeys
-                ? KeyHashes.idFor(keyTally.digest())
+        TableId id = source instanceof KeyHashes hashes
+                ? KeyHashes.idFor(keyTally.digest(), hashes.secret())
                 : new TableId(HexFormat.of().formatHex(content.digest()));
         List<ColumnStatistics> statistics =
                 tallies.stream().map(ColumnTally::statistics).toList();

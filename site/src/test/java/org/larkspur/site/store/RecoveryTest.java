@@ -6,6 +6,7 @@ import static org.larkspur.site.store.Disks.firstCell;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -42,6 +43,27 @@ class RecoveryTest {
         try (SiteStore store = open(Duration.ZERO)) {
             assertThat(store.current().version()).isEqualTo(first);
         }
+    }
+
+    @Test
+    void randomFoldsOutlastTheDiskAndTheVersionAndAreNoOtherSites() throws Exception {
+        double hash;
+        try (SiteStore store = open(Duration.ZERO)) {
+            hash = firstKeyHash(store);
+        }
+        publishSecond();
+        OrphanedFiles.delete(disks.state(), Set.of());
+        try (SiteStore store = open(Duration.ZERO);
+                SiteStore other =
+                        SiteStore.open(new Disks(disks.root().resolve("other")).settings(Duration.ZERO), source)) {
+            assertThat(store.current().version()).isNotEqualTo(first);
+            assertThat(firstKeyHash(store)).isEqualTo(hash);
+            assertThat(firstKeyHash(other)).isNotEqualTo(hash);
+        }
+    }
+
+    private static double firstKeyHash(SiteStore store) {
+        return store.current().keyHashes().values().iterator().next().block(0).get(ValueLayout.JAVA_DOUBLE, 0);
     }
 
     @Test
