@@ -11,9 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.Schema;
 
 /**
  * A key and a hash for each row of a table, in key order. They are kept off the state disk, so that a new version can
@@ -102,12 +104,11 @@ final class Fingerprints implements AutoCloseable {
         }
     }
 
-    /** Writes the fingerprints that the table would have with only these columns. */
-    static void writeFor(TableFile table, List<Column> columns, Path own, Path target) throws IOException {
-        int width = table.footer().schema().size();
-        int[] positions = columns.stream()
-                .mapToInt(table.footer().schema().columns()::indexOf)
-                .toArray();
+    /** Writes the fingerprints that the table would have with only these columns, and with levels in place of their codes. */
+    static void writeFor(TableFile table, List<String> names, Path own, Path target) throws IOException {
+        Schema schema = table.footer().schema();
+        int width = schema.size();
+        int[] positions = names.stream().mapToInt(schema.names()::indexOf).toArray();
         double[] row = new double[positions.length];
         try (Fingerprints rows = new Fingerprints(own);
                 BlockBuffer buffer = new BlockBuffer();
@@ -117,12 +118,18 @@ final class Fingerprints implements AutoCloseable {
                 double[] cells = table.read(block, buffer).toArray(ValueLayout.JAVA_DOUBLE);
                 for (int first = 0; first < cells.length; first += width, rows.advance()) {
                     int from = first;
-                    Arrays.setAll(row, col -> cells[from + positions[col]]);
+                    Arrays.setAll(
+                            row, col -> decoded(schema.columns().get(positions[col]), cells[from + positions[col]]));
                     out.writeLong(rows.key);
                     out.writeLong(hash(row, 0, row.length));
                 }
             }
         }
+    }
+
+    private static double decoded(Column column, double cell) {
+        Optional<String> level = column.level(cell);
+        return level.isPresent() ? level.get().hashCode() : cell;
     }
 
     /** The digest of the keys of a range of rows. */

@@ -3,12 +3,12 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.gate.Rules;
 import org.larkspur.site.source.ImportException;
 
@@ -63,16 +63,29 @@ final class VersionRule {
         TableFile fresh = directory.find(after).orElseThrow();
         if (old.isPresent()
                 && !old.get().footer().schema().equals(fresh.footer().schema())) {
-            List<Column> common = new ArrayList<>(fresh.footer().schema().columns());
-            common.retainAll(old.get().footer().schema().columns());
-            if (!common.isEmpty()) {
-                compare(narrowed(old.get(), common), narrowed(fresh, common), keyed, " of the columns that both have");
+            Schema was = old.get().footer().schema();
+            Schema now = fresh.footer().schema();
+            List<String> unchanged = now.columns().stream()
+                    .filter(was.columns()::contains)
+                    .map(Column::name)
+                    .toList();
+            // A new level changes the codes of the others. A renamed one must not hide a change in the other columns.
+            List<String> namedAlike =
+                    now.names().stream().filter(was.names()::contains).toList();
+            for (List<String> common : new LinkedHashSet<>(List.of(unchanged, namedAlike))) {
+                if (!common.isEmpty()) {
+                    compare(
+                            narrowed(old.get(), common),
+                            narrowed(fresh, common),
+                            keyed,
+                            " of the columns that both have");
+                }
             }
         }
     }
 
     /** The file goes with the other drafts, once the publication is over. */
-    private Path narrowed(TableFile table, List<Column> columns) throws IOException {
+    private Path narrowed(TableFile table, List<String> columns) throws IOException {
         Path file = Files.createTempFile(directory.draftFolder(), "common", ".rows");
         Fingerprints.writeFor(
                 table, columns, archive.fingerprints(table.footer().id()), file);

@@ -67,6 +67,9 @@ class SourceFilesTest {
             key,a,b;1,2,3;2,3   | line 3 ends before column 'b'
             key,a;1,2,3         | line 2 goes on past the last column, 'a'
             key,a;1,"secret7    | not CSV
+            52000.5,41;61000,38 | first line is a row
+            secret7,0,secret7,3 | first line is a row
+            secret7,2024-01-31  | first line is a row
             ;                   | empty
             """)
     void aBadCsvFileIsRefusedByPlaceAndNeverByValue(String lines, String problem) throws IOException {
@@ -75,6 +78,12 @@ class SourceFilesTest {
                 .isInstanceOf(ImportException.class)
                 .hasMessageContaining(problem)
                 .hasMessageNotContaining("secret7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0,1,2", ",0,1", "1,2,3", "key,2023,2024"})
+    void numbersMayNameColumnsWhereTheyAreNoRow(String header) throws IOException {
+        assertThat(read(csv(header + "\n4,5,6"))).hasSize(1);
     }
 
     @ParameterizedTest

@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.site.source.RowSource;
+import org.larkspur.site.source.SchemaFile;
 
 /** Versions in which every row differs, though only a few borrowers' values do. */
 class VersionRuleTest {
@@ -36,6 +42,32 @@ class VersionRuleTest {
             publish(store, table("a b c", SAME_KEYS, 0));
             publish(store, table("c a", SAME_KEYS, 50));
         }
+    }
+
+    @Test
+    void otherCodesForTheLevelsHideNoCorrection() throws Exception {
+        try (SiteStore store = SiteStore.open(new Disks(root).settings(Duration.ZERO), homes("own rent", 0))) {
+            for (String levels : List.of("boat own rent", "rent own")) {
+                Path folder = homes(levels, 1);
+                assertThatThrownBy(() -> store.publish(folder)).hasMessageContainingAll("TOO_FEW_ROWS", "1 rows");
+            }
+            store.publish(homes("boat own rent", 0));
+            store.publish(homes("rent own", 50));
+        }
+    }
+
+    /** Half of the borrowers rent, and of the others a few have moved. */
+    private Path homes(String levels, int moved) throws IOException {
+        Path folder = Files.createTempDirectory(root, "homes");
+        Files.writeString(
+                folder.resolve("loans.csv"),
+                IntStream.range(0, ROWS)
+                        .mapToObj(row -> row + "," + (row < ROWS / 2 + moved ? "rent" : "own") + "," + row + "\n")
+                        .collect(Collectors.joining("", "key,home,income\n", "")));
+        List<Column> columns =
+                List.of(new Column("home", Column.Kind.TEXT, List.of(levels.split(" "))), Column.number("income"));
+        new SchemaFile(columns, null, null, null).saveIn(folder, "loans");
+        return folder;
     }
 
     @Test
