@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Rules;
-import org.larkspur.gate.joint.Share;
+import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.protocol.Wire;
 import org.larkspur.site.boundary.Release;
 
@@ -42,14 +42,14 @@ class BoundaryTest {
 
     @Test
     void onlyTheGateCanMakeAReleasableValue() {
-        for (Class<?> releasable : List.of(Cleared.class, Share.class)) {
+        for (Class<?> releasable : List.of(Cleared.class, AdditiveShare.class)) {
             assertThat(releasable).isFinal();
             assertThat(releasable.getConstructors()).isEmpty();
             assertThat(releasable.getDeclaredMethods())
                     .noneMatch(method -> Modifier.isStatic(method.getModifiers()) && !method.isSynthetic());
         }
         assertThat(callers(Cleared.class, "<init>")).containsExactly("AuditedTable", "ReleaseGate", "SampleAudit");
-        assertThat(callers(Share.class, "<init>")).containsExactly("JointGate");
+        assertThat(callers(AdditiveShare.class, "<init>")).containsExactly("JointGate");
         noClasses()
                 .should()
                 .dependOnClassesThat()

@@ -43,10 +43,10 @@ public final class StackedEvidence {
     }
 
     /**
-     * One thread's rows. It holds only the open batch: a pass has a share for each job and thread, and whatever they hold
+     * One thread's rows. It holds only the open batch: a pass has one of these for each job and thread, and whatever they hold
      * the collector must copy while the whole site stands still.
      */
-    public final class Share {
+    public final class PartialSum {
         private final double[] batch = new double[pairs.length];
         private final CellEvidence ownWeights = new CellEvidence(rules.threshold());
         private final long length = batchLength;
@@ -76,7 +76,7 @@ public final class StackedEvidence {
             batchRows += count;
         }
 
-        /** Call it once, after the last tile. Shares finish one after another. */
+        /** Call it once, after the last tile. Partial sums finish one after another. */
         public void finish() {
             closeBatch();
             weights.merge(ownWeights);

@@ -17,11 +17,11 @@ import org.larkspur.gate.Declined;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.filter.FoldLimit;
+import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.gate.joint.Aspects;
 import org.larkspur.gate.joint.JointGate;
 import org.larkspur.gate.joint.MaskedOperand;
 import org.larkspur.gate.joint.RowSubset;
-import org.larkspur.gate.joint.Share;
 import org.larkspur.gate.joint.UncertainOverlaps;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.PeerWire;
@@ -69,7 +69,7 @@ final class Exchange {
      * @throws Declined if this site refuses
      * @throws IOException if the peer is lost, or has refused
      */
-    Share run(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
+    AdditiveShare run(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
         try {
             return assignment.calls() ? call(gate) : host(gate);
         } finally {
@@ -85,7 +85,7 @@ final class Exchange {
         line.ifPresent(PeerConnection::close);
     }
 
-    private Share call(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
+    private AdditiveShare call(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
         Holding own = base().holding();
         if (assignment.deal().getFirstRow() != 0 || shape.rows() != own.rows()) {
             throw Declined.because(Refusal.MALFORMED);
@@ -100,7 +100,7 @@ final class Exchange {
     }
 
     /** Equal digests mean equal sets of keys. Both sites hold their rows in key order, so row meets row. */
-    private Share host(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
+    private AdditiveShare host(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
         PeerConnector.Call call = here.connector().await(assignment.peer(), optIn().getStamp());
         PeerSession peer = converse(call.connection());
         long first = assignment.deal().getFirstRow();
@@ -120,7 +120,7 @@ final class Exchange {
         return multiply(peer, call.optIn(), gate);
     }
 
-    private Share multiply(PeerSession peer, PeerWire.OptIn theirs, CompletableFuture<Verdict> gate)
+    private AdditiveShare multiply(PeerSession peer, PeerWire.OptIn theirs, CompletableFuture<Verdict> gate)
             throws IOException, InterruptedException {
         JointGate joint = new JointGate(shape, agreedRules(theirs), peer, here.throttle());
         Masks pad = agreePad(peer);
@@ -168,7 +168,7 @@ final class Exchange {
         double[] scales = Arrays.stream(exponents)
                 .mapToDouble(exponent -> Math.scalb(1.0, exponent))
                 .toArray();
-        MaskedOperand.Reader reader = operand.read();
+        MaskedOperand.RowReader reader = operand.read();
         return new BlockStream.Source("block", block -> reader.encode(scales, block), reader::close);
     }
 

@@ -14,7 +14,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.Verdict;
-import org.larkspur.gate.joint.Share;
+import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.CpuThrottle;
@@ -106,7 +106,7 @@ public final class MaskedJoins implements MaskedExchange {
     }
 
     @Override
-    public CompletableFuture<Share> multiply(
+    public CompletableFuture<AdditiveShare> multiply(
             Wire.Deal deal, Purpose purpose, Work work, CompletableFuture<Verdict> gate, BooleanSupplier wanted) {
         ProductAssignment assignment = ProductAssignment.of(purpose, deal, work);
         long bytes = buffersOf(assignment);
@@ -116,7 +116,7 @@ public final class MaskedJoins implements MaskedExchange {
         if (!buffers.tryTake(bytes)) {
             return CompletableFuture.failedFuture(new CancellationException());
         }
-        CompletableFuture<Share> share = new CompletableFuture<>();
+        CompletableFuture<AdditiveShare> share = new CompletableFuture<>();
         Thread.ofPlatform().name("masked").daemon().start(() -> {
             try {
                 share.complete(run(assignment, gate, wanted));
@@ -142,7 +142,7 @@ public final class MaskedJoins implements MaskedExchange {
         here.connector().close();
     }
 
-    private Share run(ProductAssignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted)
+    private AdditiveShare run(ProductAssignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted)
             throws IOException, InterruptedException {
         try (Pin pin = here.site()
                 .store()

@@ -84,7 +84,7 @@ final class SecretCount {
 
     /** The caller has one more column: the sum of its others, each times a coefficient that the dealer does not know. */
     private BlockStream.Source indicators(Aspects aspects, List<RowSubset> sets, long[] coefficients) {
-        Aspects.Reader reader = aspects.read();
+        Aspects.AspectReader reader = aspects.read();
         Consumer<RingMatrix> next = block -> {
             for (int index = 0; index < block.rows(); index++) {
                 double[] row = reader.next();

@@ -36,7 +36,7 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.gate.Declined;
-import org.larkspur.gate.joint.Share;
+import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.RingProduct;
 import org.larkspur.protocol.Wire;
@@ -75,8 +75,8 @@ class ExchangeTest {
     private record Try(
             Wire.Deal toLender,
             Wire.Deal toPartner,
-            CompletableFuture<Share> lenders,
-            CompletableFuture<Share> partners) {}
+            CompletableFuture<AdditiveShare> lenders,
+            CompletableFuture<AdditiveShare> partners) {}
 
     @AfterEach
     void stop() throws IOException {
@@ -289,7 +289,7 @@ class ExchangeTest {
                 .isEmpty();
     }
 
-    private static Answer refusalOf(CompletableFuture<Share> share) {
+    private static Answer refusalOf(CompletableFuture<AdditiveShare> share) {
         return Declined.verdictOf(share.handle((_, failure) -> failure).join()).answer();
     }
 

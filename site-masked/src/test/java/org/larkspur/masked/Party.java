@@ -23,7 +23,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.gate.joint.Share;
+import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.site.boundary.BoundaryLog;
@@ -92,7 +92,7 @@ final class Party implements AutoCloseable {
         return store.current().version();
     }
 
-    CompletableFuture<Share> multiply(Stamp stamp, Wire.Deal deal, BooleanSupplier wanted) {
+    CompletableFuture<AdditiveShare> multiply(Stamp stamp, Wire.Deal deal, BooleanSupplier wanted) {
         Work work = new Work(List.of(side), Set.of());
         return joins.multiply(
                 deal,

@@ -34,7 +34,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Declined;
-import org.larkspur.gate.joint.Share;
+import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Authority;
@@ -346,8 +346,8 @@ class SecretCountTest {
         Stamp stamp = new Stamp(new AttemptId(new JobId("build"), 1), 0, ++tries);
         Wire.Deal toLender = dealWith(partner, supplies.map(Dealt::toLender));
         Wire.Deal toPartner = dealWith(lender, supplies.map(Dealt::toPartner));
-        CompletableFuture<Share> lenders = lender.multiply(stamp, toLender, () -> true);
-        CompletableFuture<Share> partners = partner.multiply(stamp, toPartner, () -> true);
+        CompletableFuture<AdditiveShare> lenders = lender.multiply(stamp, toLender, () -> true);
+        CompletableFuture<AdditiveShare> partners = partner.multiply(stamp, toPartner, () -> true);
         return new Try(toLender, toPartner, replyOf(lenders), replyOf(partners));
     }
 
@@ -363,7 +363,7 @@ class SecretCountTest {
         return deal.build();
     }
 
-    private static Object replyOf(CompletableFuture<Share> reply) {
+    private static Object replyOf(CompletableFuture<AdditiveShare> reply) {
         return reply.<Object>handle((share, failure) -> failure == null
                         ? share.message()
                         : Declined.verdictOf(failure).answer())

@@ -80,13 +80,13 @@ public final class Aspects {
         return IntStream.concat(IntStream.of(columns()), IntStream.range(first, first + factors));
     }
 
-    public Reader read() {
-        return new Reader();
+    public AspectReader read() {
+        return new AspectReader();
     }
 
     /** One pass, for one thread. */
-    public final class Reader implements AutoCloseable {
-        private final MaskedOperand.Reader rows = operand.read(extras);
+    public final class AspectReader implements AutoCloseable {
+        private final MaskedOperand.RowReader rows = operand.read(extras);
         private final double[] row = new double[cells() + columns() + extraCols()];
 
         /** The next call overwrites it. */

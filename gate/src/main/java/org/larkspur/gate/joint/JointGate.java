@@ -84,7 +84,7 @@ public final class JointGate {
      * @param range evaluates expressions on the product's rows
      * @throws Declined if a rule is broken, or cannot be shown to hold
      */
-    public Share release(
+    public AdditiveShare release(
             Fragment.Moments side, Verdict columnSums, Function<List<RowExpr>, RowStream> range, Protocol protocol)
             throws IOException, InterruptedException {
         if (!(columnSums.answer() instanceof MomentTable sums)) {
@@ -102,14 +102,14 @@ public final class JointGate {
                 doubts.isEmpty() ? Optional.empty() : protocol.count(doubts, aspects, survey.sets());
         Wire.Share.Builder share = Wire.Share.newBuilder();
         if (order.isPresent()) {
-            return new Share(share.setOrder(order.get()).build(), 0, OptionalLong.empty());
+            return new AdditiveShare(share.setOrder(order.get()).build(), 0, OptionalLong.empty());
         }
         int[] exponents = survey.exponents();
         share.setCells(protocol.multiply(operand, exponents));
         Arrays.stream(operand.pivots()).forEach(share::addPivots);
         Arrays.stream(exponents).forEach(share::addExponents);
         long cells = (long) shape.callerCols() * shape.hostCols() + share.getPivotsCount() + exponents.length;
-        return new Share(share.build(), cells, minRows);
+        return new AdditiveShare(share.build(), cells, minRows);
     }
 
     /** @throws Declined if there is a cell that no count could save */

@@ -25,27 +25,27 @@ public record MaskedOperand(Function<List<RowExpr>, RowStream> range, Fragment.M
         return pivots.length + 1;
     }
 
-    /** @param extras further expressions, for {@link Reader#copy} */
-    Reader read(List<RowExpr> extras) {
+    /** @param extras further expressions, for {@link RowReader#copy} */
+    RowReader read(List<RowExpr> extras) {
         List<RowExpr> roots = new ArrayList<>(List.of(side.left(), side.weight()));
         roots.addAll(side.cohort().filters());
         roots.addAll(extras);
-        return new Reader(range.apply(roots), extras);
+        return new RowReader(range.apply(roots), extras);
     }
 
-    public Reader read() {
+    public RowReader read() {
         return read(List.of());
     }
 
     /** One pass, for one thread. */
-    public final class Reader implements AutoCloseable {
+    public final class RowReader implements AutoCloseable {
         private final RowStream cursor;
         private final List<RowExpr> extras;
         private final double[] row = new double[cols()];
         private int count;
         private int at;
 
-        private Reader(RowStream cursor, List<RowExpr> extras) {
+        private RowReader(RowStream cursor, List<RowExpr> extras) {
             this.cursor = cursor;
             this.extras = extras;
         }

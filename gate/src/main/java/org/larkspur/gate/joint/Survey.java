@@ -72,7 +72,7 @@ final class Survey {
     }
 
     private void pass(CpuThrottle throttle, Consumer<double[]> look) throws InterruptedException {
-        try (Aspects.Reader reader = aspects.read()) {
+        try (Aspects.AspectReader reader = aspects.read()) {
             for (long first = 0; first < shape.rows(); first += shape.blockRowsFrom(first)) {
                 int rows = shape.blockRowsFrom(first);
                 throttle.work(() -> {

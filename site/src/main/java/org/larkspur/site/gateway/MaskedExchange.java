@@ -16,7 +16,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.Verdict;
-import org.larkspur.gate.joint.Share;
+import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.site.boundary.BoundaryLog;
@@ -73,7 +73,7 @@ public interface MaskedExchange extends AutoCloseable {
      * @param gate the verdict on the work's one fragment
      * @param wanted whether anyone still waits for this try
      */
-    CompletableFuture<Share> multiply(
+    CompletableFuture<AdditiveShare> multiply(
             Wire.Deal deal, Purpose purpose, Work work, CompletableFuture<Verdict> gate, BooleanSupplier wanted);
 
     @Override

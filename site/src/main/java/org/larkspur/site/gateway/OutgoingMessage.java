@@ -14,7 +14,7 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Verdict;
-import org.larkspur.gate.joint.Share;
+import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Matrices;
@@ -26,7 +26,7 @@ import org.larkspur.site.boundary.Release;
 
 /**
  * One message on its way out, cut into the parts that each get a line in the boundary log. The factories below are all
- * that a site can say. Cells get into one only from a {@link Cleared} or a {@link Share}, and free text not at all.
+ * that a site can say. Cells get into one only from a {@link Cleared} or an {@link AdditiveShare}, and free text not at all.
  */
 final class OutgoingMessage {
     /** A larger reply would delay the iterations behind it by more than half a millisecond. */
@@ -121,7 +121,7 @@ final class OutgoingMessage {
         return control(to, refusal.name(), purpose, stamped(stamp).setRefused(refusal.name()));
     }
 
-    static OutgoingMessage share(String to, Stamp stamp, Purpose purpose, Lineage side, Share share) {
+    static OutgoingMessage share(String to, Stamp stamp, Purpose purpose, Lineage side, AdditiveShare share) {
         Wire.Reply.Builder reply =
                 stamped(stamp).setVersion(purpose.version().name()).setShare(share.message());
         boolean order = share.message().hasOrder();

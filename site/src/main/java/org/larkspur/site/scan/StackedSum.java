@@ -186,7 +186,7 @@ final class StackedSum implements Summation {
         private final Function<Tile, double[]> narrowValues;
         private final Function<Tile, double[]> wideValues;
         private final SideEvidence seen = gathersSide ? survey.newShare() : null;
-        private final StackedEvidence.Share[] shares = new StackedEvidence.Share[narrow.cols()];
+        private final StackedEvidence.PartialSum[] partials = new StackedEvidence.PartialSum[narrow.cols()];
         private final double[][] weights = new double[narrow.cols()][];
         private final double[][] batches = new double[narrow.cols()][];
 
@@ -197,8 +197,8 @@ final class StackedSum implements Summation {
             narrowValues = narrow.bind(frame);
             wideValues =
                     wide instanceof WideSide.Copied copied ? copied.operand().bind(frame) : null;
-            Arrays.setAll(shares, k -> totals[k].new Share());
-            Arrays.setAll(batches, k -> shares[k].batch());
+            Arrays.setAll(partials, k -> totals[k].new PartialSum());
+            Arrays.setAll(batches, k -> partials[k].batch());
             Arrays.setAll(weights, _ -> inPlace ? frame.values(narrow.roots().getFirst()) : new double[Tile.ROWS]);
         }
 
@@ -220,15 +220,15 @@ final class StackedSum implements Summation {
                 schedule.add(tile ->
                         seen.add(tile.panel(source), tile.panelRows().list(), tile.count(), tile.ranges(source)));
             }
-            for (int k = 0; k < shares.length; k++) {
+            for (int k = 0; k < partials.length; k++) {
                 StackedEvidence total = totals[k];
-                StackedEvidence.Share share = shares[k];
+                StackedEvidence.PartialSum partial = partials[k];
                 double[] own = weights[k];
                 schedule.add(tile -> {
-                    if (share.seeksPairs()) {
+                    if (partial.seeksPairs()) {
                         total.pair(tile.panel(view), tile.panelRows(), own);
                     }
-                    share.expect(own, tile.count());
+                    partial.expect(own, tile.count());
                 });
                 schedule.accumulate(view, own, batches[k]);
             }
@@ -238,11 +238,11 @@ final class StackedSum implements Summation {
             RowPanel panel = tile.panel(wideValues.apply(tile), wide.panelCols());
             PanelRows rows = tile.firstRows();
             seen.add(panel, rows.list(), rows.count(), ColumnRanges.of(panel, rows.list(), rows.count()));
-            for (int k = 0; k < shares.length; k++) {
-                if (shares[k].seeksPairs()) {
+            for (int k = 0; k < partials.length; k++) {
+                if (partials[k].seeksPairs()) {
                     totals[k].pair(panel, rows, weights[k]);
                 }
-                shares[k].expect(weights[k], rows.count());
+                partials[k].expect(weights[k], rows.count());
             }
             ColumnProducts.accumulate(panel, VectorStack.of(rows, weights, batches, panel.cols()));
         }
@@ -261,8 +261,8 @@ final class StackedSum implements Summation {
             if (seen != null) {
                 survey.gathered().merge(seen);
             }
-            for (StackedEvidence.Share share : shares) {
-                share.finish();
+            for (StackedEvidence.PartialSum partial : partials) {
+                partial.finish();
             }
         }
     }

@@ -7,12 +7,12 @@ import org.larkspur.protocol.Wire;
  * This site's share of a product whose every cell was certified, or its order for what that would take. Only the
  * {@link JointGate} can make one.
  */
-public final class Share {
+public final class AdditiveShare {
     private final Wire.Share message;
     private final long cells;
     private final OptionalLong minRows;
 
-    Share(Wire.Share message, long cells, OptionalLong minRows) {
+    AdditiveShare(Wire.Share message, long cells, OptionalLong minRows) {
         this.message = message;
         this.cells = cells;
         this.minRows = minRows;
