@@ -45,6 +45,13 @@ def test_an_analyst_can_run_the_approved_script_and_none_of_the_attacks(open_clu
         assert {line["what"] for line in open_cluster.boundary_log(site) if line["job"] in jobs} <= {"NOT_ADMITTED"}
 
 
+def test_an_approval_binds_the_seed_of_a_fold(open_cluster, tmp_path):
+    script = 'X = read("people"); write(sum(X[, 1] * (fold(5, $seed) == 1)), "s")'
+    with admitting_only(open_cluster, approve_all(open_cluster, [(script, {"seed": 7})], tmp_path)):
+        expect.completes(open_cluster.run(script, {"seed": 7}))
+        expect.fails(open_cluster.run(script, {"seed": 8}), "POLICY_DENIED")
+
+
 def test_the_twins_of_an_approved_score_with_decimal_weights_are_admitted(open_cluster, tmp_path):
     jobs = [(SCORECARD, {"cut": cut}) for cut in (0.55, 0.6)]
     with admitting_only(open_cluster, approve_all(open_cluster, jobs, tmp_path)):
