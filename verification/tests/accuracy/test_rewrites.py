@@ -50,6 +50,7 @@ def datasets(seed) -> dict[str, np.ndarray]:
         "seconds": np.floor(timed[:, :1]),
         "sentinels": sentinels,
         "tiny": (X + 1) * 1e-170,
+        "zeros": np.where(recent, -0.0, X[:, :1]),
     }
 
 

@@ -82,6 +82,19 @@ def test_a_masked_product_that_is_all_rounding_is_refused(joined, product):
     expect.fails(joined.run(script, {}), "NUMERICALLY_UNSTABLE")
 
 
+@pytest.mark.parametrize(
+    "product",
+    [
+        "t(D) %*% (s + 1e12 - 1e12)",
+        "t(D) %*% (s * 1e-300 * 1e-22 * 1e300 * 1e22)",
+        "t(D * exp(w - 390) * exp(Z[, 1] / 9 + 380) * exp(-w - 390)) %*% D * 1e175",
+    ],
+)
+def test_what_no_table_would_round_as_the_rows_do_is_refused(joined, product):
+    script = READ + f'D = X[, 1:6]; s = cbind(X[, 1], Z[, 1]) %*% matrix(1, 2, 1); write({product}, "s")'
+    expect.fails(joined.run(script, {}), "NUMERICALLY_UNSTABLE")
+
+
 def test_a_lenders_weights_apply_to_a_partners_columns(joined):
     outcome = joined.run(READ + "A = cbind(X[, 1:6], Z)" + cg(weighted=True), {})
     expect.matches(outcome, beta=references.ridge(np.hstack([DENSE, Z]), Y, 1, W))

@@ -54,6 +54,10 @@ public final class Matrix {
         return values;
     }
 
+    public boolean isZero() {
+        return Arrays.stream(values).allMatch(cell -> cell == 0);
+    }
+
     public Matrix transpose() {
         if (rows == 1 || cols == 1) {
             return new Matrix(cols, rows, values);

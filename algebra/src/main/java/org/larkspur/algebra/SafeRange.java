@@ -1,5 +1,7 @@
 package org.larkspur.algebra;
 
+import java.util.Arrays;
+
 /**
  * The magnitudes within which multiplications can be regrouped. Five factors of this range have a product that neither
  * overflows nor underflows, so in whatever order they are taken only the last bits differ. Every rewrite that moves a
@@ -17,6 +19,10 @@ public final class SafeRange {
     /** False for NaN and the infinities, and true for zero. */
     public static boolean contains(double value) {
         return value == 0 || (Math.abs(value) >= SMALLEST && Math.abs(value) <= LARGEST);
+    }
+
+    public static boolean containsAll(Matrix cells) {
+        return Arrays.stream(cells.values()).allMatch(SafeRange::contains);
     }
 
     /** Whether next to nothing is left of terms whose magnitudes add up to {@code mass}. */

@@ -99,8 +99,10 @@ public final class Certificate {
         }
         double shift = columns.shifts()[col];
         double rawShift = columns.rawShifts()[col];
-        double largestSum = (reach(col, 0) + Math.abs(shift) + Math.abs(rawShift)) * weights.mass();
-        if (!(largestSum < 1 / Lanes.FAINT)) {
+        double largestCell = reach(col, 0) + Math.abs(shift) + Math.abs(rawShift);
+        // The script scales each cell before it meets its weight, so a cell out of range is in doubt under any weights.
+        if (!(largestCell * Math.max(1, weights.mass()) < 1 / Lanes.FAINT)
+                || (largestCell > 0 && largestCell < Lanes.FAINT)) {
             return IN_DOUBT;
         } else if (weights.contributing() == 0) {
             return 0;

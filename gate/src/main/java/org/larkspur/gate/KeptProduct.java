@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.LongFunction;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.gate.view.ColumnView;
@@ -63,21 +64,30 @@ public final class KeptProduct {
         List<SampleAudit> audits = new ArrayList<>();
         for (int c = 0; c < factor.cols(); c++) {
             ProductCoefficients form = new ProductCoefficients(whole.table, right, factor, c);
-            double sizes = 0;
-            double magnitudes = 0;
-            for (int k = 0; k < leftCols.length; k++) {
-                double cell = left.scales()[k] * form.productWith(leftCols[k], left.shifts()[k]);
-                double magnitude = left.scales()[k] * form.magnitudeWith(leftCols[k], left.shifts()[k]);
-                product[k * factor.cols() + c] = cell;
-                sizes += Math.abs(cell);
-                magnitudes += Math.abs(magnitude);
-            }
-            if (!Double.isFinite(magnitudes) || magnitudes > MOST_CANCELLATION * sizes) {
+            // In the columns' own units a huge one would hide what cancels in the others, so they are also
+            // standardized.
+            if (cancels(form, k -> left.scales()[k])
+                    || cancels(form, k -> form.inverseNorm(leftCols[k], left.shifts()[k]))) {
                 return Optional.empty();
+            }
+            for (int k = 0; k < leftCols.length; k++) {
+                product[k * factor.cols() + c] = left.scales()[k] * form.productWith(leftCols[k], left.shifts()[k]);
             }
             audits.add(audit(form, rules));
         }
         return SampleAudit.clear(new Matrix(left.cols(), factor.cols(), product), audits);
+    }
+
+    /** Whether too little is left of the product's terms, with each left column under this scale. */
+    private boolean cancels(ProductCoefficients form, IntToDoubleFunction scale) {
+        double sizes = 0;
+        double magnitudes = 0;
+        for (int k = 0; k < leftCols.length; k++) {
+            double by = scale.applyAsDouble(k);
+            sizes += Math.abs(by * form.productWith(leftCols[k], left.shifts()[k]));
+            magnitudes += Math.abs(by * form.magnitudeWith(leftCols[k], left.shifts()[k]));
+        }
+        return !Double.isFinite(magnitudes) || magnitudes > MOST_CANCELLATION * sizes;
     }
 
     private SampleAudit audit(ProductCoefficients form, Rules rules) {

@@ -74,6 +74,13 @@ final class ProductCoefficients {
         return magnitudes[col] + Math.abs(pivots[col] - shift) * magnitudes[ones()];
     }
 
+    /** The scale that gives {@code x[col] - shift} a norm of about one, or zero for a column of zeros. */
+    double inverseNorm(int col, double shift) {
+        double norm = Math.sqrt(Math.abs(cells.get(col, col)))
+                + Math.abs(pivots[col] - shift) * Math.sqrt(Math.abs(cells.get(ones(), ones())));
+        return norm > 0 ? 1 / norm : 0;
+    }
+
     /** A lower bound on the magnitude of {@link #productWith}, rounding allowed for. */
     double leastProductWith(int col, double shift) {
         return Math.max(0, Math.abs(productWith(col, shift)) - NOISE * magnitudeWith(col, shift));

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Rounding;
@@ -108,10 +109,19 @@ final class NodeExecutor {
                     assemble.inputs(),
                     replies -> refusalAmong(replies)
                             .map(reason -> fail(new Failure(reason, List.of())))
-                            .orElseGet(() -> supply(assemble.layout()
+                            .orElseGet(() -> supplyIfInRange(assemble.layout()
                                     .apply(replies.stream()
                                             .map(NodeExecutor::cellsOf)
                                             .toList()))));
+        }
+
+        /** A weight that was moved to the other side of a product may have overflowed or underflowed there. */
+        private Optional<Step> supplyIfInRange(Matrix value) {
+            boolean suspect = guard.filter(next -> next.risk() == PlanNode.Risk.RESHAPED_OPERANDS)
+                            .isPresent()
+                    && value.values().length > 1
+                    && (!SafeRange.containsAll(value) || value.isZero());
+            return suspect ? fail(Failure.lackOfDigits(List.of())) : supply(value);
         }
 
         private Step contract(PlanNode.Contract contract) {

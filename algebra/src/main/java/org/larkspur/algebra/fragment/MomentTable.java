@@ -40,11 +40,15 @@ public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells, Opt
     /**
      * Whether a cell may owe its value to underflow, or may overflow in a product with two coefficients. A cell is a
      * sum of products of three factors. A zero is believed unless its row's or its column's sum shows a tiny factor.
+     * Nor is the corner of a table of nothing but zeros, whose weights may all have underflowed.
      */
     public boolean isOutOfRange(int row, int col) {
         double size = Math.abs(cells.get(row, col));
         if (size != 0) {
             return size < SMALLEST_CELL || size > LARGEST_CELL;
+        }
+        if (row == cells.rows() - 1 && col == cells.cols() - 1 && cells.isZero()) {
+            return true;
         }
         double totalWeight = cells.get(cells.rows() - 1, cells.cols() - 1);
         return isTiny(cells.get(row, cells.cols() - 1))

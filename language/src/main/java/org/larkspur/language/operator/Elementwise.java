@@ -69,10 +69,18 @@ public final class Elementwise {
                 in -> unrepeated(in[0], in[1]).choose(in[1], in[2]));
     }
 
-    /** Older scripts repeat a column of weights by {@code w %*% matrix(1, 1, k)}. Beside k other columns it repeats anyway. */
+    /**
+     * Older scripts repeat a column of weights by {@code w %*% matrix(1, 1, k)}. Beside k other columns it repeats anyway.
+     * The product also turns -0 into 0, as adding zero does.
+     */
     private static RowExpr unrepeated(RowExpr weights, RowExpr other) {
         boolean needless = other.cols() == weights.cols() && !(other.op() instanceof RowOp.Constant);
-        return needless && repeatsColumn(weights) && !repeatsColumn(other) ? weights.input(0) : weights;
+        if (!needless || !repeatsColumn(weights) || repeatsColumn(other)) {
+            return weights;
+        }
+        RowExpr column = weights.input(0);
+        boolean isTest = column.op() instanceof RowOp.Binary(BinaryOp function) && function.isLogical();
+        return isTest ? column : column.zip(BinaryOp.ADD, RowExpr.constant(0));
     }
 
     private static boolean repeatsColumn(RowExpr value) {

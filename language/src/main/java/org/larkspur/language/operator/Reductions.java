@@ -13,6 +13,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.CompensatedSum;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Columns;
@@ -42,9 +43,7 @@ public final class Reductions {
             case Rows rows when axis == Axis.COLUMN && function == RowFold.PRODUCT -> product(graph, rows);
             case Rows rows -> axis == Axis.ROW ? eachRow(graph, function, rows) : aggregate(graph, function, rows);
             case Filled filled when axis == Axis.ROW -> filled.with(central(graph, function, axis, filled.row()));
-            case Filled filled
-            when function == RowFold.SUM ->
-                Elementwise.central(graph, BinaryOp.MULTIPLY, filled.row(), filled.height());
+            case Filled filled when function == RowFold.SUM -> sumOfRepeated(graph, filled);
             case Filled filled when function == RowFold.MIN || function == RowFold.MAX -> filled.row();
             default -> central(graph, function, axis, Shapes.central(graph, input, nameOf(function, axis)));
         };
@@ -75,6 +74,17 @@ public final class Reductions {
             case ROW -> Shapes.width(graph, input);
             case COLUMN -> Shapes.height(graph, input);
         };
+    }
+
+    /** A sum starts from zero, and so is never -0. */
+    private static Central sumOfRepeated(Graph graph, Filled filled) {
+        Central product = Elementwise.central(graph, BinaryOp.MULTIPLY, filled.row(), filled.height());
+        return graph.matrix(
+                "sum",
+                1,
+                product.cols(),
+                () -> Cellwise.zip(BinaryOp.ADD, product.matrix(), Matrix.scalar(0)),
+                product);
     }
 
     private static Rows eachRow(Graph graph, RowFold function, Rows rows) {

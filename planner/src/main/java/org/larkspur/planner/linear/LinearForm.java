@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoublePredicate;
 import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -72,28 +73,39 @@ record LinearForm(Map<Term, LinearColumn[]> terms, int cols) {
 
     /** Whether in some column next to nothing is left of the two forms that were added to give this one. */
     boolean isRemnantOf(LinearForm one, LinearForm other) {
-        for (int col = 0; col < cols; col++) {
-            double slopes = one.total(col, LinearColumn::slopes) + other.total(col, LinearColumn::slopes);
-            double levels =
-                    Math.abs(one.total(col, LinearColumn::level)) + Math.abs(other.total(col, LinearColumn::level));
-            if (SafeRange.cancels(total(col, LinearColumn::slopes), slopes)
-                    || (slopes > 0 && SafeRange.cancels(total(col, LinearColumn::level), levels))) {
-                return true;
-            }
-        }
-        return false;
+        return IntStream.range(0, cols).anyMatch(col -> {
+            double slopes = one.slopes(col) + other.slopes(col);
+            return SafeRange.cancels(slopes(col), slopes)
+                    || (slopes > 0 && SafeRange.cancels(level(col), one.level(col) + other.level(col)));
+        });
+    }
+
+    /** Whether in some column the two had a level that dwarfs all that is left, and so has rounded it in each row. */
+    boolean shedsOffsetOf(LinearForm one, LinearForm other) {
+        return IntStream.range(0, cols)
+                .anyMatch(col -> SafeRange.cancels(
+                        one.slopes(col) + other.slopes(col) + level(col), one.level(col) + other.level(col)));
     }
 
     /** Whether no column's coefficients are so large or so small that moving them outside a sum could change it. */
-    boolean isInSafeRange() {
+    boolean isWithin(double largest) {
+        DoublePredicate fits = size -> size == 0 || (size >= 1 / largest && size <= largest);
         for (LinearColumn[] lines : terms.values()) {
             for (LinearColumn line : lines) {
-                if (!SafeRange.contains(line.slopes()) || !SafeRange.contains(line.slopes() + Math.abs(line.level()))) {
+                if (!fits.test(line.slopes()) || !fits.test(line.slopes() + Math.abs(line.level()))) {
                     return false;
                 }
             }
         }
         return true;
+    }
+
+    private double slopes(int col) {
+        return total(col, LinearColumn::slopes);
+    }
+
+    private double level(int col) {
+        return Math.abs(total(col, LinearColumn::level));
     }
 
     private double total(int col, ToDoubleFunction<LinearColumn> measure) {
@@ -144,6 +156,11 @@ record LinearForm(Map<Term, LinearColumn[]> terms, int cols) {
 
     LinearForm negated() {
         return rebuilt(cols, (_, lines, col) -> lines[col].scaled(BinaryOp.MULTIPLY, -1));
+    }
+
+    /** With NaN for every coefficient, so that whatever is worked out from it is refused. */
+    LinearForm spoiled() {
+        return rebuilt(cols, (_, lines, col) -> lines[col].scaled(BinaryOp.MULTIPLY, Double.NaN));
     }
 
     LinearForm weightedBy(List<RowExpr> weights) {

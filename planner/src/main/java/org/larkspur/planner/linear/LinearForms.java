@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
@@ -17,13 +18,17 @@ import org.larkspur.planner.rewrite.SiteGroups;
  * Finds the {@link LinearForm} of a row expression, where it has one.
  *
  * <p>A step whose coefficients leave the safe range, or cancel, gets no form: it is computed in the rows, as written.
- * Only a step over several sites' columns keeps its form then, since no site could compute it.
+ * No site could compute a fit over several sites' columns, whose steps shrink and cancel as it converges. Such a step
+ * keeps its form, which is spoiled only if it is far out of range or takes off an offset that dwarfs the rest.
  */
 final class LinearForms {
     private static final int MOST_TERMS = 8;
     private static final int MOST_WEIGHTS = 8;
     private static final long MOST_COEFFICIENTS = 1 << 20;
     private static final long LARGEST_FORM = 4 * MOST_COEFFICIENTS;
+
+    /** A usable table's columns are within 2^300, so no row's term can leave the range of doubles. */
+    private static final double LARGEST_ACROSS_SITES = 0x1p700;
 
     private final RowMemo<RowTraits> traits;
     private final SiteGroups groups;
@@ -70,7 +75,7 @@ final class LinearForms {
                     RowOp.Recall _ -> Optional.empty();
         };
         return form.filter(found -> isSmall(found) && (forms.hasRoom() || found.isConstant()))
-                .filter(found -> found.isConstant() || found.isInSafeRange() || isFitAcrossSites(node))
+                .flatMap(found -> found.isConstant() ? Optional.of(found) : inRange(node, found))
                 .or(() -> traits.of(node).fitted() ? Optional.empty() : Optional.of(LinearForm.atom(node)));
     }
 
@@ -111,11 +116,22 @@ final class LinearForms {
             return Optional.empty();
         }
         // What the script adds to each row and takes off again has rounded the row, and algebra would not show that.
-        return Optional.of(left.get().plus(right.get()))
-                .filter(sum -> isFitAcrossSites(node) || !sum.isRemnantOf(left.get(), right.get()));
+        LinearForm sum = left.get().plus(right.get());
+        if (isFitAcrossSites(node)) {
+            return Optional.of(sum.shedsOffsetOf(left.get(), right.get()) ? sum.spoiled() : sum);
+        }
+        return sum.isRemnantOf(left.get(), right.get()) ? Optional.empty() : Optional.of(sum);
     }
 
-    /** Its steps shrink and cancel as the fit converges, and no site has the rows to fall back on. */
+    private Optional<LinearForm> inRange(RowExpr node, LinearForm form) {
+        if (form.isWithin(SafeRange.LARGEST)) {
+            return Optional.of(form);
+        }
+        return isFitAcrossSites(node)
+                ? Optional.of(form.isWithin(LARGEST_ACROSS_SITES) ? form : form.spoiled())
+                : Optional.empty();
+    }
+
     private boolean isFitAcrossSites(RowExpr node) {
         return traits.of(node).fitted() && !groups.together(node.datasets());
     }

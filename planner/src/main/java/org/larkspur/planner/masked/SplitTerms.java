@@ -91,8 +91,7 @@ public final class SplitTerms {
 
     /** Its product with each term could underflow or overflow where that with their sum does not. */
     private static boolean isExtremeConstant(RowExpr value) {
-        return value.op() instanceof RowOp.Constant(Matrix row)
-                && !Arrays.stream(row.values()).allMatch(SafeRange::contains);
+        return value.op() instanceof RowOp.Constant(Matrix row) && !SafeRange.containsAll(row);
     }
 
     private static List<Term> negated(List<Term> terms) {

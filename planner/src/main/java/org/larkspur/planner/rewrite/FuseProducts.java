@@ -26,6 +26,8 @@ import org.larkspur.language.Rounding;
  *
  * <p>Nor is a product moved past any other term but a zero. In {@code start + X %*% a + X %*% b} each sum is rounded to the
  * last place of {@code start}, alike in every engine, and no perturbed run would show that one rounding is missing.
+ *
+ * <p>A fused score that is zero may have lost its sign, so a step that divides by one is left as written.
  */
 public final class FuseProducts implements Rule {
     private final RowMemo<Rewritten> nodes = new RowMemo<>(this::rewrite, Rewritten::cells);
@@ -50,21 +52,31 @@ public final class FuseProducts implements Rule {
         return bounds;
     }
 
-    /** @param regrouped the values whose coefficients were merged, anywhere in the node's recipe */
-    private record Rewritten(Sum sum, Set<RowExpr> regrouped) {
+    /**
+     * @param regrouped the values whose coefficients were merged, anywhere in the node's recipe
+     * @param signInDoubt whether a zero may have another sign than the script's
+     */
+    private record Rewritten(Sum sum, Set<RowExpr> regrouped, boolean signInDoubt) {
         long cells() {
             return (long) regrouped.size() + (sum.product == null ? 0 : sum.product.factor.values().length);
         }
     }
 
     private Rewritten rewrite(RowExpr node, List<Rewritten> inputs) {
+        boolean inheritsDoubt = false;
+        for (int i = 0; i < inputs.size(); i++) {
+            if (inputs.get(i).signInDoubt && ZeroSigns.showIn(node, i)) {
+                return new Rewritten(Sum.opaque(node), Set.of(), false);
+            }
+            inheritsDoubt |= inputs.get(i).signInDoubt;
+        }
         Sum sum = sumOf(node, inputs.stream().map(Rewritten::sum).toList());
         Set<RowExpr> regrouped = new LinkedHashSet<>();
         inputs.forEach(input -> regrouped.addAll(input.regrouped));
         if (sum.fused) {
             regrouped.add(sum.product.view);
         }
-        return new Rewritten(sum, regrouped);
+        return new Rewritten(sum, regrouped, sum.fused || (inheritsDoubt && ZeroSigns.passThrough(node)));
     }
 
     /**
@@ -110,8 +122,7 @@ public final class FuseProducts implements Rule {
         }
 
         private static boolean isZero(RowExpr expr) {
-            return expr.op() instanceof RowOp.Constant(Matrix row)
-                    && Arrays.stream(row.values()).allMatch(cell -> cell == 0);
+            return expr.op() instanceof RowOp.Constant(Matrix row) && row.isZero();
         }
 
         boolean fits(int cols) {

@@ -1,7 +1,6 @@
 package org.larkspur.planner.rewrite;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +26,8 @@ import org.larkspur.algebra.rows.RowOp;
  *
  * <p>The value equals the script's up to rounding if neither the weight nor the matrix is huge or infinite, which the
  * sites confirm ({@link #premises}). Column sums under one bare weight need no premise, since their terms are the
- * very same products.
+ * very same products. The other side of a product changes in each iteration and is not asked about. Instead, a result
+ * outside the safe range is taken again as written.
  */
 public final class MoveWeights implements Rule {
     /** The sites stack nothing narrower. */
@@ -53,6 +53,11 @@ public final class MoveWeights implements Rule {
 
         RowExpr weigh(RowExpr narrow) {
             return weight.map(by -> narrow.zip(BinaryOp.MULTIPLY, by)).orElse(narrow);
+        }
+
+        /** A sum of terms is never -0, but a score times a weight may be. Adding zero takes that sign off. */
+        RowExpr score(Matrix factor) {
+            return weigh(matrix.times(factor)).zip(BinaryOp.ADD, PushFilter.ZERO);
         }
     }
 
@@ -108,7 +113,7 @@ public final class MoveWeights implements Rule {
         RowExpr expr = rewritten.equals(node.inputs()) ? node : node.with(rewritten);
         if (node.op() instanceof RowOp.Product(Matrix factor)) {
             Form input = inputs.getFirst();
-            return Form.plain(leavesScore(input, factor) ? input.weigh(input.matrix.times(factor)) : expr);
+            return Form.plain(leavesScore(input, factor) ? input.score(factor) : expr);
         }
         if (node.cols() < FEWEST_COLUMNS) {
             return Form.plain(expr);
@@ -126,6 +131,7 @@ public final class MoveWeights implements Rule {
     /** Under an infinite weight, terms of both signs add up to NaN. Their sum times the weight is infinite. */
     private boolean leavesScore(Form input, Matrix factor) {
         return 2 * factor.cols() <= factor.rows()
+                && SafeRange.containsAll(factor)
                 && input.weight.filter(by -> !poles.in(by)).isPresent();
     }
 
@@ -163,8 +169,7 @@ public final class MoveWeights implements Rule {
     }
 
     private static boolean isSafeIfConstant(RowExpr node) {
-        return !(node.op() instanceof RowOp.Constant(Matrix row))
-                || Arrays.stream(row.values()).allMatch(SafeRange::contains);
+        return !(node.op() instanceof RowOp.Constant(Matrix row)) || SafeRange.containsAll(row);
     }
 
     private static boolean isConstant(RowExpr node) {

@@ -37,7 +37,7 @@ final class Poles {
         };
     }
 
-    private static boolean isConstant(RowExpr node, DoublePredicate test) {
+    static boolean isConstant(RowExpr node, DoublePredicate test) {
         return node.op() instanceof RowOp.Constant(Matrix row)
                 && Arrays.stream(row.values()).allMatch(test);
     }

@@ -1,6 +1,7 @@
 package org.larkspur.planner.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.algebra.BinaryOp.ADD;
 import static org.larkspur.algebra.BinaryOp.DIVIDE;
 import static org.larkspur.algebra.BinaryOp.MULTIPLY;
 
@@ -26,7 +27,8 @@ class MoveWeightsTest {
     @Test
     void labelsComeOutOfBothProducts() {
         RowExpr signed = SIGN.zip(MULTIPLY, X);
-        RowExpr miss = X.times(BETA).zip(MULTIPLY, SIGN).map(UnaryOp.SIGMOID);
+        RowExpr miss =
+                X.times(BETA).zip(MULTIPLY, SIGN).zip(ADD, RowExpr.constant(0)).map(UnaryOp.SIGMOID);
 
         assertThat(rule.apply(new Fragment.Cross(ALL, signed, signed.times(BETA).map(UnaryOp.SIGMOID))))
                 .isEqualTo(new Fragment.Cross(ALL, X, miss.zip(MULTIPLY, SIGN)));
@@ -56,6 +58,7 @@ class MoveWeightsTest {
                 new Fragment.Sums(ALL, weighted.map(UnaryOp.ABS)),
                 new Fragment.Sums(ALL, RowExpr.ONE.zip(DIVIDE, weighted)),
                 new Fragment.Sums(ALL, weighted.zip(MULTIPLY, X)),
+                new Fragment.Sums(ALL, weighted.times(Matrix.filled(12, 1, 1e300))),
                 new Fragment.Extremes(ALL, weighted, true))) {
             assertThat(rule.apply(fragment)).isSameAs(fragment);
         }

@@ -117,7 +117,8 @@ final class CellSteps {
     }
 
     private static double reduce(RowFold function, double[] in, int from, int cols) {
-        double result = in[from];
+        // A sum starts from zero, and so is never -0.
+        double result = function == RowFold.SUM ? 0.0 + in[from] : in[from];
         for (int cell = from + 1; cell < from + cols; cell++) {
             result = switch (function) {
                 case SUM -> result + in[cell];

@@ -51,7 +51,7 @@ final class LiteralViews {
             boolean leftConstant = left.columns()[l] == ColumnView.CONSTANT;
             double constant = leftConstant ? left.scales()[l] : right.scales()[r];
             boolean alike = roundsAlike(function, leftConstant ? right : left, leftConstant ? r : l, constant)
-                    && keepsSignOfZero(function, views.get(node), col, constant);
+                    && keepsSignOfZero(function, views.get(node), col, constant, leftConstant);
             if (!alike) {
                 return false;
             }
@@ -71,11 +71,12 @@ final class LiteralViews {
     }
 
     /** A sum that comes to zero is +0, but a view with a negative scale makes it -0, whose reciprocal is -Inf. */
-    private static boolean keepsSignOfZero(BinaryOp function, ColumnView sum, int col, double constant) {
+    private static boolean keepsSignOfZero(
+            BinaryOp function, ColumnView sum, int col, double constant, boolean leftConstant) {
         if (sum.columns()[col] == ColumnView.CONSTANT || (function != BinaryOp.ADD && function != BinaryOp.SUBTRACT)) {
             return true;
         }
-        boolean subtractsZero = function == BinaryOp.SUBTRACT && Double.compare(constant, 0) == 0;
+        boolean subtractsZero = function == BinaryOp.SUBTRACT && !leftConstant && Double.compare(constant, 0) == 0;
         return sum.scales()[col] > 0 && (constant != 0 || subtractsZero);
     }
 

@@ -2,6 +2,7 @@ package org.larkspur.site.moments;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.larkspur.site.moments.MomentSite.ALL;
 import static org.larkspur.site.moments.MomentSite.THRESHOLD;
 import static org.larkspur.site.moments.MomentSite.columns;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,6 +166,26 @@ class MomentSharingTest {
                     ALL, twins.x().select(0), twins.x(), RowExpr.ONE, Matrix.column(1, -1));
 
             assertThat(twins.answer(product)).isEqualTo(Refusal.DOMINATED_CELL);
+        }
+    }
+
+    @Test
+    void aHugeColumnDoesNotHideThatTheOtherCellsCancel(@TempDir Path folder) {
+        // The first two columns nearly agree. The third follows their difference, and is orthogonal to the first.
+        double[] base = random.doubles(ROWS / 2, -1, 1).toArray();
+        double[] gap = random.doubles(ROWS / 2, 1, 2).toArray();
+        IntToDoubleFunction first = row -> row % 2 == 0 ? base[row / 2] : -base[row / 2];
+        try (var twins = new MomentSite(
+                folder,
+                columns(
+                        ROWS,
+                        first,
+                        row -> first.applyAsDouble(row) + 1e-7 * (gap[row / 2] + first.applyAsDouble(row)),
+                        row -> 1e9 * (gap[row / 2] - 1.2)))) {
+            var product = new Fragment.KeptGramProduct(ALL, twins.x(), twins.x(), RowExpr.ONE, Matrix.column(-1, 1, 0));
+
+            assertThat(((Cells) twins.answer(product)).values().get(0, 0))
+                    .isCloseTo(twins.plainly(product.asCross()).get(0, 0), withinPercentage(1e-10));
         }
     }
 
