@@ -110,7 +110,7 @@ class Fault:
     ordered: float
     struck: float
     jobs_in_flight: int
-    disk: str = "kept"  # or empty, old, corrupt, or restored together with the mark
+    disk: str = "kept"  # or empty, old, corrupt, or restored or replaced together with the mark
     lifted: float = math.inf
     recovered: float = math.inf
     intermediates_when_lifted: float | None = None

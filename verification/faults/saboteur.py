@@ -93,7 +93,7 @@ class Saboteur:
         os.kill(self._pid(pause.node), signal.SIGSTOP)
 
     def lift(self, fault: Fault, disk="kept") -> None:
-        """A node that was killed comes back on its own disk, or on an empty, old or corrupt one."""
+        """A node that was killed comes back on its own disk, or on an empty, old or corrupt one. A replaced one has no mark."""
         pid = self._pid(fault.node)
         if fault.kind == "cut" and fault.node in self._cluster.sites and not self._is_paused(fault.node):
             gauges = eventually(lambda: self._watch.gauges(fault.node), 60, f"the metrics of {fault.node}")
@@ -174,10 +174,12 @@ class Saboteur:
             for file in sorted(folder.rglob("*")):
                 if file.is_file() and file.stat().st_size:
                     flip(file, {Random(place).randrange(file.stat().st_size) for place in range(5)})
-        elif disk == "empty":
+        elif disk in ("empty", "replaced"):
             # Spark may already have started a worker's next process, which is filling the folder again.
             shutil.rmtree(folder, ignore_errors="-worker-" in node)
             folder.mkdir(exist_ok=True)
+            if disk == "replaced":
+                shutil.rmtree(self._marks(node))
         else:
             _replace(folder, self._backup(node) / "disk")
             if disk == "restored":

@@ -58,6 +58,17 @@ def site_disks(stage: Stage) -> None:
         stage.await_fresh_results()
 
 
+def replaced(stage: Stage) -> None:
+    """A lender publishes, and comes back without its disk and without its mark. Then so does the leader."""
+    saboteur, site = stage.saboteur, stage.book.publishers[0]
+    stage.await_round_trips(stage.burst(), 10)
+    saboteur.publish(site)
+    for node in (site, None):
+        stage.await_round_trips(stage.carriers(2, ITERATIONS), 10)
+        _hold(stage, saboteur.strike("kill", node or saboteur.leader()), 0, "replaced")
+        stage.await_fresh_results()
+
+
 def site_rot(stage: Stage) -> None:
     """Cells change on the disks of two running lenders: at one by a little, and then at the other by a lot."""
     stage.await_round_trips(stage.burst(), 10)
@@ -439,6 +450,7 @@ SCENARIOS = {
     "near-miss": Scenario(near_miss, coordinators=1),
     "blackout": Scenario(blackout, coordinators=1),
     "site-disks": Scenario(site_disks, coordinators=1),
+    "replaced": Scenario(replaced),
     "log-archive": Scenario(log_archive, coordinators=1),
     "site-rot": Scenario(site_rot, coordinators=1),
     "rot-then-death": Scenario(rot_then_death, coordinators=1),

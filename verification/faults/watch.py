@@ -81,8 +81,8 @@ class Watch:
         return len(list(self._record.archives[site].glob("*.jsonl.gz")))
 
     def stored_replies(self) -> dict[str, int]:
-        """How many files each coordinator keeps for the next leader, beside those that its snapshot names."""
-        return {node: _stray_recovery_files(Path(self._cluster.nodes[node]["dir"])) for node in self.coordinators}
+        """How many files each coordinator keeps for the next leader, beside those that its snapshot needs."""
+        return {node: stray_recovery_files(Path(self._cluster.nodes[node]["dir"])) for node in self.coordinators}
 
     def anchors(self, patience: float) -> dict:
         description = self._cluster.description
@@ -125,12 +125,14 @@ class Watch:
             time.sleep(gap)
 
 
-def _stray_recovery_files(disk: Path) -> int:
-    files, named = list(disk.glob("ledger/*/sm/recovery-*")), b""
+def stray_recovery_files(disk: Path) -> int:
+    """A snapshot needs the files of the jobs that were running when it was taken, and no others."""
+    files, named = list(disk.glob("ledger/*/sm/recovery-*")), ""
     with suppress(OSError, ValueError):  # There may be no snapshot, or it is just being replaced.
         snapshot = max(disk.glob("ledger/*/sm/image-*.json.gz"), key=os.path.getmtime)
-        named = gzip.decompress(snapshot.read_bytes())
-    return sum(file.name.encode() not in named for file in files)
+        rows = json.loads(gzip.decompress(snapshot.read_bytes()))["rows"]
+        named = json.dumps([row for row in rows if row["job"]["outcome"] is None])
+    return sum(file.name not in named for file in files)
 
 
 def process_status(pid: int) -> str:

@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -35,6 +36,14 @@ def test_a_completed_job_has_every_field(api):
     assert sorted(outcome.job["versions"]) == sorted(SPLIT)
     assert outcome.stats["round_trips"] >= 1 and outcome.stats["bytes_from_sites"] > 0
     assert not outcome.error
+
+
+def test_one_search_follows_a_job_through_every_nodes_log(small, api):
+    job_id = expect.completes(api.run(SUMS, ARGS)).job["id"]
+
+    for node in ("coordinator-1", *SPLIT):
+        lines = [line for line in Path(small.nodes[node]["output"]).read_text().splitlines() if job_id in line]
+        assert lines and all(f"job {job_id}" in line for line in lines), lines
 
 
 def test_outputs_are_row_major_exact_doubles(api):

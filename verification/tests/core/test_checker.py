@@ -1,6 +1,7 @@
 """The checker's lesser claims have no patch that breaks the engine, so each is shown a made-up record that breaks it."""
 
 import gzip
+import json
 import math
 import os
 import socket
@@ -13,7 +14,7 @@ from ...faults.checks import boundary, explanations, ledger, perimeter, predicti
 from ...faults.checks.findings import Findings
 from ...faults.record import Exchange, Fault, Order, Record
 from ...faults.sizes import SIZES
-from ...faults.watch import listening_ports, memory_cap
+from ...faults.watch import listening_ports, memory_cap, stray_recovery_files
 from ...faults.work import Products
 from ...harness.command import ROOT
 
@@ -103,6 +104,15 @@ def test_a_new_leader_counts_on_from_the_last_step_that_a_site_saw(monkeypatch, 
 def test_only_a_partner_that_opts_in_may_listen(site, masked_joins, wrong):
     record = record_of(masked_joins=masked_joins, open_ports={site: {8446}})
     assert violated(perimeter, record) == ({"dials-out"} if wrong else set())
+
+
+@pytest.mark.parametrize("pack, outcome, stray", [("a", None, 0), ("a", "COMPLETED", 1), ("b", None, 1)])
+def test_only_a_job_that_ran_at_the_last_snapshot_may_leave_stored_replies(tmp_path, pack, outcome, stray):
+    (folder := tmp_path / "ledger" / "group" / "sm").mkdir(parents=True)
+    row = {"job": {"outcome": outcome}, "documents": {"RECOVERY": [{"pack": f"recovery-{pack}"}]}}
+    (folder / "image-1-9.json.gz").write_bytes(gzip.compress(json.dumps({"rows": [row]}).encode()))
+    (folder / "recovery-a").touch()
+    assert stray_recovery_files(tmp_path) == stray
 
 
 @pytest.mark.skipif(not os.path.exists("/proc/self/net/tcp"), reason="the checker needs Linux")

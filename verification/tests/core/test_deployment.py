@@ -15,7 +15,7 @@ from ...harness.cluster import eventually
 from ...harness.command import ROOT, larkspur
 from ...harness.data import write_split
 
-SITE, HUB = "north-bank", "hub-1"
+SITE, NEWCOMER, HUB = "north-bank", "south-bank", "hub-1"
 
 
 def documented_settings(folder) -> list[dict]:
@@ -89,6 +89,36 @@ def test_enrolled_nodes_run_a_job_until_the_token_is_revoked(tmp_path, access):
         assert larkspur(*run, cwd=tmp_path, check=False).returncode == 4
 
     assert larkspur("doctor", tmp_path / "site.json", check=False).returncode == 1, "SIGTERM must reach the node"
+
+
+def test_a_certificate_is_renewed_and_a_site_is_added_and_removed(tmp_path, access):
+    hub, keys = tmp_path / "coordinator.json", tmp_path / SITE / "etc/larkspur/keys"
+    (tmp_path / "total.dml").write_text("write(sum(read($X)), $B)")
+
+    def total_with(*sites: str) -> float:
+        hub.write_text(json.dumps(json.loads(hub.read_text()) | {"sites": sites}))
+        with node("coordinator", hub):
+            eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
+            larkspur("run", *access, "total.dml", "X=loans", "B=total", cwd=tmp_path)
+        return np.loadtxt(tmp_path / "total.csv")
+
+    first = (keys / "cert.pem").read_bytes()
+    larkspur("enrol", "sign", "site", SITE, keys / "request.csr", "--authority", tmp_path / "ca", "--out", keys)
+    assert (keys / "cert.pem").read_bytes() != first
+
+    newcomer = json.loads((tmp_path / "site.json").read_text().replace(SITE, NEWCOMER))
+    newcomer["http"]["port"] = free_ports(1)[0]
+    (tmp_path / "newcomer.json").write_text(json.dumps(newcomer))
+    its_keys = enrol(tmp_path, "site", NEWCOMER)
+    (its_keys / "site.secret").write_bytes(os.urandom(32))
+    shutil.copy(keys / "key-digest.secret", its_keys)
+    shutil.copy(keys.parent / "policy.json", its_keys.parent)
+    write_split(tmp_path / "exports", "loans", np.full((100, 1), 2.0), {NEWCOMER: 100})
+
+    with node("site", tmp_path / "site.json"), node("site", tmp_path / "newcomer.json"):
+        assert total_with(SITE) == sum(range(1000, 1200))
+        assert total_with(SITE, NEWCOMER) == sum(range(1000, 1200)) + 200
+        assert total_with(NEWCOMER) == 200
 
 
 def test_a_coordinator_comes_back_by_itself_after_a_write_to_its_disk_fails(tmp_path, access):

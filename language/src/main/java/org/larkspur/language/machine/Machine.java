@@ -29,6 +29,7 @@ import org.larkspur.language.value.Value;
  */
 final class Machine {
     private static final int MAX_CALL_DEPTH = 1000;
+    private static final int WORK_OF_AN_ITEM = 10;
 
     private final Program program;
     private final Map<String, Object> args;
@@ -139,6 +140,9 @@ final class Machine {
         }
         Call call = new Call(graph, builtin, operands, apply.furtherNames());
         Value result = Naming.of(call, builtin.body().apply(call));
+        if (result instanceof Items list) {
+            graph.meter().work(WORK_OF_AN_ITEM * list.values().size());
+        }
         drop(positions.length);
         if (builtin.results() > 1) {
             stack.addAll(((Items) result).values().subList(0, apply.results()));
