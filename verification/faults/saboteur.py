@@ -42,8 +42,8 @@ class Saboteur:
 
     def give_archive(self, site: str) -> None:
         """From its next start on, the site moves the old segments of its log there."""
-        settings, archive = self._disk(site).parent / "config.json", self._disk(site).parent / "log-archive"
-        settings.write_text(json.dumps(json.loads(settings.read_text()) | {"boundary_log_archives": [str(archive)]}))
+        archive = self._disk(site).parent / "log-archive"
+        self._configure(site, boundary_log_archives=[str(archive)])
         self._record.archives[site] = archive
 
     def back_up(self, node: str) -> None:
@@ -180,10 +180,22 @@ class Saboteur:
             folder.mkdir(exist_ok=True)
             if disk == "replaced":
                 shutil.rmtree(self._marks(node))
+                if node in self._cluster.sites:
+                    self._name_its_data(node)
         else:
             _replace(folder, self._backup(node) / "disk")
             if disk == "restored":
                 _replace(self._marks(node), self._backup(node) / "marks")
+
+    def _name_its_data(self, site: str) -> None:
+        """What docs/operations.md asks of the operator of a site that has lost its mark."""
+        edition = [each.edition for each in self._record.publications if each.site == site][-1]
+        self._configure(site, source_dir=str(self._record.book.sources(edition) / site))
+        (self._marks(site) / "store").mkdir(parents=True)
+
+    def _configure(self, site: str, **changes) -> None:
+        settings = self._disk(site).parent / "config.json"
+        settings.write_text(json.dumps(json.loads(settings.read_text()) | changes))
 
     def _disk(self, node: str) -> Path:
         return Path(self._cluster.nodes[node]["dir"])

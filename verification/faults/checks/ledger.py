@@ -82,7 +82,18 @@ def _may_fail(record: Record, order: Order) -> bool:
         order.code == "SITE_UNREACHABLE"
         or (order.code == "CANCELLED" and order.cancelled)
         or (order.code == "TOO_FEW_ROWS" and isinstance(order.work, Probe))
+        or (order.code == "VERSION_UNAVAILABLE" and _lost_an_old_version(record, order))
     )
+
+
+def _lost_an_old_version(record: Record, order: Order) -> bool:
+    """A site that loses its disk and its mark gets back only its newest version."""
+    for fault in record.faults:
+        if fault.disk == "replaced" and fault.node in order.result["versions"] and order.met(fault):
+            held = [each for each in record.publications if each.site == fault.node and each.ordered < fault.ordered]
+            if order.result["versions"][fault.node] != held[-1].version:
+                return True
+    return False
 
 
 def _may_start_over(record: Record, order: Order) -> bool:

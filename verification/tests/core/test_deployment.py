@@ -121,6 +121,28 @@ def test_a_certificate_is_renewed_and_a_site_is_added_and_removed(tmp_path, acce
         assert total_with(NEWCOMER) == 200
 
 
+def test_a_site_that_has_lost_its_marks_never_goes_back_to_its_first_data(tmp_path, access):
+    config, later = tmp_path / "site.json", tmp_path / "later" / SITE
+    settings = json.loads(config.read_text())
+    (tmp_path / "total.dml").write_text("write(sum(read($X)), $B)")
+    write_split(later.parent, "loans", np.full((200, 1), 2.0), {SITE: 200})
+
+    with node("coordinator", tmp_path / "coordinator.json"):
+        with node("site", config):
+            eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
+            larkspur("publish", config, later)
+        shutil.rmtree(settings["mark_dir"])
+        for _ in range(2):
+            refusal = larkspur("site", config, check=False, timeout=180)
+            assert refusal.returncode == 1 and "mark_dir is lost" in refusal.stderr
+
+        config.write_text(json.dumps(settings | {"source_dir": str(later)}))
+        os.mkdir(f"{settings['mark_dir']}/store")
+        with node("site", config):
+            larkspur("run", *access, "total.dml", "X=loans", "B=total", cwd=tmp_path, timeout=180)
+    assert np.loadtxt(tmp_path / "total.csv") == 400
+
+
 def test_a_coordinator_comes_back_by_itself_after_a_write_to_its_disk_fails(tmp_path, access):
     """No test can fill a disk, so this one takes away the folder in which the first job's script will be kept."""
     (tmp_path / "total.dml").write_text("write(sum(read($X)), $B)")

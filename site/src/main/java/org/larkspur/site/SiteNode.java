@@ -2,6 +2,7 @@ package org.larkspur.site;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -58,7 +59,15 @@ public record SiteNode(
         }
         PolicyFile policy = new PolicyFile(config.policyFile());
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
-        SiteStore store = SiteStore.open(storeSettings(config, policy), config.sourceDir());
+        StoreSettings settings = storeSettings(config, policy);
+        // Without its list of versions the site would go back to its first data, and nobody would be told.
+        if (log.head().seq() > 0 && Files.notExists(settings.archiveFolder())) {
+            log.close();
+            throw new IOException(
+                    "%s has served before, but its mark_dir is lost. Set source_dir to the data that it last published, and confirm that by making the folder %s"
+                            .formatted(config.name(), settings.archiveFolder()));
+        }
+        SiteStore store = SiteStore.open(settings, config.sourceDir());
         Evaluator evaluator =
                 new Evaluator(config.affordableScanThreads(), rowMemory(config), own -> workers.join(store, own));
         Optional<MaskedExchange> joins = load(new MaskedExchange.Site(
