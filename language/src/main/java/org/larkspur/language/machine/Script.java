@@ -21,6 +21,7 @@ import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.program.Program;
 import org.larkspur.language.value.Datasets;
+import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Limits;
 
 /** A compiled DML script. It is immutable, and may be shared between threads. */
@@ -84,9 +85,15 @@ public final class Script {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** Runs on whole matrices in this process, with no rewrites, no privacy rules and no limit on memory. */
+    /** Runs on whole matrices in this process, with no rewrites, no privacy rules and all the memory there is. */
     public Progress.Finished runOn(Map<String, Object> args, Datasets.Pooled data) {
-        return (Progress.Finished) new Run(program, args, data, Rounding.NONE, Speculation.OFF).advance();
+        try {
+            return (Progress.Finished) new Run(program, args, data, Rounding.NONE, Speculation.OFF).advance();
+        } catch (OutOfMemoryError _) {
+            throw Errors.limit(
+                    "the pooled run needs more memory than this machine can give it",
+                    "Use smaller matrices, or fewer rows.");
+        }
     }
 
     /** The same, on matrices whose columns have no names. */
