@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
 import java.util.ArrayList;
@@ -58,10 +59,12 @@ class PredictedLoopsTest {
                 "e = exp(X %*% B); B = B + 0.05 * t(X) %*% (y * e / (exp(e) - 1) - (1 - y) * e) / n",
                 "B = B - 0.1 * t(X) %*% tanh(X %*% B - amount) / n",
                 "v = 0.9 * v - 0.05 * (t(X) %*% (sigmoid(X %*% (B + 0.9 * v)) - y) / n + 0.01 * B); B = B + v",
-                "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B) - y) / n; B = sign(B) * max(abs(B) - 0.002, 0)",
-                "g = t(X) %*% (sigmoid(X %*% B) - y) / n; u = u + g ^ 2; B = B - 0.05 * g / sqrt(u + 1e-8)",
-                "g = t(X) %*% (sigmoid(X %*% B) - y) / n; v = 0.9 * v + 0.1 * g; u = 0.999 * u + 0.001 * g ^ 2;"
-                        + " B = B - 0.01 * (v / (1 - 0.9 ^ i)) / (sqrt(u / (1 - 0.999 ^ i)) + 1e-8)",
+                "v = 0.9 * v - 0.05 * t(X) %*% (sigmoid(X %*% B) - y) / n; B = B + v",
+                "v = 0.8 * v + t(X) %*% (sigmoid(X %*% B) - y) / n; B = B - 0.1 / (1 + 0.01 * i) * v",
+                "v = 0.8 * v - 0.01 * t(X) %*% (exp(X %*% B) - counts) / n; B = B + v",
+                "v = 0.7 * v - 0.05 * t(X) %*% tanh(X %*% B - amount) / n; B = B + v",
+                "r = sigmoid(X %*% B + b) - y; v = 0.8 * v - 0.1 * t(X) %*% r / n; B = B + v;"
+                        + " u = 0.8 * u - 0.1 * mean(r); b = b + as.scalar(u[1, 1])",
                 "p = sigmoid(X %*% B); losses[i, 1] = -mean(y * log(p) + (1 - y) * log(1 - p)); B = B - 0.2 * t(X) %*% (p - y) / n",
                 "z = X %*% B; losses[i, 1] = mean(max(z, 0) + log(1 + exp(-abs(z))) - y * z); B = B - 0.2 * t(X) %*% (sigmoid(z) - y) / n",
                 "z = X %*% B; losses[i, 1] = mean(log(1 + exp(z))) - mean(y * z); B = B - 0.2 * t(X) %*% (sigmoid(z) - y) / n",
@@ -95,10 +98,16 @@ class PredictedLoopsTest {
         assertRight(loop(step));
     }
 
-    /** The bound on the gradient's curvature says nothing of these sums, and each steers some coefficient. */
+    /** The bound on the curvature covers none of these. Another sum steers them, or their steps are not scalars. */
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B) - y) / n; B = sign(B) * max(abs(B) - 0.002, 0)",
+                "g = t(X) %*% (sigmoid(X %*% B) - y) / n; u = u + g ^ 2; B = B - 0.05 * g / sqrt(u + 1e-8)",
+                "g = t(X) %*% (sigmoid(X %*% B) - y) / n; v = 0.9 * v + 0.1 * g; u = 0.999 * u + 0.001 * g ^ 2;"
+                        + " B = B - 0.01 * (v / (1 - 0.9 ^ i)) / (sqrt(u / (1 - 0.999 ^ i)) + 1e-8)",
+                "g = t(X) %*% (sigmoid(X %*% B) - y) / n; g[8, 1] = g[8, 1] + 0.01 * g[7, 1]; B = B - 0.2 * g",
+                "z = X %*% B; B = B - 0.3 * mean(log(1 + exp(z)) - y * z) * t(X) %*% (sigmoid(z) - y) / n",
                 "g = t(X) %*% (sigmoid(X %*% B) - y); s = mean(sigmoid(X %*% v)); B = B - 0.2 * g / n; v = v - 0.01 * (s - 0.3)",
                 "z = X %*% B + b; g = t(X) %*% (sigmoid(z) - y); b = b - 0.2 * mean(sigmoid(z - 1) - y); B = B - 0.2 * g / n",
                 "z = X %*% B + b; g = t(X) %*% (sigmoid(z) - y); b = b - 0.1 * mean(tanh(z) - y); B = B - 0.2 * g / n"
@@ -129,7 +138,8 @@ class PredictedLoopsTest {
                 "done = FALSE; while (!done) { STEP; done = size < 1e-3 }",
                 "for (i in 1:1000) { if (size > 1e-3) { STEP } }",
                 "for (i in 1:(n / 4 + round(mean(y)))) { STEP }",
-                "for (k in 1:3) { for (i in 1:100) { STEP; B = B * (1 - 0.001 / k) } }"
+                "for (k in 1:3) { for (i in 1:100) { STEP; B = B * (1 - 0.001 / k) } }",
+                "for (k in 1:3) { B = u; v = u; for (i in 1:100) { last = B; STEP; B = B + 0.2 * k * v; v = B - last } }"
             })
     void thePlannerPredictsALongLoopOfUnknownLength(String loop) throws InterruptedException {
         String step = "g = t(X) %*% (sigmoid(X %*% B) - y) / n; B = B - 0.1 * g; size = sqrt(sum(g ^ 2))";
@@ -203,6 +213,42 @@ class PredictedLoopsTest {
                 X = read('D'); sizes = t(colSums(X))
                 B = matrix('0 -4', 2, 1); rest = sizes * sigmoid(B); B = B + 1e-11; P = matrix('-0.5 1 -1 1.5', 2, 2)
                 """).assertFails(loop, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    /** As above, while a third coefficient that is still on its way hides the growth from anyone who watches the path. */
+    @Test
+    void anUnstableRestBesideAMovingCoefficientIsRefused() {
+        Matrix rare = table(3, (row, col) -> Math.min(2, row / 4 % 100) == col ? 1 : 0);
+        Scripts skewed = new Scripts(new MemoryConsortium().atLenders("D", rare), """
+                X = read('D'); sizes = t(colSums(X)); B = matrix('0 -4 -1', 3, 1); rest = sizes * sigmoid(B)
+                B = B + matrix('1e-11 1e-11 1', 3, 1); P = matrix('-0.5 1 0 -1 1.5 0 0 0 0.1', 3, 3)
+                """);
+        String loop = "for (i in 1:280) { B = B - P %*% ((t(X) %*% sigmoid(X %*% B) - rest) / sizes) }";
+        assertThatExceptionOfType(LarkspurException.class)
+                .isThrownBy(() -> skewed.run(loop, Scripts.PREDICTED))
+                .matches(failure -> failure.code() == ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    /** The centre sees only the scores' spread, which is small. Those of a rare category swing far in every step. */
+    @Test
+    void momentumIsSteppedIfAFewScoresMoveFast() throws InterruptedException {
+        for (double push : List.of(0.001, 0.03)) {
+            MemoryConsortium sites = new MemoryConsortium().atLenders("D", table(3, (row, col) -> switch (col) {
+                case 0 -> 1;
+                case 1 -> row / 4 % 100 == 0 ? 10 : 0;
+                default -> row % 2;
+            }));
+            Scripts pushed = new Scripts(sites, "D = read('D'); X = D[, 1:2]; y = D[, 3]; B = matrix(0, 2, 1); v = B\n");
+            String loop = """
+                    for (i in 1:300) {
+                      v = 0.9 * v - 0.5 * t(X) %*% (sigmoid(X %*% B) - y) / nrow(X) + matrix('0 1', 2, 1) * PUSH * cos(0.7 * i)
+                      B = B + v
+                    }
+                    """.replace("PUSH", Double.toString(push));
+            assertThat(RelativeError.of(pushed.pooled(loop), pushed.run(loop, Scripts.PREDICTED)))
+                    .isLessThan(1e-10);
+            assertThat(sites.roundTrips > 300).as("stepped with a push of %s", push).isEqualTo(push > 0.01);
+        }
     }
 
     /** A rare category's score peaks in the middle of the path, where few iterates are evaluated. */

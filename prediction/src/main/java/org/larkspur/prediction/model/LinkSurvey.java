@@ -38,6 +38,9 @@ public final class LinkSurvey {
     /** A link that has fallen to this share of its usual size has saturated, and what is left of it is rounding. */
     private static final double SATURATED = 1e-9;
 
+    /** Where the slope is below this share of that at the centre, a row hardly adds to the curvature. */
+    private static final double FLAT = 0.01;
+
     private final LinkFunction link;
     private final List<double[]> rows;
     private final BitSet harmless;
@@ -49,6 +52,7 @@ public final class LinkSurvey {
     private boolean mayVanish;
     private double leastSlope;
     private double greatestSlope;
+    private double bend;
 
     private LinkSurvey(LinkFunction link, List<double[]> rows, double centre) {
         this.link = link;
@@ -95,6 +99,11 @@ public final class LinkSurvey {
         return steepest != 0 && Math.min(greatestSlope, -leastSlope) <= NEGLIGIBLE_SLOPE * Math.abs(steepest)
                 ? OptionalDouble.of(steepest * SLOPE_MARGIN)
                 : OptionalDouble.empty();
+    }
+
+    /** The most that the logarithm of its slope changes for each unit of the score. It is 1 for the sigmoid. */
+    public double bend() {
+        return bend;
     }
 
     /** Whether the link can change abruptly: at a pole that ends the range, or at a step such as a clip, anywhere. */
@@ -149,6 +158,8 @@ public final class LinkSurvey {
             double gone = 0;
             double[] here = link.trace(centre, row);
             double usual = Math.abs(link.apply(centre + stretch, row));
+            double flat = FLAT * Math.abs(link.apply(centre + stretch, row) - link.apply(centre, row)) / stretch;
+            double lastSlope = 0;
             for (double width = stretch; gone < reach && width >= stretch / MOST_REFINEMENT; ) {
                 double[] next = link.trace(centre + direction * (gone + width), row);
                 if (isSmooth(here, next)) {
@@ -158,6 +169,10 @@ public final class LinkSurvey {
                     double slope = rise / (direction * width);
                     leastSlope = Math.min(leastSlope, slope);
                     greatestSlope = Math.max(greatestSlope, slope);
+                    if (Math.min(Math.abs(slope), Math.abs(lastSlope)) > flat) {
+                        bend = Math.max(bend, Math.abs(Math.log(Math.abs(slope / lastSlope))) / width);
+                    }
+                    lastSlope = slope;
                     gone += width;
                     here = next;
                 } else {

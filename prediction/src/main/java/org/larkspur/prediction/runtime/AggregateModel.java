@@ -92,8 +92,7 @@ final class AggregateModel {
     OptionalDouble steepestSlope() {
         return survey.steepestSlope().isPresent()
                         && covariates.stream().limit(covariates.size() - 1L).allMatch(Covariate::isLabel)
-                ? OptionalDouble.of(
-                        survey.steepestSlope().getAsDouble() * aggregate.orientation() * aggregate.sideFactor())
+                ? OptionalDouble.of(survey.steepestSlope().getAsDouble() * aggregate.orientation())
                 : OptionalDouble.empty();
     }
 

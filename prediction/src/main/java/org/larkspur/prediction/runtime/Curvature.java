@@ -2,24 +2,23 @@ package org.larkspur.prediction.runtime;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.prediction.surrogate.CohortGram;
+import org.larkspur.prediction.surrogate.RowDistribution;
 import org.larkspur.prediction.surrogate.Vectors;
 
 /**
- * A bound on the Jacobians of one design's gradients. Each is X'DX, where D holds the link's slope in each row, and lies
- * between zero and the gradient's slope times this matrix.
+ * Bounds on the Jacobian of a loop's gradient. That is X'DX, where D holds the link's slope in each row, so its eigenvalues
+ * lie between zero and the number that these methods return. The number is negative for a link that falls.
  */
-record Curvature(Design design, Matrix matrix, Map<AggregateModel, Double> slopes) {
+final class Curvature {
     /** For the slopes between the iterates at which they are measured. */
     private static final double MARGIN = 1.2;
 
@@ -28,43 +27,40 @@ record Curvature(Design design, Matrix matrix, Map<AggregateModel, Double> slope
     /** A slope of the wrong sign that is this far below the usual one is rounding. */
     private static final double NEGLIGIBLE = 1e-6;
 
-    /** From the steepest slope that each link has anywhere, which for the sigmoid is a quarter. It costs no pass. */
-    static Optional<Curvature> ofLinks(Design design, List<AggregateModel> gradients) {
-        return gradients.stream().allMatch(model -> model.steepestSlope().isPresent())
-                ? Optional.of(new Curvature(
-                        design,
-                        CohortGram.withoutOnes(design.gram().bound()),
-                        slopesOf(gradients, model -> model.steepestSlope().getAsDouble())))
-                : Optional.empty();
+    /** Power iteration approaches the largest eigenvalue from below, and after so many steps it is within the margin. */
+    private static final int POWER_ITERATIONS = 128;
+
+    private static final double MARGIN_OF_EIGENVALUE = 1.03;
+
+    private Curvature() {}
+
+    /** From the steepest slope that the link has anywhere, which for the sigmoid is a quarter. It costs no pass. */
+    static Optional<Double> ofLink(SmoothLoop loop) {
+        return loop.gradients().getFirst().steepestSlope().stream()
+                .mapToObj(slope -> slope
+                        * largestEigenvalue(
+                                CohortGram.withoutOnes(loop.design().gram().bound())))
+                .findFirst();
     }
 
     /** No bound, but what the prior expects along a path. A loop that fails with this is not worth measuring. */
-    static Curvature expected(Design design, List<AggregateModel.Point> path) {
-        Map<AggregateModel, Double> slopes = new LinkedHashMap<>();
-        spreadOver(path)
-                .forEach(point -> slopes.merge(
-                        point.model(),
-                        MARGIN * point.model().prior.at(point.coefficients()).slope(),
-                        (one, other) -> Math.abs(one) > Math.abs(other) ? one : other));
-        return new Curvature(design, CohortGram.withoutOnes(design.gram().estimate()), slopes);
+    static double expected(Design design, List<AggregateModel.Point> path) {
+        return expectedSlope(path)
+                * largestEigenvalue(CohortGram.withoutOnes(design.gram().estimate()));
     }
 
     /**
      * From each row's steepest slope at a few iterates of a path, for a link such as the exponential, or for weighted rows.
      * It costs a table of moments. The sites confirm that the slopes all have one sign.
      */
-    static Optional<Curvature> measured(
-            Design design,
-            List<AggregateModel.Point> path,
-            DesignSurvey survey,
-            RowConditions conditions,
-            SiteTrips trips)
+    static Optional<Double> measured(
+            List<AggregateModel.Point> path, DesignSurvey survey, RowConditions conditions, SiteTrips trips)
             throws InterruptedException {
-        Curvature expected = expected(design, path);
+        double expected = expectedSlope(path);
         List<RowExpr> powers = new ArrayList<>();
         for (AggregateModel.Point point : spreadOver(path)) {
             AggregateModel model = point.model();
-            double usual = expected.slopes.get(model) * model.aggregate.orientation() / model.aggregate.sideFactor();
+            double usual = expected * model.aggregate.orientation();
             RowExpr slope = model.aggregate
                     .slopeOf(point.instance(), model.survey.scale() / 1024)
                     .zip(BinaryOp.DIVIDE, RowExpr.constant(usual));
@@ -76,39 +72,42 @@ record Curvature(Design design, Matrix matrix, Map<AggregateModel, Double> slope
                 .reduce((one, other) -> one.zip(BinaryOp.ADD, other))
                 .orElseThrow()
                 .zip(BinaryOp.POWER, RowExpr.constant(1.0 / 16));
-        List<AggregateModel> gradients = List.copyOf(expected.slopes.keySet());
-        return survey.weightedBound(gradients.getFirst().aggregate, weight, trips)
-                .map(bound -> new Curvature(
-                        design, bound, slopesOf(gradients, model -> MARGIN * expected.slopes.get(model))));
+        return survey.weightedBound(path.getFirst().model().aggregate, weight, trips)
+                .map(bound -> MARGIN * expected * largestEigenvalue(bound));
     }
 
-    /** For each gradient, its first and last points, and some at equal distances along the way. */
+    private static double expectedSlope(List<AggregateModel.Point> path) {
+        return spreadOver(path).stream()
+                .map(point ->
+                        MARGIN * point.model().prior.at(point.coefficients()).slope())
+                .max(Comparator.comparingDouble(Math::abs))
+                .orElseThrow();
+    }
+
+    /** The path's first and last points, and some at equal distances along the way. */
     private static List<AggregateModel.Point> spreadOver(List<AggregateModel.Point> path) {
-        List<AggregateModel.Point> chosen = new ArrayList<>();
-        path.stream()
-                .collect(Collectors.groupingBy(AggregateModel.Point::model, LinkedHashMap::new, Collectors.toList()))
-                .forEach((model, points) -> {
-                    double[] way = new double[points.size()];
-                    for (int i = 1; i < way.length; i++) {
-                        double[] step = Vectors.plus(
-                                points.get(i).coefficients(),
-                                -1,
-                                points.get(i - 1).coefficients());
-                        way[i] = way[i - 1] + model.design.rows().sizeOf(step);
-                    }
-                    IntStream.range(0, MOST_ITERATES)
-                            .map(k -> Arrays.binarySearch(way, way[way.length - 1] * k / (MOST_ITERATES - 1)))
-                            .map(found -> Math.min(way.length - 1, found < 0 ? -found - 1 : found))
-                            .distinct()
-                            .forEach(i -> chosen.add(points.get(i)));
-                });
-        return chosen;
+        RowDistribution rows = path.getFirst().model().design.rows();
+        double[] way = new double[path.size()];
+        for (int i = 1; i < way.length; i++) {
+            way[i] = way[i - 1]
+                    + rows.sizeOf(Vectors.plus(
+                            path.get(i).coefficients(), -1, path.get(i - 1).coefficients()));
+        }
+        return IntStream.range(0, MOST_ITERATES)
+                .map(k -> Arrays.binarySearch(way, way[way.length - 1] * k / (MOST_ITERATES - 1)))
+                .map(found -> Math.min(way.length - 1, found < 0 ? -found - 1 : found))
+                .distinct()
+                .mapToObj(path::get)
+                .toList();
     }
 
-    private static Map<AggregateModel, Double> slopesOf(
-            List<AggregateModel> gradients, ToDoubleFunction<AggregateModel> slope) {
-        Map<AggregateModel, Double> slopes = new LinkedHashMap<>();
-        gradients.forEach(model -> slopes.put(model, slope.applyAsDouble(model)));
-        return slopes;
+    private static double largestEigenvalue(Matrix symmetric) {
+        double[] vector = new SplittableRandom(symmetric.rows())
+                .doubles(symmetric.rows(), -1, 1)
+                .toArray();
+        for (int i = 0; i < POWER_ITERATIONS; i++) {
+            vector = Vectors.times(symmetric, Vectors.scaled(1 / Vectors.norm(vector), vector));
+        }
+        return MARGIN_OF_EIGENVALUE * Vectors.norm(vector);
     }
 }

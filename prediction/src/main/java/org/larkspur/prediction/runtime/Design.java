@@ -1,9 +1,12 @@
 package org.larkspur.prediction.runtime;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -34,6 +37,20 @@ record Design(
 
     int width() {
         return rows.mean().length;
+    }
+
+    /** Each row's score under these coefficients. */
+    RowExpr scoreOf(double[] coefficients) {
+        List<RowExpr> terms = new ArrayList<>();
+        int first = 0;
+        for (RowExpr part : columns) {
+            double[] own = Arrays.copyOfRange(coefficients, first, first + part.cols());
+            terms.add(part.equals(RowExpr.ONE) ? RowExpr.constant(own[0]) : part.times(Matrix.column(own)));
+            first += part.cols();
+        }
+        return terms.stream()
+                .reduce((one, other) -> one.zip(BinaryOp.ADD, other))
+                .orElseThrow();
     }
 
     /** The root of each column's sum of squares, which its cell of a gradient, and that cell's error, scale with. */

@@ -2,6 +2,7 @@ package org.larkspur.prediction.runtime;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.larkspur.prediction.surrogate.RowDistribution;
 import org.larkspur.prediction.surrogate.Vectors;
 
 /**
- * Answers a perturbed run at an iterate that a {@link StabilityCheck} has cleared: with the own run's reply, plus what the
+ * Answers a perturbed run at an iterate up to which {@link ErrorGrowth} is bounded: with the own run's reply, plus what the
  * prior makes of the difference in the coefficients.
  *
  * <p>A perturbed run's rows differ too, in their rounding and in any constants that the script has computed. The effect of
@@ -32,6 +33,12 @@ final class Linearization {
 
     /** The difference is stretched by this much, so that the prior's own rounding does not show in it. */
     private static final double STRETCH = 256;
+
+    /** The own run's replies at the iterates that have been cleared. */
+    private final Map<Lineage, Prediction.Predicted> cleared = new HashMap<>();
+
+    /** A perturbed run that starts late asks again what an earlier one did. */
+    private final Map<Lineage, Combined> answered = new HashMap<>();
 
     private final Map<AggregateModel, Prediction.Predicted> anchors = new HashMap<>();
     private final Map<Lineage, double[]> measured = new HashMap<>();
@@ -50,6 +57,45 @@ final class Linearization {
         }
     }
 
+    /** Perturbed runs may be answered near this point. */
+    void clear(Prediction.Predicted own) {
+        cleared.put(nameOf(own.point().question()), own);
+    }
+
+    Optional<Prediction.Predicted> clearedAt(Question question) {
+        return Optional.ofNullable(cleared.get(nameOf(question)));
+    }
+
+    Optional<Combined> earlierReplyTo(Question question) {
+        return answered.isEmpty() ? Optional.empty() : Optional.ofNullable(answered.get(nameOf(question)));
+    }
+
+    boolean hasAnswered() {
+        return !answered.isEmpty();
+    }
+
+    /** A neighbour whose point has not been cleared after all is asked at the sites, in a round trip of its own. */
+    Map<Round.Request, Combined> answer(List<Neighbour> neighbours, SiteTrips trips) throws InterruptedException {
+        Map<Round.Request, Combined> replies = new IdentityHashMap<>();
+        List<Neighbour> stable = neighbours.stream()
+                .filter(neighbour -> clearedAt(neighbour.own.question()).isPresent())
+                .toList();
+        for (Neighbour neighbour : measure(stable, trips)) {
+            Combined reply = replyTo(
+                    neighbour, clearedAt(neighbour.own.question()).orElseThrow().reply());
+            replies.put(neighbour.request, reply);
+            answered.put(nameOf(neighbour.request.question()), reply);
+        }
+        List<Round.Request> rest = neighbours.stream()
+                .map(Neighbour::request)
+                .filter(request -> !replies.containsKey(request))
+                .toList();
+        Iterator<Combined> truths =
+                trips.ask(rest.stream().map(Round.Request::question).toList()).iterator();
+        rest.forEach(request -> replies.put(request, truths.next()));
+        return replies;
+    }
+
     /** Offers a true reply at which to measure. It is taken if its scores are much larger than those of the last. */
     void offer(Prediction.Predicted truth) {
         RowDistribution rows = truth.point().model().design.rows();
@@ -63,7 +109,7 @@ final class Linearization {
     }
 
     /** Measures what has not been measured yet, and returns those of the neighbours that can then be answered. */
-    List<Neighbour> measure(List<Neighbour> neighbours, SiteTrips trips) throws InterruptedException {
+    private List<Neighbour> measure(List<Neighbour> neighbours, SiteTrips trips) throws InterruptedException {
         Map<Lineage, Question> open = new LinkedHashMap<>();
         Map<Lineage, AggregateModel> models = new HashMap<>();
         List<Lineage> variants = new ArrayList<>();
@@ -71,7 +117,7 @@ final class Linearization {
             AggregateModel model = neighbour.own.model();
             Question variant = model.aggregate.withCoefficientsOf(
                     neighbour.instance, anchors.get(model).point().instance());
-            Lineage name = variant.fragment().lineage();
+            Lineage name = nameOf(variant);
             variants.add(name);
             if (neighbour.instance.isOwn()) {
                 measured.put(name, new double[model.aggregate.cells()]);
@@ -106,7 +152,7 @@ final class Linearization {
         return answerable;
     }
 
-    Combined answer(Neighbour neighbour, Combined.Summed own) {
+    private Combined replyTo(Neighbour neighbour, Combined.Summed own) {
         AggregateModel model = neighbour.own.model();
         double[] coefficients = neighbour.own.coefficients();
         double[] deviation = Vectors.plus(neighbour.instance.coefficients(), -1, coefficients);
@@ -121,5 +167,9 @@ final class Linearization {
         return new Combined.Summed(new Total(
                         new Matrix(sum.rows(), sum.cols(), cells), own.total().magnitudes()))
                 .withError(error);
+    }
+
+    private static Lineage nameOf(Question question) {
+        return question.fragment().lineage();
     }
 }

@@ -13,8 +13,8 @@ record LoopPrices(PassPrices pass, int columns) {
     /** The round trips that survey the design, and that measure a perturbed run's rows. */
     static final int OTHER_TRIPS = 3;
 
-    /** The runs of the script besides one for each pass: two stability tests of three each. */
-    private static final int OTHER_REPLAYS = 6;
+    /** The runs of the script besides one for each pass: to find the recurrence of the first path and of the last. */
+    private static final int OTHER_REPLAYS = 2;
 
     private static final double SECONDS_TO_REPLAY_A_ROUND = 5e-5;
     private static final double SECONDS_PER_CENTRAL_CELL = 3e-10;
@@ -45,7 +45,7 @@ record LoopPrices(PassPrices pass, int columns) {
 
     /** Whether a bound on its curvature is cheaper for a stepped loop than a perturbed run at the sites. */
     boolean isWorthBounding(long iterations) {
-        return surveying() + 3 * replaying(iterations) < iterations * pass.evaluation();
+        return surveying() + replaying(iterations) < iterations * pass.evaluation();
     }
 
     private double replaying(long rounds) {

@@ -1,14 +1,11 @@
 package org.larkspur.prediction.runtime;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -17,7 +14,6 @@ import org.larkspur.accuracy.Asker;
 import org.larkspur.accuracy.Combined;
 import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.Round;
-import org.larkspur.algebra.Lineage;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Plan;
@@ -34,8 +30,8 @@ import org.larkspur.prediction.model.ScoreAggregate;
  * <ul>
  *   <li>The loop may be <em>predicted</em>. The script's own run then takes a reply from the {@link Prediction} for
  *       exactly the questions on the checked path, and asks the sites any other.
- *   <li>Predicted or stepped, its perturbed runs are answered by {@link Linearization} for as long as a
- *       {@link StabilityCheck} clears it.
+ *   <li>Predicted or stepped, its perturbed runs are answered by {@link Linearization} for as long as its
+ *       {@link ErrorGrowth} is bounded.
  * </ul>
  *
  * <p>Either way the accuracy check runs as ever, and carries the errors that were measured through to every output and
@@ -64,20 +60,11 @@ final class LoopShortcuts implements ReplySource {
     /** The aggregates of each call site's last try, so that a loop is tried once. */
     private final Map<CallSite, List<ScoreAggregate>> tried = new HashMap<>();
 
-    /** The own run's points at which the loop is known to be stable. */
-    private final Map<Lineage, Prediction.Predicted> stableReplies = new HashMap<>();
-
-    /** A perturbed run that starts late asks again what an earlier one did. */
-    private final Map<Lineage, Combined> linearized = new HashMap<>();
-
-    private Optional<Stepped> stepped = Optional.empty();
+    private Optional<SteppedLoop> stepped = Optional.empty();
     private PlannedRun ownRun;
     private int ownRounds;
     private int predictedIterations;
     private long cells;
-
-    /** A loop that is being stepped, and has been stable so far. */
-    private record Stepped(SmoothLoop loop, StabilityCheck test) {}
 
     LoopShortcuts(Function<Rounding, PlannedRun> start, ShortcutRunner job, double tolerance, boolean mayPredict) {
         this.start = start;
@@ -113,7 +100,7 @@ final class LoopShortcuts implements ReplySource {
     }
 
     boolean hasLinearized() {
-        return !linearized.isEmpty();
+        return linearization.hasAnswered();
     }
 
     @Override
@@ -121,40 +108,18 @@ final class LoopShortcuts implements ReplySource {
         List<Round.Request> own = round.requests().stream()
                 .filter(request -> request.asker() instanceof Asker.Own)
                 .toList();
-        List<Question> questions = own.stream().map(Round.Request::question).toList();
+        // The own run may have started again, and be repeating rounds that are known.
         boolean isNew = !own.isEmpty() && ownRounds++ == context.past().size() && cells < MOST_CELLS;
+        List<Question> news = isNew ? own.stream().map(Round.Request::question).toList() : List.of();
+        List<AggregateModel.Point> steps = steppedGradientsAmong(news);
+        List<ScoreAggregate> found = untried(news);
 
-        // The own run gets the replies that a prediction has ready. A stepped gradient needs its rows' conditions
-        // confirmed.
-        Map<Round.Request, Combined> replies = new IdentityHashMap<>();
-        List<AggregateModel.Point> points = new ArrayList<>();
-        RowConditions conditions = new RowConditions();
-        for (Round.Request request : own) {
-            Prediction.Predicted known = stableReplies.get(nameOf(request));
-            if (known != null) {
-                replies.put(request, known.reply());
-                points.add(known.point());
-            } else if (isNew) {
-                stepped.flatMap(loop -> loop.loop.ownPoint(request.question()))
-                        .filter(point -> point.model().isGradient())
-                        .ifPresent(point -> {
-                            conditions.add(point);
-                            points.add(point);
-                        });
-            }
-        }
-        List<Linearization.Neighbour> neighbours = neighboursIn(round, points, replies);
-        // All else goes to the sites in one round trip, with the survey of any loop that has just been recognized.
-        Set<Round.Request> here = Collections.newSetFromMap(new IdentityHashMap<>());
-        here.addAll(replies.keySet());
-        neighbours.forEach(neighbour -> here.add(neighbour.request()));
-        SiteTrips trips = new SiteTrips(job.sites(), round, here::contains);
-
-        List<ScoreAggregate> found = isNew ? untried(questions) : List.of();
-        List<Question> confirmations = conditions.questions();
-        boolean confirmed = confirmations.isEmpty() || RowConditions.hold(trips.ask(confirmations));
+        RoundAtCentre centre = new RoundAtCentre(round, linearization, steps);
+        SiteTrips trips = new SiteTrips(job.sites(), round, centre::answers);
+        boolean confirmed = RowConditions.holdAt(steps, trips);
         Optional<SmoothLoop> loop = found.isEmpty() ? Optional.empty() : SmoothLoop.of(found, context.survey(), trips);
-        replies.putAll(trips.replies());
+        Map<Round.Request, Combined> replies = new IdentityHashMap<>(trips.replies());
+        replies.putAll(centre.ready());
         if (isNew) {
             remember(
                     own.stream()
@@ -162,29 +127,19 @@ final class LoopShortcuts implements ReplySource {
                             .toList(),
                     confirmed);
         }
-        // Only now is it known at which points the perturbed runs may be answered here.
-        linearize(neighbours, trips, replies);
+        // Only now is it known whether a stepped loop is still stable.
+        replies.putAll(linearization.answer(centre.neighbours(), trips));
         if (loop.isPresent()) {
-            begin(loop.get(), found, trips);
+            begin(loop.get(), trips);
         }
         return round.requests().stream().map(replies::get).toList();
     }
 
-    /** Answers the accuracy check's requests that were answered before, and finds those that may be now. */
-    private List<Linearization.Neighbour> neighboursIn(
-            Round round, List<AggregateModel.Point> points, Map<Round.Request, Combined> replies) {
-        List<Linearization.Neighbour> neighbours = new ArrayList<>();
-        for (Round.Request request : round.requests()) {
-            if (!(request.asker() instanceof Asker.Own) && !(points.isEmpty() && linearized.isEmpty())) {
-                points.stream()
-                        .flatMap(point -> Linearization.Neighbour.of(request, point).stream())
-                        .findFirst()
-                        .ifPresentOrElse(
-                                neighbours::add,
-                                () -> replies.compute(request, (_, _) -> linearized.get(nameOf(request))));
-            }
-        }
-        return neighbours;
+    private List<AggregateModel.Point> steppedGradientsAmong(List<Question> questions) {
+        return questions.stream()
+                .filter(question -> linearization.clearedAt(question).isEmpty())
+                .flatMap(question -> stepped.flatMap(loop -> loop.gradientAt(question)).stream())
+                .toList();
     }
 
     /** The round's repeated aggregates, if a gradient that has not been tried is among them. */
@@ -228,81 +183,37 @@ final class LoopShortcuts implements ReplySource {
         context.past().add(round);
         cells += 2 * round.stream().mapToLong(AnsweredQuestion::cells).sum();
         MemoryAccount.current().hold(this, cells);
-        if (stepped.isPresent() && confirmed && stepped.get().test.follow(round)) {
-            for (AnsweredQuestion answered : round) {
-                stepped.get()
-                        .loop
-                        .ownPoint(answered.question())
-                        .filter(point -> point.model().isGradient())
-                        .ifPresent(point -> AnsweredQuestion.totalOf(answered.reply())
-                                .ifPresent(total -> {
-                                    Prediction.Predicted truth =
-                                            new Prediction.Predicted(point, new Combined.Summed(total));
-                                    stableReplies.put(
-                                            answered.question().fragment().lineage(), truth);
-                                    linearization.offer(truth);
-                                }));
-            }
-        } else {
+        if (stepped.isEmpty() || !confirmed || !stepped.get().follow(round)) {
             stopStepping();
+            return;
+        }
+        for (AnsweredQuestion answered : round) {
+            stepped.get()
+                    .gradientAt(answered.question())
+                    .flatMap(point -> Prediction.Predicted.trueAt(point, answered.reply()))
+                    .ifPresent(truth -> {
+                        linearization.clear(truth);
+                        linearization.offer(truth);
+                    });
         }
     }
 
-    /** A neighbour whose point was not found stable after all is asked at the sites, in a round trip of its own. */
-    private void linearize(
-            List<Linearization.Neighbour> neighbours, SiteTrips trips, Map<Round.Request, Combined> replies)
-            throws InterruptedException {
-        Function<Linearization.Neighbour, Prediction.Predicted> base = neighbour ->
-                stableReplies.get(neighbour.own().question().fragment().lineage());
-        List<Linearization.Neighbour> stable = neighbours.stream()
-                .filter(neighbour -> base.apply(neighbour) != null)
-                .toList();
-        for (Linearization.Neighbour neighbour : linearization.measure(stable, trips)) {
-            Combined reply =
-                    linearization.answer(neighbour, base.apply(neighbour).reply());
-            replies.put(neighbour.request(), reply);
-            linearized.put(nameOf(neighbour.request()), reply);
-        }
-        List<Round.Request> rest = neighbours.stream()
-                .map(Linearization.Neighbour::request)
-                .filter(request -> !replies.containsKey(request))
-                .toList();
-        Iterator<Combined> truths =
-                trips.ask(rest.stream().map(Round.Request::question).toList()).iterator();
-        rest.forEach(request -> replies.put(request, truths.next()));
-    }
-
-    private void begin(SmoothLoop loop, List<ScoreAggregate> found, SiteTrips trips) throws InterruptedException {
+    private void begin(SmoothLoop loop, SiteTrips trips) throws InterruptedException {
         stopStepping();
-        ScoreAggregate gradient = found.stream()
-                .filter(aggregate -> !aggregate.isPlainSum())
-                .findFirst()
-                .orElseThrow();
-        if (isToBePredicted(gradient.template())) {
-            Optional<LoopPrices> prices = Optional.of(pricesOf(gradient.template()))
+        Question gradient = loop.gradients().getFirst().aggregate.template();
+        Optional<Prediction.Accepted> accepted = Optional.empty();
+        if (isToBePredicted(gradient)) {
+            Optional<LoopPrices> prices = Optional.of(pricesOf(gradient))
                     .filter(_ -> ownRun.plan().forcing().loops().isEmpty());
-            Prediction prediction = new Prediction(context, loop, prices, trips);
-            Optional<Prediction.Accepted> accepted = prediction.run();
-            accepted.ifPresent(this::accept);
-            if (accepted.isPresent() || prediction.foundInstability()) {
-                return;
-            }
+            accepted = new Prediction(context, loop, prices, trips).run();
         }
-        Optional<Curvature> bound = Curvature.ofLinks(loop.design(), loop.gradients());
-        if (bound.isPresent()) {
-            StabilityCheck test = new StabilityCheck(
-                    loop, bound.get(), 0, Swings.OF_A_STEPPED_PATH, context.start(), context.random());
-            stepped = Optional.of(new Stepped(loop, test));
-            for (List<AnsweredQuestion> round : context.past()) {
-                test.follow(round);
-            }
-        }
+        accepted.ifPresentOrElse(
+                this::accept,
+                () -> stepped = Curvature.ofLink(loop).map(curvature -> new SteppedLoop(loop, curvature, context)));
     }
 
     private void accept(Prediction.Accepted accepted) {
-        accepted.replies()
-                .forEach(reply ->
-                        stableReplies.put(reply.point().question().fragment().lineage(), reply));
+        accepted.replies().forEach(linearization::clear);
         accepted.anchors().forEach(linearization::offer);
         predictedIterations += accepted.iterations();
         context.progress().predicted(predictedIterations);
@@ -310,12 +221,8 @@ final class LoopShortcuts implements ReplySource {
 
     private void stopStepping() throws InterruptedException {
         if (stepped.isPresent()) {
-            stepped.get().test.close();
+            stepped.get().close();
         }
         stepped = Optional.empty();
-    }
-
-    private static Lineage nameOf(Round.Request request) {
-        return request.question().fragment().lineage();
     }
 }

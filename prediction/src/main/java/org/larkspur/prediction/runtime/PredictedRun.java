@@ -100,6 +100,19 @@ record PredictedRun(
         return new PredictedRun(rounds, iterates, placeholders, result);
     }
 
+    /** Its first so many rounds. */
+    PredictedRun upTo(int count) {
+        return count >= rounds.size()
+                ? this
+                : new PredictedRun(
+                        rounds.subList(0, count),
+                        iterates.stream()
+                                .filter(iterate -> iterate.round < count)
+                                .toList(),
+                        placeholders,
+                        Optional.empty());
+    }
+
     List<Iterate> iteratesOf(AggregateModel model) {
         return iterates.stream()
                 .filter(iterate -> iterate.point.model() == model)

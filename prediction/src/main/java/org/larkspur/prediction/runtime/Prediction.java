@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,18 +54,24 @@ final class Prediction implements PredictedRun.Answers {
     private final Map<AggregateModel, Surrogate> surrogates = new LinkedHashMap<>();
     private final Map<Lineage, Combined> known = new HashMap<>();
 
-    /** The error that each gradient's surrogate may be left with. */
-    private final Map<AggregateModel, Double> tolerable = new HashMap<>();
-
     /** For each pass so far, its worst error as a multiple of the tolerable one. */
     private final List<Double> excesses = new ArrayList<>();
 
     private final Repeats repeats = new Repeats();
-    private Optional<Curvature> curvature = Optional.empty();
-    private boolean unstable;
+
+    /** That of the first path, and then that of each path that is checked. */
+    private Stability stability;
+
+    /** Empty until it is measured, if the link's steepest slope gives no bound that will do. */
+    private Optional<Double> curvature = Optional.empty();
 
     /** A predicted reply, which may be off by the errors that it carries. */
-    record Predicted(AggregateModel.Point point, Combined.Summed reply) {}
+    record Predicted(AggregateModel.Point point, Combined.Summed reply) {
+        /** Empty if the sites' reply is a refusal, or is not finite. */
+        static Optional<Predicted> trueAt(AggregateModel.Point point, Combined reply) {
+            return AnsweredQuestion.totalOf(reply).map(total -> new Predicted(point, new Combined.Summed(total)));
+        }
+    }
 
     /** @param anchors a true evaluation on the path for each model */
     record Accepted(List<Predicted> replies, List<Predicted> anchors, int iterations) {}
@@ -120,14 +127,9 @@ final class Prediction implements PredictedRun.Answers {
         }
     }
 
-    /** Whether the loop was found to amplify errors, so that no bound will spare it a perturbed run either. */
-    boolean foundInstability() {
-        return unstable;
-    }
-
     @Override
     public void expect(int round, List<Question> questions) throws InterruptedException {
-        if (round < OPENING_ROUNDS && tolerable.isEmpty()) {
+        if (round < OPENING_ROUNDS && stability == null) {
             repeats.in(questions, question -> loop.ownPoint(question).isEmpty()).forEach(loop::adopt);
             List<Question> guards = questions.stream()
                     .filter(question -> known(question).isEmpty()
@@ -167,8 +169,7 @@ final class Prediction implements PredictedRun.Answers {
                 .flatMap(answered -> loop
                         .ownPoint(answered.question())
                         .filter(point -> point.model() == model)
-                        .flatMap(point -> AnsweredQuestion.totalOf(answered.reply())
-                                .map(total -> new Predicted(point, new Combined.Summed(total))))
+                        .flatMap(point -> Predicted.trueAt(point, answered.reply()))
                         .stream());
     }
 
@@ -191,13 +192,20 @@ final class Prediction implements PredictedRun.Answers {
             truePoints(surrogate.model())
                     .forEach(truth -> surrogate.learn(truth.point.coefficients(), truth.reply.total()));
         }
-        curvature = Curvature.ofLinks(design, loop.gradients());
-        if (curvature.isEmpty() || !isStable(run, curvature.get())) {
-            curvature = Optional.empty();
-            unstable = true;
-            require(isStable(run, Curvature.expected(design, path)), "it may amplify errors");
-        }
+        Optional<Double> ofLink = Curvature.ofLink(loop);
+        Supplier<Double> expected = () -> Curvature.expected(design, path);
+        findStability(run, ofLink.orElseGet(expected));
+        curvature = ofLink.filter(stability::mayHoldUnder);
+        require(curvature.isPresent() || stability.mayHoldUnder(expected.get()), "it may amplify errors");
         return run;
+    }
+
+    /** The run that finds the recurrence may stop a little sooner, and then the last iterations are left to be stepped. */
+    private void findStability(PredictedRun run, double roughCurvature) throws InterruptedException, GiveUp {
+        stability = Stability.of(run, loop, roughCurvature, context);
+        require(
+                2 * run.upTo(stability.rounds()).iterations() > run.iterations(),
+                "its update is not gradient descent, with or without momentum");
     }
 
     private PredictedRun predictedRun() throws InterruptedException, GiveUp {
@@ -220,6 +228,13 @@ final class Prediction implements PredictedRun.Answers {
         if (curvature.isEmpty() && !excesses.isEmpty()) {
             measureCurvature(run, conditions);
         }
+        if (sample.isCheck()) {
+            findStability(run, curvature.orElseThrow());
+            require(stability.mayHoldUnder(curvature.orElseThrow()), "its final path may amplify errors");
+            stability
+                    .conditions(curvature.orElseThrow())
+                    .forEach(condition -> conditions.add(loop.gradients().getFirst(), condition));
+        }
         List<Question> questions = Stream.concat(
                         iterates.stream().map(iterate -> iterate.point().question()), conditions.questions().stream())
                 .toList();
@@ -227,7 +242,7 @@ final class Prediction implements PredictedRun.Answers {
         context.progress().evaluated(iterates.size());
         require(
                 RowConditions.hold(replies.subList(iterates.size(), replies.size())),
-                "for some rows the link is not smooth, or not monotone");
+                "for some rows the link is not smooth or not monotone, or the score moves too fast for momentum");
 
         Map<AggregateModel, List<double[]>> misses = new LinkedHashMap<>();
         List<Predicted> truths = new ArrayList<>();
@@ -247,10 +262,9 @@ final class Prediction implements PredictedRun.Answers {
         LOG.debug(
                 "a pass of {} evaluations missed by {} times the tolerable error", iterates.size(), excesses.getLast());
         if (sample.isCheck() && excesses.getLast() <= 1) {
-            require(isStable(run, curvature.orElseThrow()), "its final path may amplify errors");
             require(avoidsKinks(run), "some rows reach a kink of its link");
             require(passesTheGate(run), "an iterate was refused");
-            return Optional.of(accept(run, misses, truths));
+            return Optional.of(accept(run.upTo(stability.rounds()), misses, truths));
         }
         truths.forEach(
                 truth -> surrogates.get(truth.point.model()).learn(truth.point.coefficients(), truth.reply.total()));
@@ -258,20 +272,19 @@ final class Prediction implements PredictedRun.Answers {
     }
 
     private void measureCurvature(PredictedRun run, RowConditions conditions) throws InterruptedException, GiveUp {
-        curvature = Curvature.measured(loop.design(), run.gradients(), context.survey(), conditions, trips);
+        curvature = Curvature.measured(run.gradients(), context.survey(), conditions, trips);
         require(curvature.isPresent(), "its curvature was withheld");
-        require(isStable(run, curvature.orElseThrow()), "its measured curvature may amplify errors");
+        require(stability.mayHoldUnder(curvature.orElseThrow()), "its measured curvature may amplify errors");
     }
 
     /** A few rows can pass a kink at a few iterates and leave no trace at any other, so a sample of them will not do. */
     private boolean avoidsKinks(PredictedRun run) throws InterruptedException {
-        RowConditions conditions = new RowConditions();
-        run.iterates().stream()
-                .map(PredictedRun.Iterate::point)
-                .filter(point -> point.model().survey.mayHaveKinks())
-                .forEach(conditions::add);
-        List<Question> questions = conditions.questions();
-        return questions.isEmpty() || RowConditions.hold(trips.ask(questions));
+        return RowConditions.holdAt(
+                run.iterates().stream()
+                        .map(PredictedRun.Iterate::point)
+                        .filter(point -> point.model().survey.mayHaveKinks())
+                        .toList(),
+                trips);
     }
 
     /**
@@ -321,36 +334,10 @@ final class Prediction implements PredictedRun.Answers {
         return new Accepted(replies, truths, run.iterations());
     }
 
-    /** Also notes how exact each gradient must be. */
-    private boolean isStable(PredictedRun run, Curvature bound) throws InterruptedException {
-        double reach = run.iterates().stream()
-                .mapToDouble(iterate -> Vectors.norm(iterate.point().coefficients()))
-                .max()
-                .orElseThrow();
-        StabilityCheck test =
-                new StabilityCheck(loop, bound, reach, Swings.OF_A_PREDICTED_PATH, context.start(), context.random());
-        int cleared = 0;
-        while (cleared < run.rounds().size() && test.follow(run.rounds().get(cleared))) {
-            cleared++;
-        }
-        int needed = run.iterates().stream()
-                .filter(iterate -> iterate.point().model().isGradient())
-                .mapToInt(PredictedRun.Iterate::round)
-                .max()
-                .orElseThrow();
-        boolean stable = !test.hasFailed() && cleared > needed;
-        if (stable) {
-            bound.slopes()
-                    .keySet()
-                    .forEach(model -> tolerable.put(
-                            model, test.tolerableError(model, context.tolerance(), run.iterations(), run.result())));
-        }
-        test.close();
-        return stable;
-    }
-
     private double tolerableErrorOf(Surrogate surrogate) {
-        return tolerable.getOrDefault(surrogate.model(), surrogate.tolerableError(context.tolerance()));
+        return surrogate.model().isGradient()
+                ? stability.tolerableError(surrogate.model(), context.tolerance())
+                : surrogate.tolerableError(context.tolerance());
     }
 
     private void requireProgress(PredictedRun run) throws GiveUp {

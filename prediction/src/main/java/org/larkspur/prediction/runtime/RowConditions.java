@@ -27,6 +27,13 @@ final class RowConditions {
     private final Map<Cohort, Set<RowExpr>> conditions = new LinkedHashMap<>();
     private final Map<Cohort, ScoreAggregate> askers = new HashMap<>();
 
+    /** Asks the sites whether the survey of its link speaks for each of the points. */
+    static boolean holdAt(List<AggregateModel.Point> points, SiteTrips trips) throws InterruptedException {
+        RowConditions conditions = new RowConditions();
+        points.forEach(conditions::add);
+        return points.isEmpty() || hold(trips.ask(conditions.questions()));
+    }
+
     /** That the survey of its link speaks for the point. */
     void add(AggregateModel.Point point) {
         point.model().conditions(point).forEach(condition -> add(point.model(), condition));

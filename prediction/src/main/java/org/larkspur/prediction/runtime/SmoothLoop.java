@@ -6,12 +6,13 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.larkspur.planner.Question;
 import org.larkspur.prediction.model.ScoreAggregate;
+import org.larkspur.prediction.surrogate.Vectors;
 
 /**
  * The aggregates that one of a script's loops repeats, as far as they are smooth functions of one design's score.
  *
  * <p>It has one gradient for each of the design's columns. The curvatures of two could offset each other in a
- * {@link StabilityCheck} and not in the data, so a second is left to the sites like any other aggregate. So is
+ * {@link Recurrence} and not in the data, so a second is left to the sites like any other aggregate. So is
  * one that sums another term, since the Jacobian would then not be symmetric.
  */
 final class SmoothLoop {
@@ -59,6 +60,16 @@ final class SmoothLoop {
 
     List<AggregateModel> gradients() {
         return models.stream().filter(AggregateModel::isGradient).toList();
+    }
+
+    /** How much the logarithm of a row's slope can change for each unit that its score moves. */
+    double bend() {
+        return models.getFirst().survey.bend();
+    }
+
+    /** The norm of coefficients that, all in one direction, spread the scores over the link's bend at most. */
+    double usualSizeOfCoefficients() {
+        return models.getFirst().survey.scale() * Math.sqrt(design.rows().rows()) / Vectors.norm(design.columnSizes());
     }
 
     /** Empty unless the question differs from one of the loop's aggregates in nothing but the coefficients. */

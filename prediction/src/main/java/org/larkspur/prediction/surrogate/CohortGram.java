@@ -56,7 +56,7 @@ public record CohortGram(Matrix estimate, Matrix bound) {
     }
 
     /** The given orthonormal vectors, followed by so many leading eigenvectors of what they leave of the matrix. */
-    public static List<double[]> leading(Matrix symmetric, List<double[]> given, int count) {
+    private static List<double[]> leading(Matrix symmetric, List<double[]> given, int count) {
         SplittableRandom random = new SplittableRandom(symmetric.rows());
         List<double[]> basis = new ArrayList<>(given);
         for (int found = 0; found < count; found++) {

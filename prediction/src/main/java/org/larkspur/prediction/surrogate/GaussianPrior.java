@@ -41,7 +41,7 @@ public final class GaussianPrior {
 
     /**
      * @param cells the aggregate's
-     * @param slope the mean slope of what multiplies the columns, by {@code x'w}
+     * @param slope the link's mean slope, by {@code x'w}
      */
     public record Guess(double[] cells, double slope) {}
 
@@ -85,7 +85,7 @@ public final class GaussianPrior {
         }
         double[] cells =
                 aggregate.isPlainSum() ? new double[] {sum} : products(sum, slope, covariance, sumsByCovariate);
-        return new Guess(Vectors.scaled(rows.rows() * aggregate.sideFactor(), cells), slope * aggregate.sideFactor());
+        return new Guess(Vectors.scaled(rows.rows() * aggregate.sideFactor(), cells), slope);
     }
 
     private double[] products(double sum, double slope, double[] covariance, double[] sumsByCovariate) {

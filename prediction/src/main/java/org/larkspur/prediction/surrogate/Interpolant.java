@@ -1,10 +1,9 @@
 package org.larkspur.prediction.surrogate;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.Products;
 
 /**
@@ -53,7 +52,9 @@ public final class Interpolant {
         pack();
         Matrix all = Vectors.asRows(points, Features.COUNT);
         Matrix known = Products.times(Products.times(all, basisByRows.transpose()), basisByRows);
-        return new Novelty(basis, Cellwise.zip(BinaryOp.SUBTRACT, all, known));
+        double[][] rests = new double[points.size()][];
+        Arrays.setAll(rests, point -> Vectors.plus(points.get(point), -1, Vectors.row(known, point)));
+        return new Novelty(basis, rests);
     }
 
     private void pack() {

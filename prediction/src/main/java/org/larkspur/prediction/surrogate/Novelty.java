@@ -3,7 +3,6 @@ package org.larkspur.prediction.surrogate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.larkspur.algebra.Matrix;
 
 /**
  * For each point of a path, the distance of its features from the span of those that have been evaluated. An interpolant's
@@ -14,12 +13,23 @@ public final class Novelty {
     private final double[][] rests;
     private final double[] distances;
 
-    Novelty(List<double[]> basis, Matrix rests) {
+    Novelty(List<double[]> basis, double[][] rests) {
         this.basis = new ArrayList<>(basis);
-        this.rests = new double[rests.rows()][];
-        this.distances = new double[rests.rows()];
-        Arrays.setAll(this.rests, point -> Vectors.row(rests, point));
+        this.rests = rests;
+        this.distances = new double[rests.length];
         Arrays.setAll(distances, point -> Vectors.norm(this.rests[point]));
+    }
+
+    /** Up to so many of the vectors, each the furthest from the span of those before it. */
+    public static List<double[]> spanning(List<double[]> vectors, int most) {
+        List<double[]> chosen = new ArrayList<>();
+        Novelty novelty =
+                new Novelty(List.of(), vectors.stream().map(double[]::clone).toArray(double[][]::new));
+        while (chosen.size() < most && novelty.exceeds(0)) {
+            chosen.add(vectors.get(novelty.furthestPoint()));
+            novelty.choose(novelty.furthestPoint());
+        }
+        return chosen;
     }
 
     public int furthestPoint() {
