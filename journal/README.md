@@ -42,6 +42,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0270](0270-predicted-loops.md) Predict a loop by answering its questions, not by rewriting it
 - [0271](0271-the-surrogate.md) The surrogate: a Gaussian prior, and an interpolant over made-up rows
 - [0272](0272-stability-without-a-second-run.md) Knowing that a loop damps errors, without a second run at the sites
+- [0350](0350-one-bound-for-a-known-recurrence.md) One bound for a known recurrence, in place of many tests
 - [0273](0273-predicted-loops-timed.md) Predicted loops, timed
 - [0274](0274-the-coordinators-heap.md) The coordinator's heap under predicted loops
 

@@ -16,13 +16,14 @@ from ..harness.api import Api
 from ..harness.cluster import Cluster
 from ..harness.command import ROOT, CommandFailed
 from . import books
+from .feedback import random_feedback
 from .loops import random_loop
 from .scripts import random_script
 from .shrink import shrink
 from .verdict import Kind, Reference, Verdict, judge
 
 # A family's generator, and how many of its consecutive seeds share a book.
-FAMILIES = {"scripts": (random_script, 200), "loops": (random_loop, 25)}
+FAMILIES = {"scripts": (random_script, 200), "loops": (random_loop, 25), "feedback": (random_feedback, 25)}
 BOOKS_PER_CLUSTER = 25
 FINDINGS = (Kind.WRONG, Kind.BROKEN, Kind.NEEDLESS)
 JOB_SECONDS = 300

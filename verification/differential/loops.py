@@ -8,7 +8,7 @@ import numpy as np
 
 from . import books
 from .arithmetic import Reordered
-from .draft import Draft, literal
+from .draft import Cohort, Draft, literal
 from .functions import Undefined
 from .syntax import braced
 from .verdict import Reference, distance
@@ -104,13 +104,16 @@ class Fit:
             return self.at_the_edge(with_step, low, high)
         return with_step(low * (high / low) ** self.random.random())
 
+    def choose_cohort(self) -> Cohort:
+        everyone = self.draft.everyone
+        if not self.chance(0.25):
+            return everyone
+        codes = self.draft.table("codes", everyone)
+        tests = [f"{codes}[, {books.COIN}] == 1", f"{codes}[, {books.SEGMENT}] != 2"]
+        return self.draft.cohort(everyone, self.pick(tests))
+
     def design(self) -> None:
-        draft, cohort = self.draft, self.draft.everyone
-        if self.chance(0.25):
-            codes = draft.table("codes", cohort)
-            cohort = draft.cohort(
-                cohort, self.pick([f"{codes}[, {books.COIN}] == 1", f"{codes}[, {books.SEGMENT}] != 2"])
-            )
+        draft, cohort = self.draft, self.choose_cohort()
         table = self.pick(["features", "features", "unruly", "unruly", "gappy"])
         draft.emit(f"X = {draft.table(table, cohort)}")
         if self.chance(0.3):

@@ -55,6 +55,11 @@ def test_no_predicted_loop_gets_a_wrong_answer(seeds):
     assert campaign("loops", few, loops="predict").predicted > 0
 
 
+def test_no_loop_hides_its_feedback_from_a_prediction(seeds):
+    few = seeds[: len(seeds) // SCRIPTS_PER_LOOP // 2]
+    assert campaign("feedback", few, loops="predict").returned > 0
+
+
 @pytest.mark.skipif(not systemds.java_17(), reason="SystemDS needs Java 17: set JAVA_17_HOME")
 def test_systemds_agrees_with_the_oracle(seeds):
     count = len(seeds) // SCRIPTS_PER_PEER_RUN

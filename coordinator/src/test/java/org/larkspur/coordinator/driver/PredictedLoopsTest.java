@@ -230,25 +230,25 @@ class PredictedLoopsTest {
     }
 
     /** The centre sees only the scores' spread, which is small. Those of a rare category swing far in every step. */
-    @Test
-    void momentumIsSteppedIfAFewScoresMoveFast() throws InterruptedException {
-        for (double push : List.of(0.001, 0.03)) {
-            MemoryConsortium sites = new MemoryConsortium().atLenders("D", table(3, (row, col) -> switch (col) {
-                case 0 -> 1;
-                case 1 -> row / 4 % 100 == 0 ? 10 : 0;
-                default -> row % 2;
-            }));
-            Scripts pushed = new Scripts(sites, "D = read('D'); X = D[, 1:2]; y = D[, 3]; B = matrix(0, 2, 1); v = B\n");
-            String loop = """
-                    for (i in 1:300) {
-                      v = 0.9 * v - 0.5 * t(X) %*% (sigmoid(X %*% B) - y) / nrow(X) + matrix('0 1', 2, 1) * PUSH * cos(0.7 * i)
-                      B = B + v
-                    }
-                    """.replace("PUSH", Double.toString(push));
-            assertThat(RelativeError.of(pushed.pooled(loop), pushed.run(loop, Scripts.PREDICTED)))
-                    .isLessThan(1e-10);
-            assertThat(sites.roundTrips > 300).as("stepped with a push of %s", push).isEqualTo(push > 0.01);
-        }
+    @ParameterizedTest
+    @CsvSource({"0.02, false", "0.05, true"})
+    void momentumIsSteppedIfAFewScoresMoveFast(double push, boolean isStepped) throws InterruptedException {
+        Matrix rare = table(3, (row, col) -> switch (col) {
+            case 0 -> row / 4 % 100 == 0 ? 10 : 0;
+            case 1 -> 0;
+            default -> row % 4 == 0 ? 1 : 0;
+        });
+        MemoryConsortium sites = new MemoryConsortium().atLenders("D", rare);
+        Scripts pushed = new Scripts(sites, "D = read('D'); X = D[, 1:2]; y = D[, 3]; B = matrix(0, 2, 1); v = B\n");
+        String loop = """
+                for (i in 1:300) {
+                  v = 0.9 * v - 0.1 * (t(X) %*% (sigmoid(X %*% B) - y) / nrow(X) + 0.1 * B) + PUSH * cos(0.7 * i)
+                  B = B + v
+                }
+                """.replace("PUSH", Double.toString(push));
+        assertThat(RelativeError.of(pushed.pooled(loop), pushed.run(loop, Scripts.PREDICTED)))
+                .isLessThan(1e-10);
+        assertThat(sites.roundTrips > 300).isEqualTo(isStepped);
     }
 
     /** A rare category's score peaks in the middle of the path, where few iterates are evaluated. */

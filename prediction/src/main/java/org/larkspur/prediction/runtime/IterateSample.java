@@ -34,6 +34,11 @@ final class IterateSample {
     /** @param novelty the greatest on the path, before the pass */
     private record Choice(
             List<PredictedRun.Iterate> path, Novelty remaining, double novelty, double tolerable, Set<Integer> chosen) {
+        /** A surrogate that has nothing left to learn from the path is checked too. */
+        boolean isReadyForCheck(Surrogate surrogate) {
+            return novelty <= surrogate.noveltyFor(tolerable) || !remaining.exceeds(0);
+        }
+
         void choose(int point) {
             if (chosen.add(point)) {
                 remaining.choose(point);
@@ -52,8 +57,7 @@ final class IterateSample {
                 choices.put(surrogate, new Choice(path, novelty, novelty.greatest(), error, new LinkedHashSet<>()));
             }
         });
-        check = choices.entrySet().stream()
-                .allMatch(entry -> entry.getValue().novelty <= entry.getKey().noveltyFor(entry.getValue().tolerable));
+        check = choices.entrySet().stream().allMatch(entry -> entry.getValue().isReadyForCheck(entry.getKey()));
         // Aggregates of one round share their scores, so the sites evaluate them together for little more than one.
         Set<Integer> rounds = new HashSet<>();
         choices.forEach((surrogate, choice) -> {

@@ -35,6 +35,12 @@ final class Recurrence {
     /** A model with fewer coefficients is run several times, with other errors, to give a fit this many equations. */
     private static final int FEWEST_EQUATIONS = 8;
 
+    /**
+     * The first gradients get no error. The sites evaluate them for every run, and a later fit from the same start takes
+     * them up again without asking.
+     */
+    private static final int EXACT_GRADIENTS = 2;
+
     /** The part of another aggregate's error that changes. It is small, so that a test of two losses goes as it did. */
     private static final double JITTER = 1e-3;
 
@@ -63,6 +69,7 @@ final class Recurrence {
     private double[] coefficients;
     private double reach;
     private double errorSize;
+    private int gradients;
     private int rounds;
     private boolean ended;
 
@@ -127,7 +134,7 @@ final class Recurrence {
     }
 
     private boolean explains(List<Optional<AggregateModel.Point>> points) {
-        List<Arrival> gradients = new ArrayList<>();
+        List<Arrival> arrivals = new ArrayList<>();
         for (int position = 0; position < points.size(); position++) {
             if (points.get(position).orElse(null) instanceof AggregateModel.Point own) {
                 reach = Math.max(reach, Vectors.norm(own.coefficients()));
@@ -137,13 +144,13 @@ final class Recurrence {
                     return false;
                 }
                 if (own.model().isGradient()) {
-                    gradients.add(new Arrival(own, deviation, update.get()));
+                    arrivals.add(new Arrival(own, deviation, update.get()));
                 }
             }
         }
         // One path is followed. Nothing would be known of a second, such as another fit of a parfor.
-        return gradients.isEmpty()
-                || (gradients.stream().allMatch(gradients.getFirst()::isAt) && advance(gradients.getFirst()));
+        return arrivals.isEmpty()
+                || (arrivals.stream().allMatch(arrivals.getFirst()::isAt) && advance(arrivals.getFirst()));
     }
 
     /** Returns false for a fit that starts afresh, and yet inherits the errors of the last through its momentum. */
@@ -154,7 +161,7 @@ final class Recurrence {
             steps.add(new Step(arrival.update, coefficients, next, isFresh ? 0 : steps.getLast().age + 1));
         }
         coefficients = next;
-        errorSize = ERROR * curvature * reach;
+        errorSize = ++gradients > EXACT_GRADIENTS ? ERROR * curvature * reach : 0;
         double[] error = new double[arrival.deviation.length];
         Arrays.setAll(error, _ -> errorSize * random.nextGaussian() / Math.sqrt(next.length));
         state = state.then(arrival.deviation, error);
