@@ -136,7 +136,8 @@ final class Recurrence {
     private boolean explains(List<Optional<AggregateModel.Point>> points) {
         List<Arrival> arrivals = new ArrayList<>();
         for (int position = 0; position < points.size(); position++) {
-            if (points.get(position).orElse(null) instanceof AggregateModel.Point own) {
+            if (points.get(position).isPresent()) {
+                AggregateModel.Point own = points.get(position).orElseThrow();
                 reach = Math.max(reach, Vectors.norm(own.coefficients()));
                 double[] deviation = deviationFrom(own, position);
                 Optional<Update> update = Update.fit(state, deviation, ROUNDING * reach * Math.sqrt(runs.size()));
