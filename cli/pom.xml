@@ -50,6 +50,10 @@
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- A JVM for every eight cores. These tests run last, and the long ones are on simulated time. -->
+          <forkCount>0.125C</forkCount>
+        </configuration>
         <executions>
           <execution>
             <id>default-test</id>

@@ -1,9 +1,9 @@
 import os
 
+from .tests.groups import group_of
+
 # The references are many small products, which a pool of BLAS threads only slows.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
-
-LANES = ["consortium", "accuracy", "small", "processes", "others"]
 
 
 def pytest_addoption(parser):
@@ -15,19 +15,10 @@ def pytest_addoption(parser):
     parser.addoption("--scripts", type=int, default=200, help="random scripts")
     parser.addoption("--differential", type=int, default=600, help="scripts of the differential fuzzer")
     parser.addoption("--seed", type=int, default=1, help="of the data, the sweep and the scripts")
-    parser.addoption("--lane", choices=LANES, help="run only one of the parts that bin/test runs side by side")
+    parser.addoption("--group", help="run only one of the parts of a suite that bin/test runs side by side")
 
 
 def pytest_collection_modifyitems(config, items):
-    if lane := config.getoption("--lane"):
-        config.hook.pytest_deselected(items=[test for test in items if lane_of(test) != lane])
-        items[:] = [test for test in items if lane_of(test) == lane]
-
-
-def lane_of(test) -> str:
-    """Tests that share a cluster share a lane, so that it is started once."""
-    if test.path.name in ("test_accuracy.py", "test_differential.py"):
-        return "accuracy"
-    if test.path.name in ("test_cluster.py", "test_deployment.py", "test_log_archive.py"):
-        return "processes"
-    return next((cluster for cluster in ("consortium", "small") if cluster in test.fixturenames), "others")
+    if group := config.getoption("--group"):
+        config.hook.pytest_deselected(items=[test for test in items if group_of(test) != group])
+        items[:] = [test for test in items if group_of(test) == group]

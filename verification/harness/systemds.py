@@ -1,5 +1,6 @@
 """Apache SystemDS: the scripts in its jar, and its answers on pooled files."""
 
+import fcntl
 import json
 import os
 import subprocess
@@ -21,6 +22,13 @@ class ScriptFailed(Exception):
 
 @cache
 def classpath() -> str:
+    # Suites that run side by side must not both fetch it.
+    with open(_PROJECT / "pom.xml") as project:
+        fcntl.flock(project, fcntl.LOCK_EX)
+        return _fetch_classpath()
+
+
+def _fetch_classpath() -> str:
     file = _PROJECT / "target" / "classpath"
     if file.exists() and all(map(os.path.exists, file.read_text().strip().split(os.pathsep))):
         return file.read_text().strip()

@@ -27,7 +27,8 @@ def test_a_cluster_of_the_first_release_comes_up_with_its_jobs_data_and_logs(tmp
     for disk in (path for name in DISKS for path in tmp_path.glob(f"run/nodes/*/{name}")):
         shutil.rmtree(disk)
     with tarfile.open(Path(__file__).with_name("first_release.tar.xz")) as old:
-        old.extractall(tmp_path / "run" / "nodes", filter="data")
+        old.extraction_filter = getattr(tarfile, "data_filter", None)  # Debian 12's Python has no filters
+        old.extractall(tmp_path / "run" / "nodes")
     for record in tmp_path.glob("run/nodes/*/marks/store/*.json"):
         record.write_text(record.read_text().replace("$RUN", str(tmp_path / "run")))
 

@@ -1,0 +1,32 @@
+"""The parts of a suite that bin/test runs side by side. `python3 -m verification.tests.groups SUITE` names them."""
+
+import sys
+
+# A test belongs to the first group that names its file or one of its fixtures. Tests that share a cluster should share a
+# group, so that it is started once.
+GROUPS = {
+    "core": {
+        "processes": {"test_cluster.py", "test_deployment.py", "test_log_archive.py"},
+        "consortium": {"consortium"},
+        "small": {"small"},
+    },
+    "accuracy": {
+        "sweep": {"run_sweep"},
+        "scripts": {"run_scripts"},
+        "differential": {"test_differential.py"},
+    },
+    "tools": {
+        "credit": {"credit_cluster"},
+        "tutorial": {"test_tutorial.py"},
+    },
+}
+REST = "rest"
+
+
+def group_of(test) -> str:
+    uses = {test.path.name, *test.fixturenames}
+    return next((group for group, names in GROUPS.get(test.path.parent.name, {}).items() if names & uses), REST)
+
+
+if __name__ == "__main__":
+    print(*GROUPS.get(sys.argv[1], {}), REST)
