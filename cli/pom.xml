@@ -11,6 +11,11 @@
   <artifactId>larkspur-cli</artifactId>
   <description>The larkspur command and the local cluster</description>
 
+  <properties>
+    <!-- The tests get a JVM for every eight cores, since the rest of the build waits for them. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.larkspur</groupId>
@@ -50,10 +55,6 @@
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- A JVM for every eight cores. These tests run last, and the long ones are on simulated time. -->
-          <forkCount>0.125C</forkCount>
-        </configuration>
         <executions>
           <execution>
             <id>default-test</id>

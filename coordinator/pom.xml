@@ -11,6 +11,11 @@
   <artifactId>larkspur-coordinator</artifactId>
   <description>Jobs, ledger, driver, combine and the HTTP API</description>
 
+  <properties>
+    <!-- The tests get a JVM for every eight cores, since the rest of the build waits for them. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.larkspur</groupId>

@@ -11,6 +11,11 @@
   <artifactId>larkspur-site</artifactId>
   <description>Store, scan, memory, gateway and boundary log</description>
 
+  <properties>
+    <!-- The tests get a JVM for every eight cores, since the rest of the build waits for them. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.larkspur</groupId>

@@ -68,7 +68,10 @@ public final class Coordinators implements AutoCloseable {
             5,
             6,
             Optional.of(new Anchor(41, "ab".repeat(32))));
-    private static final AtomicInteger NEXT_PORT = new AtomicInteger(new Random().nextInt(10_000, 19_000));
+
+    /** Each of the build's JVMs has a range of its own, so that none takes the port of a node that another has stopped. */
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(10_000 + 2_000 * (Integer.getInteger("fork", 0) % 11) + new Random().nextInt(1_500));
 
     public final ScriptedEngine engine = new ScriptedEngine();
     public final List<Node> nodes = new ArrayList<>();
