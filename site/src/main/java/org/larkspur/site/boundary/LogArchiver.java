@@ -76,7 +76,7 @@ public final class LogArchiver implements AutoCloseable {
     }
 
     private void archive(long firstSeq) throws IOException {
-        byte[] segment = LogFolder.join(reconciliation.mend(firstSeq));
+        byte[] segment = LogFolder.join(reconciliation.repair(firstSeq));
         for (LogFolder archive : archives) {
             Durable.createFolder(archive.path());
             Path file = archive.compressedFile(firstSeq);

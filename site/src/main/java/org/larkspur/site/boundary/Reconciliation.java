@@ -40,7 +40,7 @@ final class Reconciliation {
         LogHead head = LogHead.START;
         for (long firstSeq : newestFirst()) {
             if (head.seq() == 0 || !equalInBoth(firstSeq)) {
-                List<Line> lines = mend(firstSeq);
+                List<Line> lines = repair(firstSeq);
                 if (head.seq() == 0 && !lines.isEmpty()) {
                     head = lines.getLast().head();
                 }
@@ -63,7 +63,7 @@ final class Reconciliation {
     }
 
     /** Gives both copies every line of this segment that either has. */
-    List<Line> mend(long firstSeq) throws IOException {
+    List<Line> repair(long firstSeq) throws IOException {
         byte[] oneContent = contentOf(first.file(firstSeq));
         byte[] otherContent = contentOf(second.file(firstSeq));
         Map<Long, Line> one = soundLines(oneContent);
