@@ -2,8 +2,8 @@
 
 import sys
 
-# A test belongs to the first group that names its file or one of its fixtures. Tests that share a cluster should share a
-# group, so that it is started once.
+# A test belongs to the first group that names it, its file or one of its fixtures. Tests that share a cluster should
+# share a group, so that it is started once.
 GROUPS = {
     "core": {
         "processes": {"test_cluster.py", "test_deployment.py", "test_log_archive.py"},
@@ -13,7 +13,9 @@ GROUPS = {
     "accuracy": {
         "sweep": {"run_sweep"},
         "scripts": {"run_scripts"},
-        "differential": {"test_differential.py"},
+        "differential": {"test_no_script_gets_a_wrong_answer_and_few_are_refused"},
+        "oracle": {"test_systemds_agrees_with_the_oracle"},
+        "loops": {"test_differential.py"},
     },
     "tools": {
         "credit": {"credit_cluster"},
@@ -24,7 +26,7 @@ REST = "rest"
 
 
 def group_of(test) -> str:
-    uses = {test.path.name, *test.fixturenames}
+    uses = {test.name, test.path.name, *test.fixturenames}
     return next((group for group, names in GROUPS.get(test.path.parent.name, {}).items() if names & uses), REST)
 
 
