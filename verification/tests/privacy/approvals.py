@@ -23,14 +23,21 @@ def approve_all(cluster: Cluster, jobs: list[tuple[str, dict]], folder: Path) ->
         return list(owners.map(approve, range(len(jobs))))
 
 
+def _replace(file: Path, text: str) -> None:
+    """A site that reads half a policy admits nobody, and the coordinators believe that until its next heartbeat."""
+    draft = file.with_suffix(".new")
+    draft.write_text(text)
+    draft.replace(file)
+
+
 @contextmanager
 def admitting_only(cluster: Cluster, approvals: list[Path]):
     files = [node_folder(cluster, site) / "policy.json" for site in cluster.sites]
     policies = {file: file.read_text() for file in files}
     try:
         for file, policy in policies.items():
-            file.write_text(json.dumps(json.loads(policy) | {"scripts": list(map(str, approvals))}))
+            _replace(file, json.dumps(json.loads(policy) | {"scripts": list(map(str, approvals))}))
         yield
     finally:
         for file, policy in policies.items():
-            file.write_text(policy)
+            _replace(file, policy)
