@@ -10,9 +10,8 @@ import org.larkspur.gate.Declined;
 import org.larkspur.gate.Rules;
 
 /**
- * Keeps random folds from addressing rows. Folds of many seeds together tell every row from every other, and would do so
- * alike at a lender and at a partner. So those of one aggregate may cut the rows only into parts that are expected to pass
- * rule 3 (journal/0252).
+ * Keeps random folds from addressing rows. Folds of many seeds together tell every row from every other. So those of one
+ * aggregate may cut the rows only into parts that are expected to pass rule 3 (journal/0252).
  */
 public final class FoldLimit {
     private FoldLimit() {}
