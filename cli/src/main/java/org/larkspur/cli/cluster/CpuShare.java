@@ -18,6 +18,9 @@ record CpuShare(int threads, int niceness) {
     /** Messages, the log and the perturbed runs cost a site about as much as this share of the rows, however few it holds. */
     private static final double OVERHEAD = 0.015;
 
+    /** A coordinator outweighs the largest site by this much, since every job waits for it between its passes. */
+    private static final double COORDINATOR_WEIGHT = 3;
+
     /** Each step of niceness divides the kernel's weight by this. */
     private static final double NICE_STEP = 1.25;
 
@@ -29,7 +32,7 @@ record CpuShare(int threads, int niceness) {
         double largest = shares.values().stream().filter(share -> share < 1).reduce(0.0, Math::max) + OVERHEAD;
         return new CpuShare(
                 Math.clamp((long) Math.ceil(THREADS_PER_CORE * load * cores), 1, cores),
-                Math.clamp(Math.round(Math.log(largest / load) / Math.log(NICE_STEP)), 0, NICEST));
+                Math.clamp(Math.round(Math.log(COORDINATOR_WEIGHT * largest / load) / Math.log(NICE_STEP)), 0, NICEST));
     }
 
     /** The kernel takes one such change a tenth of a second from ordinary users, hence the tries. */

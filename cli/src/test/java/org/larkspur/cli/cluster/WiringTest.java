@@ -67,8 +67,8 @@ class WiringTest {
     @Test
     void scanThreadsFollowASitesShareOfTheRows() {
         Map<String, Double> shares = Map.of("large", 0.24, "small", 0.01, "partner", 1.0);
-        assertThat(CpuShare.of("large", shares, 32)).isEqualTo(new CpuShare(17, 0));
-        assertThat(CpuShare.of("small", shares, 32)).isEqualTo(new CpuShare(2, 10));
+        assertThat(CpuShare.of("large", shares, 32)).isEqualTo(new CpuShare(17, 5));
+        assertThat(CpuShare.of("small", shares, 32)).isEqualTo(new CpuShare(2, 15));
         assertThat(CpuShare.of("partner", shares, 2)).isEqualTo(new CpuShare(2, 0));
     }
 

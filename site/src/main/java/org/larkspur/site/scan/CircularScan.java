@@ -12,11 +12,15 @@ import org.larkspur.site.memory.CohortName;
  *
  * <p>It paces itself. At full speed it would read the whole table for the first few jobs that come back from a round
  * trip, and again for the next few. So it slows down in proportion to the jobs that are away, and those that follow share
- * the pass ({@code journal/0240}).
+ * the pass ({@code journal/0240}). A thread that fills a pause with another scan's block may come back late. It then skips
+ * pauses until it has made that up, or a light pass would last as long as the heaviest ({@code journal/0380}).
  */
 final class CircularScan {
     /** A job that ends, or stays away, wakes nobody. So a paused thread looks again after this long. */
     private static final long LONGEST_PAUSE = Duration.ofMillis(20).toNanos();
+
+    /** More than the costliest block usually takes. Delays beyond this are not made up. */
+    private static final long MOST_LATENESS = Duration.ofMillis(500).toNanos();
 
     private final Name name;
     private final List<ScanTask> tasks = new ArrayList<>();
@@ -26,11 +30,15 @@ final class CircularScan {
 
     record Name(CohortName rows, ServiceClass service) {}
 
-    /** One block, and a slot of every consumer that is to see it. */
-    record Turn(CircularScan circularScan, int block, List<ScanTask.Slot> slots) {}
+    /**
+     * One block, and a slot of every consumer that is to see it.
+     *
+     * @param lateness by how much other scans have put the thread behind this one's pace
+     */
+    record Turn(CircularScan circularScan, int block, List<ScanTask.Slot> slots, long lateness) {}
 
     /** @param read how much of its time the reading took */
-    private record LastTurn(long began, long read) {}
+    private record LastTurn(long began, long ended, long read, long lateness) {}
 
     /** @param served the time that it is taken to have had already */
     CircularScan(Name name, int threads, long served) {
@@ -43,7 +51,7 @@ final class CircularScan {
         return name;
     }
 
-    /** The time that all threads together have worked for it, over its class's weight. */
+    /** The time that all threads together have worked for it, over its weight. */
     long served() {
         return served;
     }
@@ -82,14 +90,15 @@ final class CircularScan {
         }
         int mostReads = tasks.stream().mapToInt(task -> task.mostReads).reduce(absentJobs, Math::min);
         double reads = mostReads * tasks.getLast().shareToGo();
-        return Math.min(LONGEST_PAUSE, last.began + (long) (reads * last.read) - now);
+        return Math.min(LONGEST_PAUSE, last.began - last.lateness + (long) (reads * last.read) - now);
     }
 
     void cancel() {
         tasks.forEach(task -> task.fail(new CancellationException()));
     }
 
-    Turn nextTurn(int thread) {
+    Turn nextTurn(int thread, int absentJobs, long now) {
+        long lateness = lateness(thread, absentJobs, now);
         int blocks = tasks.getFirst().blocks();
         List<ScanTask.Slot> slots = new ArrayList<>(tasks.size());
         for (ScanTask task : tasks) {
@@ -98,12 +107,23 @@ final class CircularScan {
         int block = name.rows().shard().firstBlock(name.rows().rows()) + next;
         next = (next + 1) % blocks;
         tasks.removeIf(task -> !task.hasBlocksToGo());
-        return new Turn(this, block, slots);
+        return new Turn(this, block, slots, lateness);
+    }
+
+    /** Only time that the thread spent elsewhere counts. A pass that is slow by itself has nothing to make up. */
+    private long lateness(int thread, int absentJobs, long now) {
+        LastTurn last = lastTurns[thread];
+        if (last == null) {
+            return 0;
+        }
+        long elsewhere = last.lateness + now - last.ended;
+        return Math.clamp(Math.min(elsewhere, -pauseLeft(thread, absentJobs, now)), 0, MOST_LATENESS);
     }
 
     /** The thread has worked on a turn between two times, and spent so long of that on reading. */
-    void charge(int thread, long began, long ended, long read) {
-        served += (ended - began) / name.service().weight();
-        lastTurns[thread] = new LastTurn(began, read);
+    void charge(Turn turn, int thread, long began, long ended, long read) {
+        int weight = turn.slots.stream().mapToInt(slot -> slot.task().weight).max().orElseThrow();
+        served += (ended - began) / weight;
+        lastTurns[thread] = new LastTurn(began, ended, read, turn.lateness);
     }
 }

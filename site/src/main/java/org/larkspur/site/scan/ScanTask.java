@@ -14,6 +14,7 @@ final class ScanTask {
     final Membership membership;
     final long flopsPerRow;
     final int mostReads;
+    final int weight;
     final boolean countsFlopsExactly;
     final Optional<DerivedTable> derivedTable;
 
@@ -76,6 +77,7 @@ final class ScanTask {
                 cohort.unfiltered(),
                 ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()));
         mostReads = circularScan.service().mostReadsPerPass(request);
+        weight = circularScan.service().weight(request);
         bytesPerAccumulator = consumer.bytesPerAccumulator()
                 + filters.map(RowProgram::bytesPerFrame).orElse(0L);
         ScanAdmission.checkLimits(flopsPerRow, bytesPerAccumulator);

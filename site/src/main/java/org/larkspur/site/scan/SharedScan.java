@@ -156,7 +156,7 @@ public final class SharedScan implements Scan {
                     }
                 }
                 if (next != null) {
-                    Turn turn = nextTurn(next, thread);
+                    Turn turn = nextTurn(next, thread, now);
                     return Optional.of(() -> scan(worker, thread, turn));
                 } else if (closed && admission.consumers() == 0) {
                     changed.signalAll();
@@ -190,12 +190,12 @@ public final class SharedScan implements Scan {
         circularScan.add(task);
     }
 
-    private Turn nextTurn(CircularScan circularScan, int thread) {
+    private Turn nextTurn(CircularScan circularScan, int thread, long now) {
         if (closed) {
             circularScan.cancel();
         }
         virtualTime = circularScan.catchUp(virtualTime);
-        Turn turn = circularScan.nextTurn(thread);
+        Turn turn = circularScan.nextTurn(thread, absentJobs.count(circularScan.name().service(), now), now);
         if (circularScan.isEmpty()) {
             circularScans.remove(circularScan.name());
         }
@@ -213,7 +213,7 @@ public final class SharedScan implements Scan {
         long read = Math.min(now - start, (long) (1e9 * bytes / meter.bytesPerSecond()));
         lock.lock();
         try {
-            turn.circularScan().charge(thread, start, now, read);
+            turn.circularScan().charge(turn, thread, start, now, read);
             for (ScanTask.Slot slot : turn.slots()) {
                 ScanTask task = slot.task();
                 if (task.release(slot)) {

@@ -160,23 +160,57 @@ class SharedScanTest {
 
     @Test
     void aPassSlowsDownForAbsentJobsUnlessItIsNearlyOver() {
-        Request request = request("anyone");
+        CircularScan pass = passOf(request("anyone"));
+
+        block(pass, 0, 1500);
+        assertThat(pass.pauseLeft(0, 0, 1500)).isNegative();
+        assertThat(pass.pauseLeft(0, 4, 1500)).isBetween(1000L, 3000L);
+        assertThat(pass.pauseLeft(0, 1000, 1500)).isEqualTo(pass.pauseLeft(0, 100, 1500));
+        IntStream.range(2, BLOCKS).forEach(_ -> block(pass, 0, 1500));
+        assertThat(pass.pauseLeft(0, 4, 1500)).isNegative();
+    }
+
+    @Test
+    void aPassMakesUpForTheTimeThatItsThreadSpentOnAnotherButNotForItsOwn() {
+        CircularScan delayed = passOf(request("anyone"));
+        block(delayed, 0, 1500);
+        block(delayed, 10_000, 11_500);
+        assertThat(delayed.pauseLeft(0, 4, 11_500)).isNegative();
+        block(delayed, 11_500, 13_000);
+        block(delayed, 13_000, 14_500);
+        block(delayed, 14_500, 16_000);
+        block(delayed, 16_000, 17_500);
+        assertThat(delayed.pauseLeft(0, 6, 17_500)).isPositive();
+
+        CircularScan slow = passOf(request("anyone"));
+        block(slow, 0, 10_000);
+        block(slow, 10_000, 11_500);
+        assertThat(slow.pauseLeft(0, 4, 11_500)).isPositive();
+    }
+
+    @Test
+    void firstStepsAndSharedTablesOutweighALoopsLaterSteps() {
+        Request later = request("anyone");
+        later.drafts().settle(Set.of(), Set.of());
+        List<CircularScan> passes = List.of(passOf(request("anyone")), passOf(later.shared()), passOf(later));
+        passes.forEach(pass -> block(pass, 0, 1600));
+        assertThat(passes).extracting(CircularScan::served).containsExactly(100L, 100L, 400L);
+    }
+
+    private CircularScan passOf(Request request) {
         CohortName rows = request.nameOf(EVERYONE);
         Membership everyone = Membership.of(request, EVERYONE, rows, new CohortCache(memory.budget()));
         ScanTask task = new ScanTask(request, rows, everyone, new Counter(), 1, 100);
         CircularScan pass = new CircularScan(task.circularScan, 1, 0);
         pass.add(task);
-        Runnable block = () -> {
-            task.release(pass.nextTurn(0).slots().getFirst());
-            pass.charge(0, 0, 1500, 1000);
-        };
+        return pass;
+    }
 
-        block.run();
-        assertThat(pass.pauseLeft(0, 0, 1500)).isNegative();
-        assertThat(pass.pauseLeft(0, 4, 1500)).isBetween(1000L, 3000L);
-        assertThat(pass.pauseLeft(0, 1000, 1500)).isEqualTo(pass.pauseLeft(0, 100, 1500));
-        IntStream.range(2, BLOCKS).forEach(_ -> block.run());
-        assertThat(pass.pauseLeft(0, 4, 1500)).isNegative();
+    /** Four jobs are absent, and reading the block takes 1,000 ns. */
+    private static void block(CircularScan pass, long began, long ended) {
+        CircularScan.Turn turn = pass.nextTurn(0, 4, began);
+        turn.slots().forEach(slot -> slot.task().release(slot));
+        pass.charge(turn, 0, began, ended, 1000);
     }
 
     @Test
