@@ -1,5 +1,6 @@
 package org.larkspur.kernels.dense;
 
+import java.util.Arrays;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -21,18 +22,42 @@ public final class Cellwise {
         int rows = left.rows() == 1 ? right.rows() : left.rows();
         int cols = left.cols() == 1 ? right.cols() : left.cols();
         double[] result = new double[rows * cols];
-        double[] x = left.values().length == 1
-                ? left.values()
-                : repeat(left, rows, cols).values();
-        double[] y = right.values().length == 1
-                ? right.values()
-                : repeat(right, rows, cols).values();
-        int xStep = x.length == 1 ? 0 : 1;
-        int yStep = y.length == 1 ? 0 : 1;
-        for (int i = 0; i < result.length; i++) {
-            result[i] = function.apply(x[i * xStep], y[i * yStep]);
+        double[] x = cellsOf(left, rows, cols, result);
+        double[] y = cellsOf(right, rows, cols, result);
+        // The commonest functions have loops of their own, which the compiler vectorizes.
+        switch (function) {
+            case ADD -> {
+                for (int i = 0; i < result.length; i++) {
+                    result[i] = x[i] + y[i];
+                }
+            }
+            case SUBTRACT -> {
+                for (int i = 0; i < result.length; i++) {
+                    result[i] = x[i] - y[i];
+                }
+            }
+            case MULTIPLY -> {
+                for (int i = 0; i < result.length; i++) {
+                    result[i] = x[i] * y[i];
+                }
+            }
+            case DIVIDE -> {
+                for (int i = 0; i < result.length; i++) {
+                    result[i] = x[i] / y[i];
+                }
+            }
+            default -> Arrays.setAll(result, i -> function.apply(x[i], y[i]));
         }
         return new Matrix(rows, cols, result);
+    }
+
+    /** A scalar is repeated in the result's own array. The other operand then has the result's shape already. */
+    private static double[] cellsOf(Matrix operand, int rows, int cols, double[] result) {
+        if (operand.values().length == 1 && result.length > 1) {
+            Arrays.fill(result, operand.get(0, 0));
+            return result;
+        }
+        return repeat(operand, rows, cols).values();
     }
 
     /** The three operands have one shape. */

@@ -138,19 +138,22 @@ public final class Naming {
 
     /** An axis keeps the names on which all the operands that have them agree. */
     private static Labels cellwise(List<Labels> given, Value result) {
-        List<Labels> fitting =
-                given.stream().map(labels -> Labels.of(labels.on(result))).toList();
+        List<Labels> fitting = new ArrayList<>(given);
+        fitting.replaceAll(labels -> Labels.of(labels.on(result)));
         return new Labels(agreed(fitting, Labels::rows), agreed(fitting, Labels::cols));
     }
 
     private static List<Column> agreed(List<Labels> operands, Function<Labels, List<Column>> axis) {
-        List<List<Column>> named =
-                operands.stream().map(axis).filter(names -> !names.isEmpty()).toList();
-        List<Column> first = named.isEmpty() ? List.of() : plain(named.getFirst());
-        return named.stream()
-                        .allMatch(names -> names.equals(first) || plain(names).equals(first))
-                ? first
-                : List.of();
+        List<Column> first = List.of();
+        for (Labels operand : operands) {
+            List<Column> names = axis.apply(operand);
+            if (first.isEmpty()) {
+                first = plain(names);
+            } else if (!names.isEmpty() && !names.equals(first) && !plain(names).equals(first)) {
+                return List.of();
+            }
+        }
+        return first;
     }
 
     private static Labels sideBySide(List<Value> parts, List<Labels> given, boolean turned) {

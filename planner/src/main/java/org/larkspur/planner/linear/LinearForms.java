@@ -33,7 +33,7 @@ final class LinearForms {
     private final RowMemo<RowTraits> traits;
     private final SiteGroups groups;
     private final RowMemo<Optional<LinearForm>> forms = new RowMemo<>(
-            this::formOf, form -> form.map(LinearForm::coefficients).orElse(0L));
+            this::formOf, form -> form.map(LinearForm::coefficients).orElse(0L), LinearForms::isNonlinearFunction);
 
     LinearForms(RowMemo<RowTraits> traits, SiteGroups groups) {
         this.traits = traits;
@@ -42,6 +42,11 @@ final class LinearForms {
 
     Optional<LinearForm> of(RowExpr expr) {
         return forms.of(expr);
+    }
+
+    /** The score inside a link needs no form, which would cost a pass over its coefficients in every iteration. */
+    private static boolean isNonlinearFunction(RowExpr node) {
+        return node.op() instanceof RowOp.Unary(UnaryOp function) && function != UnaryOp.NEGATE;
     }
 
     private Optional<LinearForm> formOf(RowExpr node, List<Optional<LinearForm>> inputs) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.larkspur.algebra.rows.RowExpr;
 
@@ -19,6 +20,7 @@ public final class RowMemo<T> {
 
     private final BiFunction<RowExpr, List<T>, T> rule;
     private final ToLongFunction<T> size;
+    private final Predicate<RowExpr> opaque;
     private Map<RowExpr, T> young = new HashMap<>();
     private Map<RowExpr, T> old = Map.of();
     private long youngCells;
@@ -30,8 +32,14 @@ public final class RowMemo<T> {
 
     /** @param size the cells that a result holds, for results that can be large */
     public RowMemo(BiFunction<RowExpr, List<T>, T> rule, ToLongFunction<T> size) {
+        this(rule, size, _ -> false);
+    }
+
+    /** @param opaque the nodes whose inputs the rule does not need. Those are not visited, and it is given none */
+    public RowMemo(BiFunction<RowExpr, List<T>, T> rule, ToLongFunction<T> size, Predicate<RowExpr> opaque) {
         this.rule = rule;
         this.size = size;
+        this.opaque = opaque;
     }
 
     /** Nothing is forgotten on the way up one recipe, so a rule with large results must ask before it gives one. */
@@ -40,25 +48,48 @@ public final class RowMemo<T> {
     }
 
     public T of(RowExpr root) {
-        if (remembers(root)) {
-            return young.get(root);
+        T known = recall(root);
+        if (known != null) {
+            return known;
         }
         if (young.size() > GENERATION || youngCells > CELLS_OF_A_GENERATION) {
             old = young;
             young = new HashMap<>();
             youngCells = 0;
         }
-        for (RowExpr node : RowExpr.inputsFirst(List.of(root), this::remembers)) {
+        for (RowExpr node : RowExpr.inputsFirst(List.of(root), this::needsNoVisit)) {
             List<T> inputs = new ArrayList<>(node.inputs().size());
             node.inputs().forEach(input -> inputs.add(young.get(input)));
-            T result = rule.apply(node, inputs);
-            young.put(node, result);
-            youngCells += size.applyAsLong(result);
+            learn(node, inputs);
         }
         return young.get(root);
     }
 
-    private boolean remembers(RowExpr node) {
-        return young.computeIfAbsent(node, old::get) != null;
+    private boolean needsNoVisit(RowExpr node) {
+        if (recall(node) != null) {
+            return true;
+        } else if (opaque.test(node)) {
+            learn(node, List.of());
+            return true;
+        }
+        return false;
+    }
+
+    private void learn(RowExpr node, List<T> inputs) {
+        T result = rule.apply(node, inputs);
+        young.put(node, result);
+        youngCells += size.applyAsLong(result);
+    }
+
+    /** Null if it is not known. */
+    private T recall(RowExpr node) {
+        T result = young.get(node);
+        if (result == null) {
+            result = old.get(node);
+            if (result != null) {
+                young.put(node, result);
+            }
+        }
+        return result;
     }
 }
