@@ -28,7 +28,8 @@ final class CircularScan {
     private int next;
     private long served;
 
-    record Name(CohortName rows, ServiceClass service) {}
+    /** @param urgent see {@link Request#isUrgent}. Such consumers have passes of their own */
+    record Name(CohortName rows, ServiceClass service, boolean urgent) {}
 
     /**
      * One block, and a slot of every consumer that is to see it.
@@ -88,7 +89,7 @@ final class CircularScan {
         if (last == null) {
             return 0;
         }
-        int mostReads = tasks.stream().mapToInt(task -> task.mostReads).reduce(absentJobs, Math::min);
+        int mostReads = Math.min(absentJobs, name.service.mostReadsPerPass(name.urgent));
         double reads = mostReads * tasks.getLast().shareToGo();
         return Math.min(LONGEST_PAUSE, last.began - last.lateness + (long) (reads * last.read) - now);
     }
@@ -122,8 +123,7 @@ final class CircularScan {
 
     /** The thread has worked on a turn between two times, and spent so long of that on reading. */
     void charge(Turn turn, int thread, long began, long ended, long read) {
-        int weight = turn.slots.stream().mapToInt(slot -> slot.task().weight).max().orElseThrow();
-        served += (ended - began) / weight;
+        served += (ended - began) / name.service.weight(name.urgent);
         lastTurns[thread] = new LastTurn(began, ended, read, turn.lateness);
     }
 }

@@ -13,8 +13,6 @@ final class ScanTask {
     final CircularScan.Name circularScan;
     final Membership membership;
     final long flopsPerRow;
-    final int mostReads;
-    final int weight;
     final boolean countsFlopsExactly;
     final Optional<DerivedTable> derivedTable;
 
@@ -75,9 +73,8 @@ final class ScanTask {
         derivedTable = consumer.derivedTable();
         circularScan = new CircularScan.Name(
                 cohort.unfiltered(),
-                ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()));
-        mostReads = circularScan.service().mostReadsPerPass(request);
-        weight = circularScan.service().weight(request);
+                ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()),
+                request.isUrgent());
         bytesPerAccumulator = consumer.bytesPerAccumulator()
                 + filters.map(RowProgram::bytesPerFrame).orElse(0L);
         ScanAdmission.checkLimits(flopsPerRow, bytesPerAccumulator);

@@ -28,21 +28,16 @@ public enum ServiceClass {
     }
 
     /** How far a pass may be stretched, in times that reading the rows takes. A loop pays that in every iteration. */
-    int mostReadsPerPass(Request request) {
-        return isUrgent(request) ? Math.min(mostReadsPerPass, ITERATING.mostReadsPerPass) : mostReadsPerPass;
+    int mostReadsPerPass(boolean urgent) {
+        return urgent ? Math.min(mostReadsPerPass, ITERATING.mostReadsPerPass) : mostReadsPerPass;
     }
 
-    /** A consumer's claim on the threads' time when others compete. A pass has the greatest of its consumers'. */
-    int weight(Request request) {
-        if (isUrgent(request)) {
+    /** Its share of the threads' time when others compete. A job leaves the first class soon, so none starves for it. */
+    int weight(boolean urgent) {
+        if (urgent) {
             return 16;
         }
         return this == SHORT ? 4 : 1;
-    }
-
-    /** A job's first step is often its only one, and a table that jobs share is often all that they wait for. */
-    private static boolean isUrgent(Request request) {
-        return request.kept().steps() == 0 || !request.cancellable();
     }
 
     /** Whether the next step of a job that has made so many can be of this class. */

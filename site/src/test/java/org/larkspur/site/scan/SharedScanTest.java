@@ -191,7 +191,7 @@ class SharedScanTest {
     @Test
     void firstStepsAndSharedTablesOutweighALoopsLaterSteps() {
         Request later = request("anyone");
-        later.drafts().settle(Set.of(), Set.of());
+        IntStream.range(0, 2).forEach(_ -> later.kept().newDrafts().settle(Set.of(), Set.of()));
         List<CircularScan> passes = List.of(passOf(request("anyone")), passOf(later.shared()), passOf(later));
         passes.forEach(pass -> block(pass, 0, 1600));
         assertThat(passes).extracting(CircularScan::served).containsExactly(100L, 100L, 400L);
