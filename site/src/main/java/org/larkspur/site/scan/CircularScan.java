@@ -19,6 +19,8 @@ final class CircularScan {
     /** A job that ends, or stays away, wakes nobody. So a paused thread looks again after this long. */
     private static final long LONGEST_PAUSE = Duration.ofMillis(20).toNanos();
 
+    private static final int READS_PER_ABSENT_JOB = 3;
+
     /** More than the costliest block usually takes. Delays beyond this are not made up. */
     private static final long MOST_LATENESS = Duration.ofMillis(500).toNanos();
 
@@ -28,7 +30,7 @@ final class CircularScan {
     private int next;
     private long served;
 
-    /** @param urgent see {@link Request#isUrgent}. Such consumers have passes of their own */
+    /** @param urgent see {@link ServiceClass#isUrgent}. Such consumers have passes of their own */
     record Name(CohortName rows, ServiceClass service, boolean urgent) {}
 
     /**
@@ -81,15 +83,15 @@ final class CircularScan {
     }
 
     /**
-     * Zero or less if the thread may take a block. A block is to take as long as reading it once for each absent job, but
-     * less as the youngest consumer nears its end, since a newcomer would then share little with it.
+     * Zero or less if the thread may take a block. A block is to take as long as reading it a few times for each absent
+     * job, but less as the youngest consumer nears its end, since a newcomer would then share little with it.
      */
     long pauseLeft(int thread, int absentJobs, long now) {
         LastTurn last = lastTurns[thread];
         if (last == null) {
             return 0;
         }
-        int mostReads = Math.min(absentJobs, name.service.mostReadsPerPass(name.urgent));
+        int mostReads = Math.min(READS_PER_ABSENT_JOB * absentJobs, name.service.mostReadsPerPass(name.urgent));
         double reads = mostReads * tasks.getLast().shareToGo();
         return Math.min(LONGEST_PAUSE, last.began - last.lateness + (long) (reads * last.read) - now);
     }

@@ -49,11 +49,6 @@ public record Request(
         return new Request(attempt, analyst, snapshot, rules, kept, drafts, false, shard);
     }
 
-    /** A job's first two steps are often its only ones, and a table that jobs share is often all that they wait for. */
-    boolean isUrgent() {
-        return kept.steps() < 2 || !cancellable;
-    }
-
     /** The same request, for a pass that recalls values but writes none. */
     public Request keepingNothing() {
         return new Request(attempt, analyst, snapshot, rules, kept, kept.noDrafts(), cancellable, shard);

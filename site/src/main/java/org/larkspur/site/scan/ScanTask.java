@@ -74,7 +74,7 @@ final class ScanTask {
         circularScan = new CircularScan.Name(
                 cohort.unfiltered(),
                 ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()),
-                request.isUrgent());
+                ServiceClass.isUrgent(request, flopsPerRow, readFlops));
         bytesPerAccumulator = consumer.bytesPerAccumulator()
                 + filters.map(RowProgram::bytesPerFrame).orElse(0L);
         ScanAdmission.checkLimits(flopsPerRow, bytesPerAccumulator);

@@ -8,11 +8,11 @@ import org.larkspur.algebra.rows.Cohort;
  */
 public enum ServiceClass {
     /** A few vectors, for a job that has not yet made many round trips. */
-    SHORT(32),
+    SHORT(48),
     /** A few vectors, for a job that goes on asking. */
     ITERATING(6),
     /** Many vectors at once, as in a round of a predicted loop. */
-    WIDE(64),
+    WIDE(96),
     /** As much as a table of moments. */
     HEAVY(0);
 
@@ -20,6 +20,7 @@ public enum ServiceClass {
     static final int FLOPS_PER_CELL_IN_MEMORY = 100;
 
     private static final int STEPS_OF_A_SHORT_JOB = 20;
+    private static final int MOST_READS_IF_URGENT = 16;
 
     private final int mostReadsPerPass;
 
@@ -29,7 +30,7 @@ public enum ServiceClass {
 
     /** How far a pass may be stretched, in times that reading the rows takes. A loop pays that in every iteration. */
     int mostReadsPerPass(boolean urgent) {
-        return urgent ? Math.min(mostReadsPerPass, ITERATING.mostReadsPerPass) : mostReadsPerPass;
+        return urgent ? Math.min(mostReadsPerPass, MOST_READS_IF_URGENT) : mostReadsPerPass;
     }
 
     /** Its share of the threads' time when others compete. A job leaves the first class soon, so none starves for it. */
@@ -38,6 +39,17 @@ public enum ServiceClass {
             return 16;
         }
         return this == SHORT ? 4 : 1;
+    }
+
+    /**
+     * A job's first step is often its only one, and a table that jobs share is often all that they wait for. A young job is
+     * also urgent while all its steps, were they like this one, would not add up to a wide one.
+     */
+    static boolean isUrgent(Request request, long flopsPerRow, long readFlops) {
+        long steps = request.kept().steps();
+        return steps == 0
+                || !request.cancellable()
+                || of((steps + 1) * flopsPerRow, readFlops, steps) == SHORT;
     }
 
     /** Whether the next step of a job that has made so many can be of this class. */

@@ -164,37 +164,35 @@ class SharedScanTest {
 
         block(pass, 0, 1500);
         assertThat(pass.pauseLeft(0, 0, 1500)).isNegative();
-        assertThat(pass.pauseLeft(0, 4, 1500)).isBetween(1000L, 3000L);
+        assertThat(pass.pauseLeft(0, 1, 1500)).isBetween(1000L, 1500L);
         assertThat(pass.pauseLeft(0, 1000, 1500)).isEqualTo(pass.pauseLeft(0, 100, 1500));
         IntStream.range(2, BLOCKS).forEach(_ -> block(pass, 0, 1500));
-        assertThat(pass.pauseLeft(0, 4, 1500)).isNegative();
+        assertThat(pass.pauseLeft(0, 1, 1500)).isNegative();
     }
 
     @Test
     void aPassMakesUpForTheTimeThatItsThreadSpentOnAnotherButNotForItsOwn() {
         CircularScan delayed = passOf(request("anyone"));
         block(delayed, 0, 1500);
-        block(delayed, 10_000, 11_500);
-        assertThat(delayed.pauseLeft(0, 4, 11_500)).isNegative();
-        block(delayed, 11_500, 13_000);
-        block(delayed, 13_000, 14_500);
-        block(delayed, 14_500, 16_000);
-        block(delayed, 16_000, 17_500);
-        assertThat(delayed.pauseLeft(0, 6, 17_500)).isPositive();
+        block(delayed, 5000, 6500);
+        assertThat(delayed.pauseLeft(0, 1, 6500)).isNegative();
+        block(delayed, 6500, 8000);
+        block(delayed, 8000, 9500);
+        assertThat(delayed.pauseLeft(0, 1, 9500)).isPositive();
 
         CircularScan slow = passOf(request("anyone"));
         block(slow, 0, 10_000);
         block(slow, 10_000, 11_500);
-        assertThat(slow.pauseLeft(0, 4, 11_500)).isPositive();
+        assertThat(slow.pauseLeft(0, 1, 11_500)).isPositive();
     }
 
     @Test
     void firstStepsAndSharedTablesOutweighALoopsLaterSteps() {
         Request later = request("anyone");
-        IntStream.range(0, 2).forEach(_ -> later.kept().newDrafts().settle(Set.of(), Set.of()));
+        IntStream.range(0, 20).forEach(_ -> later.kept().newDrafts().settle(Set.of(), Set.of()));
         List<CircularScan> passes = List.of(passOf(request("anyone")), passOf(later.shared()), passOf(later));
         passes.forEach(pass -> block(pass, 0, 1600));
-        assertThat(passes).extracting(CircularScan::served).containsExactly(100L, 100L, 400L);
+        assertThat(passes).extracting(CircularScan::served).containsExactly(100L, 100L, 1600L);
     }
 
     private CircularScan passOf(Request request) {
@@ -206,9 +204,9 @@ class SharedScanTest {
         return pass;
     }
 
-    /** Four jobs are absent, and reading the block takes 1,000 ns. */
+    /** One job is absent, and reading the block takes 1,000 ns. */
     private static void block(CircularScan pass, long began, long ended) {
-        CircularScan.Turn turn = pass.nextTurn(0, 4, began);
+        CircularScan.Turn turn = pass.nextTurn(0, 1, began);
         turn.slots().forEach(slot -> slot.task().release(slot));
         pass.charge(turn, 0, began, ended, 1000);
     }
