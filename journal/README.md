@@ -115,8 +115,9 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0135](0135-convoys-that-ended-together.md) Convoys that ended together *(superseded by 0240)*
 - [0136](0136-a-convoy-boards-at-once.md) A convoy boards at once *(superseded by 0240)*
 - [0137](0137-what-is-left-in-the-scan.md) What is left in the scan
-- [0240](0240-passes-that-pace-themselves.md) Passes that pace themselves
+- [0240](0240-passes-that-pace-themselves.md) Passes that pace themselves *(superseded in part by 0380)*
 - [0241](0241-cleaned-columns.md) Cleaned columns are computed once
+- [0380](0380-light-passes-in-step-with-heavy-ones.md) Light passes moved in step with heavy ones
 
 ## X'X and a cold start
 

@@ -47,9 +47,7 @@ public enum ServiceClass {
      */
     static boolean isUrgent(Request request, long flopsPerRow, long readFlops) {
         long steps = request.kept().steps();
-        return steps == 0
-                || !request.cancellable()
-                || of((steps + 1) * flopsPerRow, readFlops, steps) == SHORT;
+        return steps == 0 || !request.cancellable() || of((steps + 1) * flopsPerRow, readFlops, steps) == SHORT;
     }
 
     /** Whether the next step of a job that has made so many can be of this class. */

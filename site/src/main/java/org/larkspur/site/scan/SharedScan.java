@@ -195,7 +195,8 @@ public final class SharedScan implements Scan {
             circularScan.cancel();
         }
         virtualTime = circularScan.catchUp(virtualTime);
-        Turn turn = circularScan.nextTurn(thread, absentJobs.count(circularScan.name().service(), now), now);
+        Turn turn = circularScan.nextTurn(
+                thread, absentJobs.count(circularScan.name().service(), now), now);
         if (circularScan.isEmpty()) {
             circularScans.remove(circularScan.name());
         }

@@ -1,0 +1,62 @@
+# Light passes moved in step with heavy ones
+
+**Problem.** With predicted loops the burst's CG and PCA jobs took 1.44 times as long as at `da25af2`, and a query of one round trip waited for seconds (`0273`).
+Nobody had profiled it.
+
+**Method.** The burst on the stand-in with seed 7103, on virtual machines of 8 cores. Each thread's CPU time was read every 4 s, the leader and two lenders had flight
+recordings of CPU time, and the boundary logs gave the time of each job's every step. In some runs a query of one round trip was sent every 12 s.
+The same commit took 135 to 195 s on these machines, so compare shares and passes before seconds.
+
+## Where the work goes
+
+One run of `c1c2be7a`, with a p99 of 158 s. Lenders used 936 CPU seconds: 752 in scan threads, 97 compiling, 91 for links and the log, and 17 collecting. (The
+threads were watched a little longer than the burst.) The largest lender's 162 s of scanning were:
+
+| | Seconds |
+|---|---|
+| The two product kernels, and packing their weights | 69 |
+| X'X for the cohorts: the kernel, and preparing its rows | 16 and 9 |
+| Copying blocks, their checksums, and loading tiles | 21 |
+| Finishing scores, and computing again those whose shifts cancel | 11 |
+| The rest: links, evidence, column ranges and schedules | 36 |
+
+By arithmetic the burst needs about 14.5 Tflop for 6,400 gradients, and 3.7 for X'X. All three kernels ran at 55 to 60 Gflop/s a thread. So half of the scan is
+arithmetic that only fewer evaluations would save, and no other item is above 13%.
+
+The coordinators used 288 s. The leader's job threads took 171, its collector 34, and planning 11. Within the jobs, interpreting the script took 51, lowering and
+routing its aggregates 48, and the surrogates' products 26. Of the lowering, 18 s built a linear form for each iteration's score, which the link then threw away.
+
+## Why short jobs waited
+
+1. **A pause was never made up.** A paced pass paused after each block. Its thread then took a whole block of a heavy class, which is far longer than the pause. So a light pass
+   advanced one block for each heavy one, whatever its weight. Queries sent at 12, 24 and 36 s took 43, 31 and 19 s: all ended at 55 s, with the tables.
+2. **Tables had the least weight.** They got a quarter of what the first steps and small passes of 80 descents got.
+3. **A job's last small step shared its pass** with those 80 descents, at 3 to 6 gradients each.
+4. **The leader had a lender's share of the cores.** When the tables arrived, 120 jobs and 80 predictions woke together, and it got under two cores of eight.
+
+**Decision.**
+- A thread that comes back late from another class's block skips pauses until it has made that up, to at most half a second.
+- *Urgent* consumers have passes of their own, with a weight of 16. They are first steps, shared tables, and the steps of a young job while it is light.
+- Passes now keep to their pace, so the pace is slower: three reads for each absent job, up to 48 for short jobs, 96 for wide steps and 16 for urgent ones.
+- In a local cluster a coordinator outweighs the largest site threefold.
+- No linear form is built beneath a nonlinear function. Two loops of the interpreter were made plain.
+
+## What was tried
+
+Each cell has one figure for each machine. A star marks runs with the extra queries, which add passes. No answer was wrong.
+
+| | p99, s | of CG and PCA | Passes | Coordinators' CPU, s |
+|---|---|---|---|---|
+| Before* | 152, 139, 184 | 55.9, 52.1, 72.4 | 57, 51, 58 | 279, 246, 329 |
+| Lateness, weights, the leader's share, the interpreter* | 135, 124, 175 | 56.6, 53.5, 68.3 | 68, 67, 69 | 197, 174, 263 |
+| and own passes for a job's first two steps | 143*, 173, - | 56.1*, 65.1, - | 77*, 68, - | 211*, 250, - |
+| and three reads for each absent job | -, -, 155 | -, -, 64.2 | -, -, 51 | -, -, 224 |
+| **and urgent while light, up to 16 reads** | 115, 133, - | 44.4, 49.2, - | 47, 53, - | 159, 186, - |
+
+From the second row on the coordinators also gain from `304b8fdc`, which replays a loop four times less.
+
+**No gain.** The compiler's usual inlining at the leader saved 16 s of its jobs' time, and cost 16 s of compiling. Compiling later at the sites saved 26 s,
+and their links and logs took 26 s more.
+
+**Not built.** Cohorts could share the X'X of the rows that they have in common (`0092`). A large cohort's could also be that of all rows less the rest, which would halve the
+arithmetic. But that leaves rounding errors in cells that should be exactly zero, and an excluded outlier would spoil it.
