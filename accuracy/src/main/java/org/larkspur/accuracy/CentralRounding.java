@@ -59,7 +59,7 @@ final class CentralRounding implements Rounding {
 
     @Override
     public Matrix aggregate(int line, Fragment aggregate, Matrix answer) {
-        return noisy.next(CallSite.of(line, aggregate), answer);
+        return noisy.next(CallSite.of(line, aggregate), aggregate.lineage(), answer);
     }
 
     boolean doubtedAZero() {

@@ -55,8 +55,14 @@ final class CheckedRun {
                 .mapToObj(draw -> new PerturbedRun(start, new Noise(draw, false), thorough))
                 .toList();
         this.perturbed = new ArrayList<>(plain);
-        for (int draw = 0; thorough && draw < MIRRORED_PAIR; draw++) {
-            perturbed.add(new PerturbedRun(start, new Noise(MIRRORED_PAIR + draw, true), true));
+        if (thorough) {
+            addAmplifiedPair();
+        }
+    }
+
+    private void addAmplifiedPair() {
+        for (int draw = 0; draw < MIRRORED_PAIR; draw++) {
+            perturbed.add(new PerturbedRun(start, new Noise(MIRRORED_PAIR + draw, true), thorough));
         }
     }
 
@@ -107,6 +113,11 @@ final class CheckedRun {
                         plain.stream().map(run -> run.centre().noisy()).toList());
         if (zeroed.hasZeros()) {
             perturbed.add(new PerturbedRun(start, new Noise(0, false), thorough, Map.of(), 0, zeroed));
+        }
+        // In a short script a few roundings may decide a drift or a sign, and two runs can repeat the script's by
+        // chance.
+        if (!thorough && plain.size() > 1 && (used > AMPLIFIED || zeroed.hasZeros())) {
+            addAmplifiedPair();
         }
         // Runs that parted and met again may have fallen into the same one of several minima.
         Waypoints ofOwn = centre.trajectory().waypoints();

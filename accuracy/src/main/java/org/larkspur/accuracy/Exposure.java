@@ -2,6 +2,7 @@ package org.larkspur.accuracy;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -16,12 +17,15 @@ import org.larkspur.planner.rewrite.RowMemo;
  * How a row's recipe is exposed to rounding.
  *
  * @param inexact whether engines may round some step of it differently
+ * @param fractional whether it has a constant that is not whole, which the centre may have rounded, and no later step makes it whole again
  * @param jumpsAfterInexact whether such a step comes before a discontinuity
  * @param discontinuities a hash of all that its discontinuities depend on, or zero if it has none
  * @param depth the steps on its longest path
  */
-record Exposure(boolean inexact, boolean jumpsAfterInexact, long discontinuities, int depth) {
-    private static final Exposure NONE = new Exposure(false, false, 0, 0);
+record Exposure(boolean inexact, boolean fractional, boolean jumpsAfterInexact, long discontinuities, int depth) {
+    private static final Exposure NONE = new Exposure(false, false, false, 0, 0);
+
+    private static final Set<UnaryOp> TO_WHOLES = Set.of(UnaryOp.SIGN, UnaryOp.ROUND, UnaryOp.FLOOR, UnaryOp.CEIL);
 
     /** A deeper recipe is one that a loop carries on. */
     private static final int DEEPEST_SHORT_RECIPE = 128;
@@ -41,9 +45,11 @@ record Exposure(boolean inexact, boolean jumpsAfterInexact, long discontinuities
     static boolean rounds(RowExpr node) {
         return Perturbation.appliesTo(node.op())
                 && switch (node.op()) {
-                    case RowOp.Binary _ ->
-                        !(node.input(1).op() instanceof RowOp.Constant(Matrix exponents)
-                                && Arrays.stream(exponents.values()).allMatch(power -> power == 2 || power == -1));
+                    case RowOp.Binary(BinaryOp function) ->
+                        function == BinaryOp.POWER
+                                && !(node.input(1).op() instanceof RowOp.Constant(Matrix exponents)
+                                        && Arrays.stream(exponents.values())
+                                                .allMatch(power -> power == 2 || power == -1));
                     case RowOp.Fold _ ->
                         node.input(0).cols() > 1 && !isLogical(node.input(0).op());
                     case RowOp.Product(Matrix factor) ->
@@ -53,9 +59,18 @@ record Exposure(boolean inexact, boolean jumpsAfterInexact, long discontinuities
                 };
     }
 
+    private static boolean makesWhole(RowOp op) {
+        return isLogical(op) || (op instanceof RowOp.Unary(UnaryOp function) && TO_WHOLES.contains(function));
+    }
+
     private static boolean isLogical(RowOp op) {
         return (op instanceof RowOp.Unary unary && unary.function().isLogical())
                 || (op instanceof RowOp.Binary binary && binary.function().isLogical());
+    }
+
+    /** Whether another engine may have other values here. */
+    boolean mayBeRounded() {
+        return inexact || fractional;
     }
 
     boolean jumps() {
@@ -76,17 +91,24 @@ record Exposure(boolean inexact, boolean jumpsAfterInexact, long discontinuities
             case RowOp.Choose _ -> all.and(inputs.getFirst().jumpingAt(node.input(0)));
             default -> all;
         };
+        boolean fractional = node.op() instanceof RowOp.Constant(Matrix row)
+                && Arrays.stream(row.values()).anyMatch(cell -> cell != Math.rint(cell));
         return new Exposure(
-                beneath.inexact || rounds(node), beneath.jumpsAfterInexact, beneath.discontinuities, all.depth + 1);
+                beneath.inexact || rounds(node),
+                (all.fractional || fractional) && !makesWhole(node.op()),
+                beneath.jumpsAfterInexact,
+                beneath.discontinuities,
+                all.depth + 1);
     }
 
     private Exposure jumpingAt(RowExpr node) {
-        return new Exposure(inexact, inexact, node.lineage().a(), depth);
+        return new Exposure(inexact, fractional, inexact, node.lineage().a(), depth);
     }
 
     private Exposure and(Exposure other) {
         return new Exposure(
                 inexact || other.inexact,
+                fractional || other.fractional,
                 jumpsAfterInexact || other.jumpsAfterInexact,
                 discontinuities == other.discontinuities ? discontinuities : discontinuities + other.discontinuities,
                 Math.max(depth, other.depth));

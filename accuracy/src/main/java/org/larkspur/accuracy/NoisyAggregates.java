@@ -1,16 +1,20 @@
 package org.larkspur.accuracy;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.planner.physical.CallSite;
 
 /**
  * Finds the cells of aggregates that are nothing but rounding, such as the variance of a constant column. A script that
  * divides by one gets the same result in every perturbed run, though another engine may find the cell to be zero. So one
- * more run is given zeros there. Only a call site's first aggregate counts, since a loop's residual is meant to sink.
+ * more run is given zeros there. A loop's residual is meant to sink, and its many cells are never all zero at once. So after
+ * a call site's first aggregates, only those count whose cells are all the same rounding.
  */
 final class NoisyAggregates {
     private static final long MOST_CELLS = 1 << 20;
@@ -18,16 +22,30 @@ final class NoisyAggregates {
     /** A cell is noise if a perturbed run moves it by this share. */
     private static final double MOVED = 1.0 / 16;
 
-    private final Map<CallSite, Matrix> firsts = new HashMap<>();
-    private final Map<CallSite, BitSet> zeros = new HashMap<>();
+    /** A line may well have two aggregates of one kind and shape. */
+    private static final int FIRST_TURNS = 2;
+
+    private static final int MOST_TURNS = 32;
+
+    private record Turn(CallSite origin, int number) {}
+
+    private final Map<CallSite, List<Lineage>> recipes = new HashMap<>();
+    private final Map<Turn, Matrix> noted = new HashMap<>();
+    private final Map<Turn, BitSet> zeros = new HashMap<>();
     private long cells;
 
     /** Notes the run's next aggregate, and returns what the run is to take for it. */
-    Matrix next(CallSite origin, Matrix value) {
-        if (cells < MOST_CELLS && firsts.putIfAbsent(origin, value) == null) {
+    Matrix next(CallSite origin, Lineage recipe, Matrix value) {
+        List<Lineage> earlier = recipes.computeIfAbsent(origin, _ -> new ArrayList<>());
+        if (earlier.size() < MOST_TURNS && !earlier.contains(recipe)) {
+            earlier.add(recipe);
+        }
+        Turn turn = new Turn(origin, earlier.indexOf(recipe));
+        boolean counts = turn.number >= FIRST_TURNS ? isOneRounding(value.values()) : turn.number >= 0;
+        if (counts && cells < MOST_CELLS && noted.putIfAbsent(turn, value) == null) {
             cells += value.values().length;
         }
-        BitSet noise = value.equals(firsts.get(origin)) ? zeros.get(origin) : null;
+        BitSet noise = zeros.get(turn);
         if (noise == null) {
             return value;
         }
@@ -39,15 +57,19 @@ final class NoisyAggregates {
     /** For a run that is yet to start, with zeros where this run's cells differ from the others' by much. */
     NoisyAggregates zeroedWhereMovedBy(List<NoisyAggregates> perturbed) {
         NoisyAggregates zeroed = new NoisyAggregates();
-        perturbed.forEach(run -> run.firsts.forEach((origin, theirs) -> {
-            double[] own = firsts.getOrDefault(origin, theirs).values();
+        perturbed.forEach(run -> run.noted.forEach((turn, theirs) -> {
+            double[] own = noted.getOrDefault(turn, theirs).values();
             for (int i = 0; i < own.length; i++) {
                 if (own[i] != 0 && Math.abs(theirs.values()[i] - own[i]) > MOVED * Math.abs(own[i])) {
-                    zeroed.zeros.computeIfAbsent(origin, _ -> new BitSet()).set(i);
+                    zeroed.zeros.computeIfAbsent(turn, _ -> new BitSet()).set(i);
                 }
             }
         }));
         return zeroed;
+    }
+
+    private static boolean isOneRounding(double[] values) {
+        return values.length > 1 && Arrays.stream(values).allMatch(cell -> Math.abs(cell) == Math.abs(values[0]));
     }
 
     boolean hasZeros() {

@@ -9,6 +9,7 @@ import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
+import org.larkspur.planner.Reply;
 import org.larkspur.planner.kept.LiveValue;
 
 /** A run of the script that rounds otherwise: within rows, in the sums over rows, and at the centre. */
@@ -60,10 +61,16 @@ final class PerturbedRun {
     void answer(Function<Question, Combined> replies) {
         if (failure == null) {
             run.answer(asked.stream()
-                    .map(request -> replies.apply(request.question())
-                            .perturbed(centre.of(request.question().fragment())))
+                    .map(request -> perturbed(request, replies.apply(request.question())))
                     .toList());
         }
+    }
+
+    private Reply perturbed(Round.Request request, Combined reply) {
+        Combined rounded = reply instanceof Combined.Summed(Total total) && rows.sumsFractions(request.unperturbed())
+                ? new Combined.Summed(total.ofFractions())
+                : reply;
+        return rounded.perturbed(centre.of(request.question().fragment()));
     }
 
     Drift.PerturbedResult result() {

@@ -15,7 +15,7 @@ record RoundingRange(double ratio, double distance) {
 
     /** Whether the test goes the other way if the left side is taken for larger (1) or smaller (-1) by this much. */
     boolean turns(BinaryOp test, double left, double right, int side) {
-        if (test == BinaryOp.EQUAL || test == BinaryOp.NOT_EQUAL) {
+        if (test.equates()) {
             return side > 0 ? left == right : left != right && Math.abs(left - right) < distance;
         }
         double outcome = test.apply(left, right);

@@ -46,7 +46,7 @@ final class RowPerturbation {
     Question apply(Question question) {
         Fragment fragment = question.fragment();
         Exposure exposure = Exposure.of(fragment, exposures);
-        if (!exposure.inexact()) {
+        if (!exposure.inexact() && !(closesGaps() && exposure.jumps())) {
             return question;
         }
         Perturbation chosen = how;
@@ -55,9 +55,25 @@ final class RowPerturbation {
             chosen = how.forTies(true);
             chosen = exposure.isShort() && isMirrored(question) ? chosen.mirrored() : chosen;
         }
-        RowMemo<RowExpr> form =
-                forms.computeIfAbsent(chosen, key -> new RowMemo<>((node, inputs) -> perturbed(node, inputs, key)));
+        RowMemo<RowExpr> form = forms.computeIfAbsent(
+                chosen,
+                key -> new RowMemo<>((node, inputs) -> {
+                    RowExpr perturbed = perturbed(node, inputs, key);
+                    return closesGaps() ? new NearTies(key, exposures).close(node, perturbed) : perturbed;
+                }));
         return rewritten(question, form);
+    }
+
+    /** Whether the question is for one sum of terms with fractions. That has been rounded even if it comes out whole. */
+    boolean sumsFractions(Question question) {
+        return question.fragment() instanceof Fragment.Sums sums
+                && sums.resultCols() == 1
+                && exposures.of(sums.operands().getFirst()).fractional();
+    }
+
+    /** One run of the thorough check takes nearly equal values for equal, as it does at the centre. */
+    private boolean closesGaps() {
+        return thorough && how.draw() == 0;
     }
 
     /** The script's values as they occur in the questions, so that sites can keep them. */

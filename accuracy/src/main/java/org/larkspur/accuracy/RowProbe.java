@@ -123,18 +123,24 @@ final class RowProbe {
                                     side));
                 default -> node;
             };
-            return RowPerturbation.perturbed(moved, inputs, how);
+            RowExpr perturbed = RowPerturbation.perturbed(moved, inputs, how);
+            return how.draw() == 0 ? new NearTies(how, exposures).close(node, perturbed) : perturbed;
         }));
     }
 
     /** A broadcast value, moved to one side by the perturbed run's deviation from it, amplified. A literal has none. */
     private static Matrix extrapolated(Matrix own, List<Matrix> theirs, int side) {
+        double[] values = own.values();
+        // A look at one cell rules out most candidates, of which a long recipe has many.
+        double reach = SAME_VALUE * Arrays.stream(values).map(Math::abs).sum();
         double[] other = theirs.stream()
+                .filter(value ->
+                        value.values().length == values.length && !(Math.abs(value.values()[0] - values[0]) > reach))
                 .min(Comparator.comparingDouble(value -> RelativeError.of(own, value)))
                 .filter(value -> RelativeError.of(own, value) < SAME_VALUE)
                 .orElse(own)
                 .values();
-        double[] cells = own.values().clone();
+        double[] cells = values.clone();
         Arrays.setAll(
                 cells,
                 i -> Double.isFinite(cells[i])

@@ -3,6 +3,7 @@ package org.larkspur.accuracy;
 import java.util.Arrays;
 import java.util.List;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.language.Rounding;
 
 /**
@@ -53,6 +54,14 @@ public record Total(Matrix sum, double[] magnitudes) {
                         .toArray());
     }
 
+    /** With no cell taken for exact because it is whole. */
+    Total ofFractions() {
+        double[] sizes = new double[magnitudes.length];
+        Arrays.setAll(
+                sizes, i -> magnitudes[i] == 0 ? Rounding.UNITS_OF_A_SUM * Math.abs(sum.values()[i]) : magnitudes[i]);
+        return new Total(sum, sizes);
+    }
+
     /** A magnitude is disturbed by about its last place, so an absolute error is as good as a larger magnitude. */
     Total withError(double[] absolute) {
         double[] larger = new double[magnitudes.length];
@@ -66,9 +75,8 @@ public record Total(Matrix sum, double[] magnitudes) {
         Arrays.setAll(
                 cells, i -> rounding.ofCell(i / sum.cols(), i % sum.cols()).disturb(sum.values()[i], magnitudes[i]));
         for (int i = 0; i < cells.length; i++) {
-            // Whether partial sums overflow one way or both depends on the order.
             if (Double.isInfinite(magnitudes[i]) && !rounding.isExact()) {
-                cells[i] = Double.isNaN(cells[i]) ? Double.POSITIVE_INFINITY : Double.NaN;
+                cells[i] = SafeRange.otherOverflow(cells[i]);
             }
         }
         return new Matrix(sum.rows(), sum.cols(), cells);

@@ -63,6 +63,14 @@ public enum BinaryOp {
         };
     }
 
+    public boolean adds() {
+        return this == ADD || this == SUBTRACT;
+    }
+
+    public boolean equates() {
+        return this == EQUAL || this == NOT_EQUAL;
+    }
+
     /** Whether every result is 0 or 1. */
     public boolean isLogical() {
         return switch (this) {

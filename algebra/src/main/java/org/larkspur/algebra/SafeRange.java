@@ -1,6 +1,7 @@
 package org.larkspur.algebra;
 
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * The magnitudes within which multiplications can be regrouped. Five factors of this range have a product that neither
@@ -23,6 +24,27 @@ public final class SafeRange {
 
     public static boolean containsAll(Matrix cells) {
         return Arrays.stream(cells.values()).allMatch(SafeRange::contains);
+    }
+
+    /** Of a dot product whose terms' magnitudes overflow: whether its factors are finite, and its terms have both signs. */
+    public static boolean overflowsEitherWay(int count, IntToDoubleFunction left, IntToDoubleFunction right) {
+        boolean up = false;
+        boolean down = false;
+        for (int i = 0; i < count; i++) {
+            double x = left.applyAsDouble(i);
+            double y = right.applyAsDouble(i);
+            if (!Double.isFinite(x) || !Double.isFinite(y)) {
+                return false;
+            }
+            up |= x * y > LARGEST;
+            down |= x * y < -LARGEST;
+        }
+        return up && down;
+    }
+
+    /** What another order may make of such a sum, whose partial sums can overflow one way, both ways or not at all. */
+    public static double otherOverflow(double sum) {
+        return Double.isNaN(sum) ? Double.POSITIVE_INFINITY : Double.NaN;
     }
 
     /** Whether next to nothing is left of terms whose magnitudes add up to {@code mass}. */

@@ -157,8 +157,13 @@ public final class PlainEvaluator {
         return switch (op) {
             case RowOp.Unary(UnaryOp function) ->
                 (row, col) -> how.function(function, first.get(row, col), function.apply(first.get(row, col)));
-            case RowOp.Binary _ -> (row, col) -> how.power(repeated(first, row, col), repeated(in.get(1), row, col));
-            case RowOp.Product(Matrix factor) when how.movesWeights(factor) -> product(first, how.weights(factor));
+            case RowOp.Binary(BinaryOp function) ->
+                (row, col) -> how.binary(function, repeated(first, row, col), repeated(in.get(1), row, col));
+            case RowOp.Product(Matrix factor)
+            when how.movesWeights(factor) -> {
+                Cell moved = product(first, how.scaledWeights(factor));
+                yield (row, col) -> how.rescaled(moved.at(row, col));
+            }
             case RowOp.Product(Matrix factor) -> (row, col) -> how.sum(first.values(), row * cols, factor, col);
             case RowOp.Fold(RowFold function)
             when function == RowFold.SUM -> perturbed(new RowOp.Product(Matrix.filled(cols, 1, 1)), how, in);

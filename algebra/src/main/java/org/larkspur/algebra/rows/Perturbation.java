@@ -1,5 +1,6 @@
 package org.larkspur.algebra.rows;
 
+import java.util.Arrays;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
@@ -34,6 +35,9 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
     /** Far more than two amplified runs differ in, if their result is anywhere near the tolerance. */
     public static final int LAST_BITS = 38;
 
+    /** Values that differ by this share, some 64 last places, may be equal in another engine. */
+    private static final double NEARLY_EQUAL = 0x1p-46;
+
     private static final long INFINITE = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
@@ -47,7 +51,7 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
     public static boolean appliesTo(RowOp op) {
         return switch (op) {
             case RowOp.Unary(UnaryOp function) -> function.isTranscendental();
-            case RowOp.Binary(BinaryOp function) -> function == BinaryOp.POWER;
+            case RowOp.Binary(BinaryOp function) -> function == BinaryOp.POWER || function.equates() || function.adds();
             case RowOp.Fold(RowFold function) -> function == RowFold.SUM || function == RowFold.PRODUCT;
             case RowOp.Product _ -> true;
             default -> false;
@@ -79,7 +83,21 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
         };
     }
 
-    public double power(double base, double exponent) {
+    /**
+     * A power, a test for equality or a difference. Noise moves a value across another but seldom onto it, so the last two take
+     * nearly equal operands for equal.
+     */
+    public double binary(BinaryOp function, double left, double right) {
+        if (function == BinaryOp.POWER) {
+            return power(left, right);
+        }
+        double tied = function == BinaryOp.ADD ? -left : left;
+        double reach = NEARLY_EQUAL * (amplified ? AMPLIFICATION : 1) * Math.min(Math.abs(left), Math.abs(right));
+        boolean near = Math.abs(tied - right) <= reach && !(isWhole(left) && isWhole(right));
+        return function.apply(left, near ? tied : right);
+    }
+
+    private double power(double base, double exponent) {
         double result = BinaryOp.POWER.apply(base, exponent);
         boolean exact = exponent == 2 || exponent == -1 || exponent == 1 || (isWhole(result) && isWhole(base));
         return exact ? result : moved(result, key(key(0, base), exponent));
@@ -121,22 +139,40 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
                 key = key(key + i, term);
             }
         }
+        if (Double.isInfinite(size)
+                && SafeRange.overflowsEitherWay(weights.rows(), i -> cells[from + i], i -> weights.get(i, col))) {
+            return SafeRange.otherOverflow(sum);
+        }
         // One term is rounded once, and so are two exact ones. With a rounded term, a fused multiply-add would differ.
-        // And a row's plain sum may be part of a total, where two terms that cancel need not meet each other first.
-        boolean pair = terms == 2 && !(plain && sum != 0 && SafeRange.cancels(sum, size));
-        boolean anyOrder = terms < 2 || (roundedTerms == 0 && (pair || size < 0x1p53 * finestBit));
+        // And a row's plain sum may be part of a total, where terms that cancel need not meet each other first.
+        boolean meetLater = plain && SafeRange.cancels(sum, size) && size > 0x1p40 * finestBit;
+        boolean anyOrder = terms < 2 || (roundedTerms == 0 && !meetLater && (terms == 2 || size < 0x1p53 * finestBit));
         double partialSums = Math.max(Math.abs(sum), Math.min(size, Double.MAX_VALUE) / Math.sqrt(terms));
         return anyOrder || !Double.isFinite(sum) ? sum : sum + Math.ulp(partialSums) * units(key, MOST_UNITS_OF_A_SUM);
     }
 
     /** Whether a product is to be taken with other {@link #weights}, and not by {@link #sum}. That costs no more. */
     public boolean movesWeights(Matrix factor) {
-        for (int i = 0; !byTerms && i < factor.values().length; i++) {
-            if (!isShort(factor.values()[i])) {
-                return true;
-            }
-        }
-        return false;
+        return !byTerms
+                && Arrays.stream(factor.values()).anyMatch(weight -> !isShort(weight))
+                && Arrays.stream(factor.values()).allMatch(weight -> Math.abs(weight) <= SafeRange.LARGEST);
+    }
+
+    /** The {@link #weights}, doubled or halved, so that partial sums near the ends of the range overflow or underflow otherwise. */
+    public Matrix scaledWeights(Matrix factor) {
+        double[] weights = weights(factor).values();
+        Arrays.setAll(weights, i -> weights[i] * scale());
+        return new Matrix(factor.rows(), factor.cols(), weights);
+    }
+
+    /** From a product with the {@link #scaledWeights}. They shift all rows alike, which centring undoes, so each row errs alone too. */
+    public double rescaled(double product) {
+        double result = product / scale();
+        return isShort(result) ? result : result + Math.ulp(result) * units(key(0, result), MOST_UNITS_OF_A_SUM);
+    }
+
+    private double scale() {
+        return draw % 2 == 0 ? 2 : 0.5;
     }
 
     public Matrix weights(Matrix factor) {

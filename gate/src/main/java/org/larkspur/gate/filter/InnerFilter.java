@@ -78,8 +78,7 @@ public record InnerFilter(RowExpr vector, boolean condition) {
             if (condition || vector.cols() == 1 || logical(vector) || cellByCell(node, vector, views)) {
                 filters.add(new InnerFilter(vector, condition));
             }
-            if (vector.op() instanceof RowOp.Binary(BinaryOp function)
-                    && (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT)) {
+            if (vector.op().unperturbed() instanceof RowOp.Binary(BinaryOp function) && function.adds()) {
                 for (RowExpr term : vector.inputs()) {
                     if (logical(term)) {
                         filters.add(new InnerFilter(term, false));
@@ -103,7 +102,7 @@ public record InnerFilter(RowExpr vector, boolean condition) {
     }
 
     static boolean logical(RowExpr vector) {
-        return switch (vector.op()) {
+        return switch (vector.op().unperturbed()) {
             case RowOp.Unary(UnaryOp function) -> function.isLogical();
             case RowOp.Binary(BinaryOp function) -> function.isLogical();
             default -> false;

@@ -134,7 +134,8 @@ final class Piecewise {
         boolean step = compares(node) || node.inputs().stream().allMatch(this::isStep);
         return switch (node.op().unperturbed()) {
             case RowOp.Unary(UnaryOp function) -> step || !function.jumps();
-            case RowOp.Binary(BinaryOp function) -> step || !function.jumps();
+            case RowOp.Binary(BinaryOp function) ->
+                (step || !function.jumps()) && (function == BinaryOp.POWER || is(node, function));
             case RowOp.Choose _ -> isStep(node.input(0));
             default -> false;
         };

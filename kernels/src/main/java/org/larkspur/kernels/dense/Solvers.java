@@ -62,7 +62,7 @@ public final class Solvers {
             size = Math.scalb(size, -gained);
             exponent -= gained;
         }
-        return Math.copySign(Math.scalb(size, -exponent), factors.getDeterminant());
+        return size == 0 ? 0 : Math.copySign(Math.scalb(size, -exponent), factors.getDeterminant());
     }
 
     /** The lower triangular {@code L} for which {@code L %*% t(L)} is the matrix. */

@@ -77,7 +77,7 @@ final class Arithmetic {
             if (function == BinaryOp.ADD) {
                 return ValueText.join(call.graph(), call.wording(left), call.wording(right));
             }
-            if (function == BinaryOp.EQUAL || function == BinaryOp.NOT_EQUAL) {
+            if (function.equates()) {
                 return Central.truth(call.text("x").equals(call.text("y")) == (function == BinaryOp.EQUAL));
             }
         }

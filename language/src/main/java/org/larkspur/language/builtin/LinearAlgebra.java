@@ -1,8 +1,10 @@
 package org.larkspur.language.builtin;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowFold;
@@ -90,8 +92,25 @@ final class LinearAlgebra {
     private static Value determinant(Call call) {
         Graph graph = call.graph();
         Central square = call.square("A");
-        Supplier<Matrix> recipe = () -> Matrix.scalar(Solvers.determinant(input(graph, square)));
+        Supplier<Matrix> recipe = () -> {
+            Matrix input = input(graph, square);
+            double determinant = Solvers.determinant(input);
+            // A singular matrix is often singular still after a change in its last places, but need not be to another
+            // engine.
+            return Matrix.scalar(determinant == 0 ? graph.rounding().disturb(0, sizeOfTerms(input)) : determinant);
+        };
         return graph.compute("det", Central.Type.DOUBLE, 1, 1, recipe, square);
+    }
+
+    /** Of a determinant: the product of each row's largest cell. */
+    private static double sizeOfTerms(Matrix square) {
+        int n = square.cols();
+        return IntStream.range(0, n)
+                .mapToDouble(row -> Arrays.stream(square.values(), row * n, (row + 1) * n)
+                        .map(Math::abs)
+                        .max()
+                        .orElseThrow())
+                .reduce(1, (x, y) -> x * y);
     }
 
     private static Value eigen(Call call) {

@@ -65,7 +65,7 @@ final class Provenance {
         };
         double compared = whole.cols() == 1
                         && whole.op() instanceof RowOp.Binary(BinaryOp function)
-                        && (function == BinaryOp.EQUAL || function == BinaryOp.NOT_EQUAL)
+                        && function.equates()
                         && whole.input(1).op() instanceof RowOp.Constant(Matrix value)
                 ? value.get(0, 0)
                 : code;

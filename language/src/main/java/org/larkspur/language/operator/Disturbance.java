@@ -1,8 +1,11 @@
 package org.larkspur.language.operator;
 
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.UnaryOperator;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.Products;
 import org.larkspur.language.Rounding;
@@ -18,6 +21,9 @@ public final class Disturbance {
     /** Values that differ by this share, some 64 last places, may well be equal in another engine. */
     private static final double WITHIN_ROUNDING = 0x1p-46;
 
+    /** A function is steep where its argument's last place moves the result by this share. */
+    private static final double STEEP = 0x1p-42;
+
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
     private Disturbance() {}
@@ -30,7 +36,31 @@ public final class Disturbance {
         return Cellwise.tabulate(
                 product.rows(),
                 product.cols(),
-                (row, col) -> sum(rounding, product.get(row, col), magnitudes.get(row, col)));
+                (row, col) -> isNormalSquared(magnitudes.get(row, col))
+                        ? sum(rounding, product.get(row, col), magnitudes.get(row, col))
+                        : extremeSum(
+                                rounding,
+                                product.get(row, col),
+                                left.cols(),
+                                i -> left.get(row, i),
+                                i -> right.get(i, col)));
+    }
+
+    private static boolean isNormalSquared(double magnitude) {
+        return magnitude > 0x1p-500 && magnitude < 0x1p500;
+    }
+
+    /** A dot product whose terms are too small or too large to be squared. */
+    private static double extremeSum(
+            Rounding rounding, double sum, int count, IntToDoubleFunction left, IntToDoubleFunction right) {
+        double size = 0;
+        for (int i = 0; i < count; i++) {
+            size += Math.abs(left.applyAsDouble(i) * right.applyAsDouble(i));
+        }
+        if (Double.isFinite(size)) {
+            return rounding.disturb(sum, size);
+        }
+        return SafeRange.overflowsEitherWay(count, left, right) ? SafeRange.otherOverflow(sum) : sum;
     }
 
     /** The sum of the terms in a range. */
@@ -40,11 +70,19 @@ public final class Disturbance {
         }
         double squares = 0;
         boolean whole = true;
+        int nonZero = 0;
         for (int i = from; i < to; i++) {
             squares += terms[i] * terms[i];
-            whole &= isWhole(terms[i]);
+            whole &= isWhole(terms[i]) && Math.abs(terms[i]) < LARGEST_SURE_INTEGER;
+            nonZero += terms[i] == 0 ? 0 : 1;
         }
-        return whole ? sum : sum(rounding, sum, Math.sqrt(squares));
+        // Two terms have only one order.
+        if (whole || nonZero <= 2) {
+            return sum;
+        }
+        return isNormalSquared(Math.sqrt(squares))
+                ? sum(rounding, sum, Math.sqrt(squares))
+                : extremeSum(rounding, sum, to - from, i -> terms[from + i], _ -> 1);
     }
 
     /** A sum is as large as the root of its squared terms when it has only one. */
@@ -130,6 +168,23 @@ public final class Disturbance {
     }
 
     /**
+     * The results of a function of rounded arguments. Where it is steep, a perturbed run's argument may be the script's own by
+     * chance, or all the arguments that it could be may give the same few results. So a result goes part of the way to that of
+     * a neighbouring argument.
+     */
+    static Matrix steepResults(Rounding rounding, Matrix arguments, Matrix results, UnaryOperator<Matrix> function) {
+        Matrix neighbours = function.apply(Cellwise.tabulate(arguments.rows(), arguments.cols(), (row, col) -> {
+            double cell = arguments.get(row, col);
+            return cell == 0 ? cell : cell - Math.copySign(Math.ulp(cell), cell);
+        }));
+        return Cellwise.tabulate(results.rows(), results.cols(), (row, col) -> {
+            double cell = results.get(row, col);
+            double gap = Math.abs(neighbours.get(row, col) - cell);
+            return gap > STEEP * Math.abs(cell) ? rounding.disturb(cell, gap / 3 / Math.ulp(1.0)) : cell;
+        });
+    }
+
+    /**
      * The input of a solver, whose own rounding amounts to a change of its input. Symmetry is kept, but other equal cells
      * change each in its own way. Otherwise a copied column would stay a copy, and every run would settle the tie as the
      * script does.
@@ -147,7 +202,7 @@ public final class Disturbance {
                 int mirror = col * cols + row;
                 boolean mirrored = input.rows() == cols && col < row && cells[mirror] == cells[at];
                 double key = cells[at] * (1 - at * GOLDEN_RATIO % 1 / 2);
-                double change = Double.isFinite(key) ? rounding.disturb(key, Math.abs(cells[at])) - key : 0;
+                double change = change(rounding, key, Math.abs(cells[at]));
                 disturbed[at] = mirrored ? disturbed[mirror] : cells[at] + change;
             }
         }
@@ -167,10 +222,15 @@ public final class Disturbance {
             double cell = input.get(row, col);
             double at = (double) Math.min(row, col) * input.values().length + Math.max(row, col);
             double key = largest * (1 - at * GOLDEN_RATIO % 1 / 2) / 2;
-            double change = Double.isFinite(key) ? rounding.disturb(key, largest) - key : 0;
+            double change = change(rounding, key, largest);
             // A zero stays one, but on the diagonal, where it would leave empty columns tied.
             return cell != 0 ? cell + change : row == col ? Math.abs(change) : cell;
         });
+    }
+
+    /** An error in the last place of this size, which for a subnormal number is that of the smallest normal one. */
+    private static double change(Rounding rounding, double key, double size) {
+        return Double.isFinite(key) && size > 0 ? rounding.disturb(key, Math.max(size, Double.MIN_NORMAL)) - key : 0;
     }
 
     private static double relative(Rounding rounding, double value) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -162,8 +163,9 @@ public final class Elementwise {
         Discontinuities jumps = Discontinuities.at(graph, input);
         Supplier<Matrix> recipe = () -> {
             jumps.of(function, input.matrix().values());
-            Matrix result = Cellwise.map(function, input.matrix());
-            return function.isTranscendental() ? transcendental(graph, result) : result;
+            return function.isTranscendental()
+                    ? transcendental(graph, jumps, input.matrix(), cells -> Cellwise.map(function, cells))
+                    : Cellwise.map(function, input.matrix());
         };
         return graph.compute(name, type, input.rows(), input.cols(), recipe, input)
                 .discreteIf(function.jumps() && function != UnaryOp.SQRT);
@@ -195,15 +197,15 @@ public final class Elementwise {
     /** The result under the run's rounding. */
     private static Matrix rounded(Graph graph, Discontinuities jumps, BinaryOp function, Matrix left, Matrix right) {
         Rounding rounding = graph.rounding();
-        boolean equates = function == BinaryOp.EQUAL || function == BinaryOp.NOT_EQUAL;
-        Matrix result = Cellwise.zip(function, left, equates ? Disturbance.drawnTo(rounding, left, right) : right);
+        Matrix result =
+                Cellwise.zip(function, left, function.equates() ? Disturbance.drawnTo(rounding, left, right) : right);
         if (result.values().length == 1 && COMPARISONS.contains(function)) {
             jumps.ofTest(left.get(0, 0), right.get(0, 0));
             Rounding.Test test = new Rounding.Test(jumps.line(), function);
             return Disturbance.outcome(rounding, test, left.get(0, 0), right.get(0, 0), result);
         }
         jumps.of(function, left, right);
-        if (function == BinaryOp.ADD || function == BinaryOp.SUBTRACT) {
+        if (function.adds()) {
             rounding.passes(jumps.line(), function.symbol(), result);
             boolean absorbs = result.values().length == 1
                     && jumps.hasRoundedOperand()
@@ -213,7 +215,7 @@ public final class Elementwise {
                     : Disturbance.difference(rounding, left, result, jumps.hasRoundedOperand());
         }
         boolean power = function == BinaryOp.POWER && !(right.values().length == 1 && right.get(0, 0) == 2);
-        return power ? transcendental(graph, result) : result;
+        return power ? transcendental(graph, jumps, left, bases -> Cellwise.zip(function, bases, right)) : result;
     }
 
     /** {@code i < 300 & norm > tolerance} need not wait for the norm once i reaches 300. */
@@ -262,8 +264,13 @@ public final class Elementwise {
         return one == 1 ? other : other == 1 || other == one ? one : -1;
     }
 
-    private static Matrix transcendental(Graph graph, Matrix result) {
+    private static Matrix transcendental(
+            Graph graph, Discontinuities jumps, Matrix arguments, UnaryOperator<Matrix> function) {
+        Matrix result = function.apply(arguments);
         graph.meter().work((double) WORK_OF_A_TRANSCENDENTAL * result.values().length);
-        return Disturbance.results(graph.rounding(), result);
+        Matrix rounded = jumps.hasRoundedOperand()
+                ? Disturbance.steepResults(graph.rounding(), arguments, result, function)
+                : result;
+        return Disturbance.results(graph.rounding(), rounded);
     }
 }

@@ -57,6 +57,8 @@ public final class GramTable {
             return;
         }
         double[] offsets = Arrays.stream(second).mapToDouble(right::offsetOf).toArray();
+        double[] terms = Arrays.stream(second).mapToDouble(right::termsOf).toArray();
+        double[] norms = Arrays.stream(second).mapToDouble(this::normOf).toArray();
         double[] ofOnes = Arrays.copyOfRange(cells, left.ones() * width, cells.length);
         double[] totals = new double[second.length];
         Arrays.setAll(totals, j -> dot(second[j], offsets[j], ofOnes));
@@ -68,9 +70,13 @@ public final class GramTable {
                 addRow(left.position[line.index()[e]], line.coef()[e], sums);
             }
             double offset = left.offsetOf(line);
+            double ownTerms = left.termsOf(line);
+            double ownNorm = normOf(line);
             addRow(left.ones(), offset, sums);
             for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
-                double pivots = Math.abs(offsets[j] * sums[right.ones()]) + Math.abs(offset * totals[j]);
+                // The script's rows would each have been rounded at the size of their terms, alike or at random.
+                double pivots = terms[j] * (Math.abs(sums[right.ones()]) + ownNorm)
+                        + ownTerms * (Math.abs(totals[j]) + norms[j]);
                 boolean fractional = offset != Math.rint(offset) || offsets[j] != Math.rint(offsets[j]);
                 sink.add(i, j, dot(second[j], offsets[j], sums), Double.isNaN(pivots) ? 0 : pivots, fractional);
             }
@@ -92,6 +98,12 @@ public final class GramTable {
             sum += line.coef()[e] * line.coef()[e] * Math.abs(cells[at * width + at]);
         }
         return sum;
+    }
+
+    /** Roughly, and zero where the table does not tell. */
+    private double normOf(LinearColumn line) {
+        double squares = symmetric ? squaresWithoutCancellation(line) : 0;
+        return Double.isFinite(squares) ? Math.sqrt(squares) : 0;
     }
 
     private void addRow(int row, double factor, double[] sums) {
@@ -129,11 +141,16 @@ public final class GramTable {
         }
 
         boolean cancels(LinearColumn line) {
+            return SafeRange.cancels(offsetOf(line), termsOf(line));
+        }
+
+        /** The size of what is added up, and so rounded, in a row that equals the pivots. */
+        double termsOf(LinearColumn line) {
             double terms = Math.abs(line.offset());
             for (int e = 0; e < line.index().length; e++) {
                 terms += Math.abs(line.coef()[e] * (pivot[position[line.index()[e]]] - line.shift()[e]));
             }
-            return SafeRange.cancels(offsetOf(line), terms);
+            return terms;
         }
 
         /** The line's value in a row that equals the pivots. */

@@ -70,7 +70,9 @@ record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, d
                 i -> SafeRange.cancels(coef[i], mass[i])
                         ? rounding.disturb(coef[i], mass[i])
                         : disturbed(coef[i], rounding));
-        return new LinearColumn(index, rounded, mass, shift, disturbed(offset, rounding));
+        // Several terms are rounded before the offset is added, and it may take off most of their sum.
+        double level = index.length > 1 ? rounding.disturb(offset, Math.abs(offset)) : disturbed(offset, rounding);
+        return new LinearColumn(index, rounded, mass, shift, level);
     }
 
     private static double disturbed(double value, Rounding rounding) {

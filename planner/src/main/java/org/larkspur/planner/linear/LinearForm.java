@@ -16,6 +16,8 @@ import org.larkspur.algebra.rows.RowOp;
 
 /** A row expression as a sum of terms, with a {@link LinearColumn} for each of its columns in each. */
 record LinearForm(Map<Term, LinearColumn[]> terms, int cols) {
+    /** The script rounded each row at the level that it then took off. Beyond this, those errors outgrow a perturbed run's. */
+    private static final double LEAST_LEVEL = 0x1p-10;
 
     static LinearForm atom(RowExpr atom) {
         return single(new Term(atom, List.of()), atom.cols(), LinearColumn::column);
@@ -76,7 +78,7 @@ record LinearForm(Map<Term, LinearColumn[]> terms, int cols) {
         return IntStream.range(0, cols).anyMatch(col -> {
             double slopes = one.slopes(col) + other.slopes(col);
             return SafeRange.cancels(slopes(col), slopes)
-                    || (slopes > 0 && SafeRange.cancels(level(col), one.level(col) + other.level(col)));
+                    || (slopes > 0 && level(col) < LEAST_LEVEL * (one.level(col) + other.level(col)));
         });
     }
 

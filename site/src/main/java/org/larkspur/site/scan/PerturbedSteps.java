@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.Perturbation;
@@ -17,10 +18,10 @@ final class PerturbedSteps {
         };
     }
 
-    static Step power(Perturbation how, double[] bases, double[] exponents, double[] out, int cols) {
+    static Step binary(Perturbation how, BinaryOp function, double[] left, double[] right, double[] out, int cols) {
         return tile -> {
             for (int i = 0; i < tile.count() * cols; i++) {
-                out[i] = how.power(bases[i], exponents[i]);
+                out[i] = how.binary(function, left[i], right[i]);
             }
         };
     }
@@ -29,6 +30,15 @@ final class PerturbedSteps {
         return tile -> {
             for (int row = 0; row < tile.count(); row++) {
                 out[row] = how.product(in, row * cols, cols);
+            }
+        };
+    }
+
+    /** Follows the step that put a product with scaled weights in {@code out}. */
+    static Step rescaled(Perturbation how, double[] out, int cols) {
+        return tile -> {
+            for (int i = 0; i < tile.count() * cols; i++) {
+                out[i] = how.rescaled(out[i]);
             }
         };
     }

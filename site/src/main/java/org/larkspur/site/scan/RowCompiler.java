@@ -182,11 +182,16 @@ final class RowCompiler {
                 steps.add(r -> CellSteps.map(mapping, function, r[in], r[out], cols));
                 steps.add(r -> PerturbedSteps.function(how, function, r[in], r[out], cols));
             }
-            case RowOp.Binary _ ->
+            case RowOp.Binary(BinaryOp function) ->
                 overWidened(
-                        value, ins -> r -> PerturbedSteps.power(how, r[ins[0]], r[ins[1]], r[out], value.node.cols()));
+                        value,
+                        ins -> r ->
+                                PerturbedSteps.binary(how, function, r[ins[0]], r[ins[1]], r[out], value.node.cols()));
             case RowOp.Product(Matrix factor)
-            when how.movesWeights(factor) -> multiply(value, how.weights(factor), out);
+            when how.movesWeights(factor) -> {
+                multiply(value, how.scaledWeights(factor), out);
+                steps.add(r -> PerturbedSteps.rescaled(how, r[out], factor.cols()));
+            }
             case RowOp.Product(Matrix factor) -> {
                 charge((long) FLOPS_PER_CELL * factor.values().length, 0);
                 steps.add(r -> PerturbedSteps.sums(how, r[in], factor, r[out]));
