@@ -1,5 +1,6 @@
 package org.larkspur.accuracy;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +26,7 @@ final class CentralRounding implements Rounding {
     private final Comparisons comparisons = new Comparisons();
     private final Trajectory trajectory = new Trajectory();
     private final NoisyAggregates noisy;
-    private boolean doubtedAZero;
+    private boolean doubtedExactness;
 
     /**
      * @param noise null for the script's own run
@@ -59,11 +60,15 @@ final class CentralRounding implements Rounding {
 
     @Override
     public Matrix aggregate(int line, Fragment aggregate, Matrix answer) {
+        // Even a last place may overflow when it is squared, and then all runs agree.
+        if (Arrays.stream(answer.values()).anyMatch(Double::isInfinite)) {
+            approaches(line, 0);
+        }
         return noisy.next(CallSite.of(line, aggregate), aggregate.lineage(), answer);
     }
 
-    boolean doubtedAZero() {
-        return doubtedAZero;
+    boolean doubtedExactness() {
+        return doubtedExactness;
     }
 
     @Override
@@ -123,7 +128,12 @@ final class CentralRounding implements Rounding {
      */
     @Override
     public double cancelled(double operand) {
-        doubtedAZero |= !thorough;
-        return thorough ? 0 : noise.side() * Math.ulp(operand) / 3;
+        return doubtsExactness() ? noise.side() * Math.ulp(operand) / 3 : 0;
+    }
+
+    /** Whether to take a value that looks exact for a rounded one. If that matters, the thorough check decides. */
+    boolean doubtsExactness() {
+        doubtedExactness |= !thorough;
+        return !thorough;
     }
 }

@@ -145,7 +145,7 @@ final class CheckedRun {
             if (questions.isEmpty()) {
                 Drift.requireFinite(own.result());
                 // It may be waiting for a change of exactly zero.
-                if (roundsAlone++ > grace && doubtedAZero()) {
+                if (roundsAlone++ > grace && doubtedExactness()) {
                     return Optional.empty();
                 }
             } else {
@@ -205,15 +205,15 @@ final class CheckedRun {
                             .nearlyTiesIn(plain.getFirst().centre().trajectory());
             return byChance ? Optional.empty() : Optional.of(vouched);
         } catch (LarkspurException failure) {
-            if (failure.code() == ErrorCode.NUMERICALLY_UNSTABLE && doubtedAZero()) {
+            if (failure.code() == ErrorCode.NUMERICALLY_UNSTABLE && doubtedExactness()) {
                 return Optional.empty();
             }
             throw failure;
         }
     }
 
-    private boolean doubtedAZero() {
-        return perturbed.stream().anyMatch(run -> run.centre().doubtedAZero());
+    private boolean doubtedExactness() {
+        return perturbed.stream().anyMatch(run -> run.centre().doubtedExactness());
     }
 
     private Collection<LiveValue> liveRows() {

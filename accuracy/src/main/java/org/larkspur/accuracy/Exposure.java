@@ -17,7 +17,7 @@ import org.larkspur.planner.rewrite.RowMemo;
  * How a row's recipe is exposed to rounding.
  *
  * @param inexact whether engines may round some step of it differently
- * @param fractional whether it has a constant that is not whole, which the centre may have rounded, and no later step makes it whole again
+ * @param fractional whether it has a constant of many digits, which the centre may have rounded, and no later step makes it whole again
  * @param jumpsAfterInexact whether such a step comes before a discontinuity
  * @param discontinuities a hash of all that its discontinuities depend on, or zero if it has none
  * @param depth the steps on its longest path
@@ -59,8 +59,16 @@ record Exposure(boolean inexact, boolean fractional, boolean jumpsAfterInexact, 
                 };
     }
 
+    private static boolean looksRounded(double value) {
+        double scaled = value * 256;
+        return Double.isFinite(value) && (scaled != Math.rint(scaled) || Math.abs(value) > 0x1p53);
+    }
+
     private static boolean makesWhole(RowOp op) {
-        return isLogical(op) || (op instanceof RowOp.Unary(UnaryOp function) && TO_WHOLES.contains(function));
+        return isLogical(op)
+                || (op instanceof RowOp.Fold(RowFold fold)
+                        && (fold == RowFold.INDEX_OF_MIN || fold == RowFold.INDEX_OF_MAX))
+                || (op instanceof RowOp.Unary(UnaryOp function) && TO_WHOLES.contains(function));
     }
 
     private static boolean isLogical(RowOp op) {
@@ -92,7 +100,7 @@ record Exposure(boolean inexact, boolean fractional, boolean jumpsAfterInexact, 
             default -> all;
         };
         boolean fractional = node.op() instanceof RowOp.Constant(Matrix row)
-                && Arrays.stream(row.values()).anyMatch(cell -> cell != Math.rint(cell));
+                && Arrays.stream(row.values()).anyMatch(Exposure::looksRounded);
         return new Exposure(
                 beneath.inexact || rounds(node),
                 (all.fractional || fractional) && !makesWhole(node.op()),

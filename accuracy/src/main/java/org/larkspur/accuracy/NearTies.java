@@ -6,13 +6,15 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.Question;
 import org.larkspur.planner.rewrite.RowMemo;
 
 /**
- * Makes a recipe's tests for equality, and for zero, take nearly equal values for equal. Another engine's rounding may make
+ * Makes a recipe's tests for equality and for zero, and its powers of differences, take nearly equal values for equal. Another engine's rounding may make
  * a constant column equal to its mean, which random noise almost never does.
  */
 record NearTies(Perturbation how, RowMemo<Exposure> exposures) {
@@ -28,6 +30,7 @@ record NearTies(Perturbation how, RowMemo<Exposure> exposures) {
                     || function == BinaryOp.OR
                     || function == BinaryOp.XOR -> 2;
             case RowOp.Unary(UnaryOp function) when function == UnaryOp.NOT -> 1;
+            case RowOp.Binary(BinaryOp function) when function == BinaryOp.POWER -> 1;
             case RowOp.Choose _ -> 1;
             default -> 0;
         };
@@ -38,6 +41,13 @@ record NearTies(Perturbation how, RowMemo<Exposure> exposures) {
                 .mapToObj(i -> i < tested && isTestForZero(node) ? zeroed(form.input(i), MOST_STEPS) : form.input(i))
                 .toList();
         return equates(node) ? RowExpr.of(new RowOp.Perturbed(node.op(), how), inputs) : form.with(inputs);
+    }
+
+    /** Likewise for differences that are summed as they are. */
+    Question close(Question sums) {
+        Fragment fragment = sums.fragment();
+        RowExpr terms = zeroed(fragment.operands().getFirst(), MOST_STEPS);
+        return new Question(fragment.with(fragment.cohort(), List.of(terms)), sums.sites(), sums.origin());
     }
 
     private static boolean equates(RowExpr node) {

@@ -67,7 +67,10 @@ final class PerturbedRun {
     }
 
     private Reply perturbed(Round.Request request, Combined reply) {
-        Combined rounded = reply instanceof Combined.Summed(Total total) && rows.sumsFractions(request.unperturbed())
+        Combined rounded = reply instanceof Combined.Summed(Total total)
+                        && total.looksExact()
+                        && rows.sumsFractions(request.unperturbed())
+                        && centre.doubtsExactness()
                 ? new Combined.Summed(total.ofFractions())
                 : reply;
         return rounded.perturbed(centre.of(request.question().fragment()));

@@ -46,7 +46,7 @@ final class RowPerturbation {
     Question apply(Question question) {
         Fragment fragment = question.fragment();
         Exposure exposure = Exposure.of(fragment, exposures);
-        if (!exposure.inexact() && !(closesGaps() && exposure.jumps())) {
+        if (!exposure.inexact() && !(closesGaps() && (exposure.jumps() || exposure.fractional()))) {
             return question;
         }
         Perturbation chosen = how;
@@ -61,13 +61,13 @@ final class RowPerturbation {
                     RowExpr perturbed = perturbed(node, inputs, key);
                     return closesGaps() ? new NearTies(key, exposures).close(node, perturbed) : perturbed;
                 }));
-        return rewritten(question, form);
+        Question rewritten = rewritten(question, form);
+        return closesGaps() && sumsFractions(question) ? new NearTies(chosen, exposures).close(rewritten) : rewritten;
     }
 
-    /** Whether the question is for one sum of terms with fractions. That has been rounded even if it comes out whole. */
+    /** Whether the question is for sums whose terms may have fractions. Those were rounded even if they come out whole. */
     boolean sumsFractions(Question question) {
         return question.fragment() instanceof Fragment.Sums sums
-                && sums.resultCols() == 1
                 && exposures.of(sums.operands().getFirst()).fractional();
     }
 

@@ -54,12 +54,15 @@ public record Total(Matrix sum, double[] magnitudes) {
                         .toArray());
     }
 
-    /** With no cell taken for exact because it is whole. */
+    /** Whether every part of every cell is whole. */
+    boolean looksExact() {
+        return Arrays.stream(magnitudes).allMatch(size -> size == 0)
+                && Arrays.stream(sum.values()).allMatch(Double::isFinite);
+    }
+
+    /** As if its terms had been rounded all the same. */
     Total ofFractions() {
-        double[] sizes = new double[magnitudes.length];
-        Arrays.setAll(
-                sizes, i -> magnitudes[i] == 0 ? Rounding.UNITS_OF_A_SUM * Math.abs(sum.values()[i]) : magnitudes[i]);
-        return new Total(sum, sizes);
+        return new Total(sum, Arrays.stream(sum.values()).map(Math::abs).toArray()).ofPlainSums();
     }
 
     /** A magnitude is disturbed by about its last place, so an absolute error is as good as a larger magnitude. */
