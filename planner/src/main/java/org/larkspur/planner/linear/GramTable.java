@@ -2,6 +2,7 @@ package org.larkspur.planner.linear;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -40,7 +41,7 @@ public final class GramTable {
 
     interface CellSink {
         /**
-         * @param pivots the size of the terms that put the pivots back
+         * @param pivots the size of the terms that put the pivots back, or that the script would have rounded
          * @param fractional whether the rows are known to hold fractions, so that even a whole sum has been rounded
          */
         void add(int first, int second, double value, double pivots, boolean fractional);
@@ -59,6 +60,8 @@ public final class GramTable {
         double[] offsets = Arrays.stream(second).mapToDouble(right::offsetOf).toArray();
         double[] terms = Arrays.stream(second).mapToDouble(right::termsOf).toArray();
         double[] norms = Arrays.stream(second).mapToDouble(this::normOf).toArray();
+        boolean[] fractions = new boolean[second.length];
+        IntStream.range(0, second.length).forEach(j -> fractions[j] = right.hasFractions(second[j]));
         double[] ofOnes = Arrays.copyOfRange(cells, left.ones() * width, cells.length);
         double[] totals = new double[second.length];
         Arrays.setAll(totals, j -> dot(second[j], offsets[j], ofOnes));
@@ -72,12 +75,13 @@ public final class GramTable {
             double offset = left.offsetOf(line);
             double ownTerms = left.termsOf(line);
             double ownNorm = normOf(line);
+            boolean ownFractions = left.hasFractions(line);
             addRow(left.ones(), offset, sums);
             for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
                 // The script's rows would each have been rounded at the size of their terms, alike or at random.
                 double pivots = terms[j] * (Math.abs(sums[right.ones()]) + ownNorm)
                         + ownTerms * (Math.abs(totals[j]) + norms[j]);
-                boolean fractional = offset != Math.rint(offset) || offsets[j] != Math.rint(offsets[j]);
+                boolean fractional = ownFractions || fractions[j];
                 sink.add(i, j, dot(second[j], offsets[j], sums), Double.isNaN(pivots) ? 0 : pivots, fractional);
             }
         }
@@ -151,6 +155,12 @@ public final class GramTable {
                 terms += Math.abs(line.coef()[e] * (pivot[position[line.index()[e]]] - line.shift()[e]));
             }
             return terms;
+        }
+
+        /** Whether a row that equals the pivots has fractions in the line's columns, or in its value. */
+        boolean hasFractions(LinearColumn line) {
+            return offsetOf(line) % 1 != 0
+                    || Arrays.stream(line.index()).anyMatch(col -> pivot[position[col]] % 1 != 0);
         }
 
         /** The line's value in a row that equals the pivots. */
