@@ -116,7 +116,7 @@ final class CheckedRun {
         }
         // In a short script a few roundings may decide a drift or a sign, and two runs can repeat the script's by
         // chance.
-        if (!thorough && plain.size() > 1 && (used > AMPLIFIED || zeroed.hasZeros())) {
+        if (!thorough && plain.size() > 1 && !source.isApproximate() && (used > AMPLIFIED || zeroed.hasZeros())) {
             addAmplifiedPair();
         }
         // Runs that parted and met again may have fallen into the same one of several minima.

@@ -60,7 +60,7 @@ final class NoisyAggregates {
         perturbed.forEach(run -> run.noted.forEach((turn, theirs) -> {
             double[] own = noted.getOrDefault(turn, theirs).values();
             for (int i = 0; i < own.length; i++) {
-                if (own[i] != 0 && Math.abs(theirs.values()[i] - own[i]) > MOVED * Math.abs(own[i])) {
+                if (Math.abs(theirs.values()[i] - own[i]) > MOVED * Math.abs(own[i])) {
                     zeroed.zeros.computeIfAbsent(turn, _ -> new BitSet()).set(i);
                 }
             }
