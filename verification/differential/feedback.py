@@ -11,7 +11,7 @@ import numpy as np
 from . import books
 from .draft import Cohort, Draft, literal
 from .functions import Undefined
-from .loops import Fit
+from .loops import MODELS, Fit
 
 STRENGTHS = (0.03, 30)
 
@@ -30,6 +30,9 @@ class FeedbackFit(Fit):
     def __init__(self, draft: Draft):
         super().__init__(draft)
         self.iterations = self.pick([150, 300, 300, 500])
+        if self.chance(0.7):
+            self.model, self.is_weighted = MODELS[0], False
+            self.slope = self.pick(self.model.slopes)
 
     def script(self) -> str:
         self.design()
@@ -52,14 +55,17 @@ class FeedbackFit(Fit):
         return self.draft.everyone
 
     def hide_two_columns(self) -> None:
-        """Rows come in pairs that are mirror images in these columns, which go first. Sometimes few rows are set."""
+        """Rows come in pairs that are mirror images in these columns, which go first.
+
+        One is set only in a small group, whose scores may start where the link is flat.
+        """
         draft = self.draft
         draft.emit(f"mirrored = {draft.table('unruly', draft.everyone)}")
         draft.emit("side = mirrored[, ncol(mirrored)]")
-        few = self.pick(["", " * mirrored[, 2]"])
-        draft.emit(f"hidden = cbind(side{few}, side * tanh(mirrored[, 3]))")
-        draft.emit("X = cbind(hidden / sqrt(colMeans(hidden ^ 2)), X)")
-        draft.emit("beta = rbind(matrix(0, rows=2, cols=1), beta)")
+        draft.emit("group = mirrored[, 2]")
+        draft.emit(f"hidden = side * {self.pick(['cbind(1 - group, group)'] * 2 + ['cbind(group, tanh(mirrored[, 3]))'])}")
+        draft.emit("X = cbind(hidden / sqrt(colMeans(hidden ^ 2)), X, group)")
+        draft.emit(f"beta = rbind(matrix(0, rows=2, cols=1), beta, as.matrix({self.pick([0, -3, -5])}))")
         draft.emit("unseen = seq(1, ncol(X)) <= 2")
 
     def from_rest(self, body: list[str]) -> list[str]:
@@ -72,7 +78,7 @@ class FeedbackFit(Fit):
 
     def skewed(self) -> list[str]:
         """A preconditioner that is not positive definite in the hidden columns, or not symmetric."""
-        block = self.pick([(-0.5, 1, -1, 1.5), (0, 1, -1, 0), (0.2, 1, -1, 0.2), (1, 0, 0, -0.1), (1, 0, 0, 4)])
+        block = self.pick([(-0.5, 1, -1, 1.5)] * 3 + [(0, 1, -1, 0), (0.2, 1, -1, 0.2), (1, 0, 0, -0.1), (1, 0, 0, 4)])
         cells = " ".join(str(round(cell * self.random.uniform(0.8, 1.2), 3)) for cell in block)
         self.setup += ["P = diag(1 - unseen)", f'P[1:2, 1:2] = strength * matrix("{cells}", rows=2, cols=2)']
         return [*self.gradient("beta"), "beta = beta - step * (P %*% g)"]

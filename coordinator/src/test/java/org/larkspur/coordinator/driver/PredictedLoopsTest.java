@@ -108,6 +108,7 @@ class PredictedLoopsTest {
                         + " B = B - 0.01 * (v / (1 - 0.9 ^ i)) / (sqrt(u / (1 - 0.999 ^ i)) + 1e-8)",
                 "g = t(X) %*% (sigmoid(X %*% B) - y) / n; g[8, 1] = g[8, 1] + 0.01 * g[7, 1]; B = B - 0.2 * g",
                 "z = X %*% B; B = B - 0.3 * mean(log(1 + exp(z)) - y * z) * t(X) %*% (sigmoid(z) - y) / n",
+                "z = X %*% B; s = sum(0 * tanh(z)); B = B - 0.2 * t(X) %*% (sigmoid(z) - y) / n + s",
                 "g = t(X) %*% (sigmoid(X %*% B) - y); s = mean(sigmoid(X %*% v)); B = B - 0.2 * g / n; v = v - 0.01 * (s - 0.3)",
                 "z = X %*% B + b; g = t(X) %*% (sigmoid(z) - y); b = b - 0.2 * mean(sigmoid(z - 1) - y); B = B - 0.2 * g / n",
                 "z = X %*% B + b; g = t(X) %*% (sigmoid(z) - y); b = b - 0.1 * mean(tanh(z) - y); B = B - 0.2 * g / n"

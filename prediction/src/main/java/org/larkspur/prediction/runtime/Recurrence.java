@@ -8,8 +8,11 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.larkspur.accuracy.Combined;
 import org.larkspur.accuracy.RelativeError;
+import org.larkspur.accuracy.Total;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Progress;
 import org.larkspur.planner.PlannedRun;
@@ -63,7 +66,7 @@ final class Recurrence {
     private final double curvature;
     private final SplittableRandom random;
     private final List<Replay> runs;
-    private final long seedOfFactors;
+    private final long seedOfShares;
     private final List<Step> steps = new ArrayList<>();
     private Update.State state;
     private double[] coefficients;
@@ -82,7 +85,7 @@ final class Recurrence {
         this.runs = Stream.generate(() -> new Replay(start))
                 .limit(Math.ceilDiv(FEWEST_EQUATIONS, width))
                 .toList();
-        this.seedOfFactors = random.nextLong();
+        this.seedOfShares = random.nextLong();
         this.state = Update.State.none(runs.size() * width);
         this.coefficients = new double[width];
         this.reach = loop.usualSizeOfCoefficients();
@@ -194,23 +197,34 @@ final class Recurrence {
         for (AnsweredQuestion own : round) {
             Optional<AggregateModel> model = points.get(replies.size()).map(AggregateModel.Point::model);
             if (!(own.reply().reply() instanceof Reply.Value(Matrix cells))
+                    || Bound.countedBy(own.question().fragment()).isPresent()
                     || (model.isEmpty() && isSame(own.question(), asked.get(replies.size())))) {
                 replies.add(own.reply().reply());
             } else {
                 double[] values = model.filter(AggregateModel::isGradient)
                         .map(gradient ->
                                 Vectors.plus(cells.values(), gradient.aggregate.sideFactor(), gradient.cellsIn(error)))
-                        .orElseGet(() -> Vectors.scaled(factorOf(run, replies.size()), cells.values()));
+                        .orElseGet(() -> Vectors.plus(
+                                cells.values(), shareOf(run, replies.size()), sizesOf(own.reply(), cells)));
                 replies.add(new Reply.Value(new Matrix(cells.rows(), cells.cols(), values)));
             }
         }
         runs.get(run).answer(replies);
     }
 
-    /** It differs between the positions in a round, so that it does not cancel in a ratio. */
-    private double factorOf(int run, int position) {
-        double steady = new SplittableRandom(seedOfFactors + (long) position * runs.size() + run).nextDouble(1, 2);
-        return 1 + ERROR * (steady + JITTER * random.nextGaussian());
+    /** Another aggregate's relative error. It differs between the positions in a round, so that it does not cancel in a ratio. */
+    private double shareOf(int run, int position) {
+        double steady = new SplittableRandom(seedOfShares + (long) position * runs.size() + run).nextDouble(1, 2);
+        return ERROR * (steady + JITTER * random.nextGaussian());
+    }
+
+    /** A sum whose terms cancel may steer as hard as any other, so its error must not vanish with it. */
+    private static double[] sizesOf(Combined reply, Matrix cells) {
+        double[] added = AnsweredQuestion.totalOf(reply).map(Total::magnitudes).orElse(cells.values());
+        return IntStream.range(0, added.length)
+                .mapToDouble(cell -> Math.max(Math.abs(cells.values()[cell]), added[cell]))
+                .map(size -> size == 0 ? 1 : size)
+                .toArray();
     }
 
     private static boolean isLike(List<AnsweredQuestion> round, List<Question> questions) {

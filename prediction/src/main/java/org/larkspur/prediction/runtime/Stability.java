@@ -15,7 +15,7 @@ import org.larkspur.prediction.surrogate.Vectors;
  * @param rounds how many of the run's rounds the {@link Recurrence} explains. The others cannot be predicted.
  * @param sensitivity the relative error that an output may get from gradients whose errors have a norm of 1
  */
-record Stability(SmoothLoop loop, List<Recurrence.Step> steps, int rounds, double sensitivity) {
+record Stability(SmoothLoop loop, List<Move> moves, int rounds, double sensitivity) {
     /** Three times the margin by which the accuracy check multiplies a perturbed run's distance. */
     private static final double MARGIN = 90;
 
@@ -32,13 +32,20 @@ record Stability(SmoothLoop loop, List<Recurrence.Step> steps, int rounds, doubl
     static Stability of(PredictedRun run, SmoothLoop loop, double curvature, LoopShortcuts.Context context)
             throws InterruptedException {
         Recurrence recurrence = new Recurrence(loop, curvature, context.start(), context.random());
-        run.rounds().forEach(recurrence::follow);
+        for (List<AnsweredQuestion> round : run.rounds()) {
+            if (!recurrence.follow(round)) {
+                break;
+            }
+        }
         double ofOutputs = run.result().map(recurrence::sensitivityOf).orElse(0.0);
         recurrence.close();
         // The accuracy check's errors are random, and add up to less than steady ones.
         double ofCoefficients = driftOf(recurrence.steps()) * Math.max(3, MARGIN / Math.sqrt(run.iterations()));
         return new Stability(
-                loop, recurrence.steps(), recurrence.rounds(), Math.max(ofCoefficients, MARGIN * ofOutputs));
+                loop,
+                movesOf(recurrence.steps(), loop.design().rows()),
+                recurrence.rounds(),
+                Math.max(ofCoefficients, MARGIN * ofOutputs));
     }
 
     /** The accuracy check has the last word, and this is what should satisfy it. */
@@ -48,7 +55,7 @@ record Stability(SmoothLoop loop, List<Recurrence.Step> steps, int rounds, doubl
 
     /** Whether errors are bounded, provided that the rows turn out to meet the {@link #conditions}. */
     boolean mayHoldUnder(double curvature) {
-        return holds(curvature, moves(), FEWEST_DEVIATIONS);
+        return holds(curvature, FEWEST_DEVIATIONS);
     }
 
     /**
@@ -56,12 +63,11 @@ record Stability(SmoothLoop loop, List<Recurrence.Step> steps, int rounds, doubl
      * spread. So it finds the longest moves that the bound allows, and the sites confirm that no row's is longer.
      */
     List<RowExpr> conditions(double curvature) {
-        List<Move> moves = moves();
         double deviations = FEWEST_DEVIATIONS;
         double tooMany = MOST_DEVIATIONS;
         for (int i = 0; i < BISECTIONS; i++) {
             double middle = Math.sqrt(deviations * tooMany);
-            if (holds(curvature, moves, middle)) {
+            if (holds(curvature, middle)) {
                 deviations = middle;
             } else {
                 tooMany = middle;
@@ -80,14 +86,13 @@ record Stability(SmoothLoop loop, List<Recurrence.Step> steps, int rounds, doubl
     }
 
     /** One step's change in the coefficients, and the mean and standard deviation of that in the rows' scores. */
-    private record Move(Recurrence.Step step, double[] ofCoefficients, double mean, double deviation) {
+    record Move(Recurrence.Step step, double[] ofCoefficients, double mean, double deviation) {
         double longest(double deviations) {
             return Math.abs(mean) + deviations * deviation;
         }
     }
 
-    private List<Move> moves() {
-        RowDistribution rows = loop.design().rows();
+    private static List<Move> movesOf(List<Recurrence.Step> steps, RowDistribution rows) {
         return steps.stream()
                 .map(step -> {
                     double[] move = Vectors.plus(step.to(), -1, step.from());
@@ -97,7 +102,7 @@ record Stability(SmoothLoop loop, List<Recurrence.Step> steps, int rounds, doubl
                 .toList();
     }
 
-    private boolean holds(double curvature, List<Move> moves, double deviations) {
+    private boolean holds(double curvature, double deviations) {
         ErrorGrowth growth = new ErrorGrowth(curvature);
         double bend = loop.bend();
         moves.forEach(move -> growth.add(move.step, bend * move.longest(deviations)));
