@@ -40,3 +40,5 @@ compute twelve more scores, in its check.
 **Wrong guess.** Disturbing the first two gradients too. A later fit from the same start takes them up again without asking, errors included, and no update explains that.
 
 **What remains.** 20,000 is a bound on the growth, and is not carried into the estimated error. Doing so would refuse the benchmark's jobs, whose true errors are near 2e-12.
+The bound is no idle one: in `ErrorGrowthTest`, where the whole curvature swings as far as it may, the worst of 20,000 cases grows 42,000 times before a limit stops it. Rounding
+errors survive that, but a surrogate's would not.

@@ -10,10 +10,10 @@ package org.larkspur.prediction.runtime;
  * </ul>
  */
 final class ErrorGrowth {
-    private static final double MOST_OVERSHOOT = 10;
+    static final double MOST_OVERSHOOT = 10;
 
     /** It is reached only if the most extreme row sets every row's curvature, always in time with the error. */
-    private static final double MOST_RESONANCE = 2e4;
+    static final double MOST_RESONANCE = 2e4;
 
     /** The step size times the curvature, up to which a recurrence with momentum behaves as a damped oscillator does. */
     private static final double LONGEST_SMOOTH_STEP = 1.4;
