@@ -29,7 +29,7 @@ def random_feedback(seed: int, book: books.Book) -> str:
 class FeedbackFit(Fit):
     def __init__(self, draft: Draft):
         super().__init__(draft)
-        self.iterations = self.pick([150, 300, 300, 500])
+        self.iterations = self.pick([150, 300, 300])
         if self.chance(0.7):
             self.model, self.is_weighted = MODELS[0], False
             self.slope = self.pick(self.model.slopes)
@@ -57,15 +57,18 @@ class FeedbackFit(Fit):
     def hide_two_columns(self) -> None:
         """Rows come in pairs that are mirror images in these columns, which go first.
 
-        One is set only in a small group, whose scores may start where the link is flat.
+        One is set only in a small group, whose scores may lie where the link is flat.
         """
         draft = self.draft
         draft.emit(f"mirrored = {draft.table('unruly', draft.everyone)}")
         draft.emit("side = mirrored[, ncol(mirrored)]")
         draft.emit("group = mirrored[, 2]")
         draft.emit(f"hidden = side * {self.pick(['cbind(1 - group, group)'] * 2 + ['cbind(group, tanh(mirrored[, 3]))'])}")
-        draft.emit("X = cbind(hidden / sqrt(colMeans(hidden ^ 2)), X, group)")
-        draft.emit(f"beta = rbind(matrix(0, rows=2, cols=1), beta, as.matrix({self.pick([0, -3, -5])}))")
+        draft.emit("X = cbind(hidden / sqrt(colMeans(hidden ^ 2)), X)")
+        draft.emit("beta = rbind(matrix(0, rows=2, cols=1), beta)")
+        if self.chance(0.7):
+            self.offset = " + offset"
+            draft.emit(f"offset = {self.pick([-3, -5])} * group")
         draft.emit("unseen = seq(1, ncol(X)) <= 2")
 
     def from_rest(self, body: list[str]) -> list[str]:
