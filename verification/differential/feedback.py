@@ -63,7 +63,8 @@ class FeedbackFit(Fit):
         draft.emit(f"mirrored = {draft.table('unruly', draft.everyone)}")
         draft.emit("side = mirrored[, ncol(mirrored)]")
         draft.emit("group = mirrored[, 2]")
-        draft.emit(f"hidden = side * {self.pick(['cbind(1 - group, group)'] * 2 + ['cbind(group, tanh(mirrored[, 3]))'])}")
+        sizes = self.pick(["cbind(1 - group, group)"] * 2 + ["cbind(group, tanh(mirrored[, 3]))"])
+        draft.emit(f"hidden = side * {sizes}")
         draft.emit("X = cbind(hidden / sqrt(colMeans(hidden ^ 2)), X)")
         draft.emit("beta = rbind(matrix(0, rows=2, cols=1), beta)")
         if self.chance(0.7):
@@ -112,7 +113,8 @@ class FeedbackFit(Fit):
         self.setup.append("before = 0")
         moves = ["step * strength * now * g", "step * g * (1 + strength * tanh(100 * (before - now)))"]
         moves.append("step * g + strength * unseen * (before - now) * (i > 1)")
-        return [*self.gradient("beta"), f"now = {self.loss('beta')}", f"beta = beta - {self.pick(moves)}", "before = now"]
+        update = [f"now = {self.loss('beta')}", f"beta = beta - {self.pick(moves)}", "before = now"]
+        return [*self.gradient("beta"), *update]
 
     def second_fit(self) -> list[str]:
         """A plain sum steers coefficients of its own, from near their point of rest."""
