@@ -15,7 +15,13 @@ the scan, the kernels and the masked products led to about 280 scripts, each run
 | A scale folded into a sum of computed cells | cells that overflow once scaled, under tiny weights | finite, where the script is not | the certificate leaves the cell in doubt |
 | `KeptProduct` | two columns that nearly agree, beside a third that is 1e9 times larger | 2.3e-10 in one cell, at one site of 40,000 rows | cancellation is also judged with the columns standardized |
 
-The last was shown only by a test of one site. Eight scripts that aimed at it on a cluster all came out right.
+The last was shown only by a test of one site. The scripts that aimed at it on a cluster all came out right.
+
+3,900 random scripts of weights, masks, scores and signed zeros then found nothing. The first 900 of them gave 3 wrong answers on the engine as it had been.
+
+**What the reading missed.** The differential fuzzer found `t(V / b) %*% (V / b)` off by 0.33, where some rows are huge. The table withheld its cells, as it should.
+But its fallback, a product at the sites, multiplied by the same weight `1 / b / b`, which had underflowed. A `Patch` whose weight has several factors now has
+a premise that its columns are not huge. A site could have told from its statistics, but its refusal would show that some one row is large.
 
 ## Options
 

@@ -61,13 +61,18 @@ public final class HoistGram {
      */
     public Set<Bound> premises(Bilinear bilinear) {
         return bilinear.needs().stream()
-                .map(need -> Factors.of(need.key().weight()).stream()
-                        .filter(factor -> !traits.of(factor).logical())
-                        .toList())
+                .map(need -> roundedFactors(need.key().weight(), traits))
                 .filter(factors -> factors.size() > 2)
                 .flatMap(List::stream)
                 .map(factor -> new Bound(factor, SkippedRows.SANE))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    /** The factors of a weight that are not masks. */
+    static List<RowExpr> roundedFactors(RowExpr weight, RowMemo<RowTraits> traits) {
+        return Factors.of(weight).stream()
+                .filter(factor -> !traits.of(factor).logical())
+                .toList();
     }
 
     private static boolean sameButForWeights(RowExpr left, RowExpr right) {

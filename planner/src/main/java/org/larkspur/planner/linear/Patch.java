@@ -8,9 +8,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.dense.Products;
+import org.larkspur.planner.rewrite.RowMemo;
+import org.larkspur.planner.rewrite.RowTraits;
 
 /**
  * One block of a {@link Bilinear}, taken from the rows because the centre lacks its table, or a cell of it. The sites multiply
@@ -18,18 +22,21 @@ import org.larkspur.kernels.dense.Products;
  */
 public final class Patch {
     private final int block;
+    private final RowExpr weight;
     private final Side wide;
+    private final Side narrow;
     private final boolean firstIsWide;
     private final Optional<Matrix> afterwards;
     private final Fragment fragment;
 
     Patch(int block, TableKey key, LinearColumn[] first, LinearColumn[] second) {
         this.block = block;
+        this.weight = key.weight();
         this.firstIsWide = first.length == second.length
                 ? first[0].index().length <= second[0].index().length
                 : first.length > second.length;
         this.wide = firstIsWide ? Side.of(key.left(), first) : Side.of(key.right(), second);
-        Side narrow = firstIsWide ? Side.of(key.right(), second) : Side.of(key.left(), first);
+        this.narrow = firstIsWide ? Side.of(key.right(), second) : Side.of(key.left(), first);
         // Plain columns are asked for as columns. A product with a factor would hide from the gate which cells they
         // are.
         this.afterwards = Stream.of(firstIsWide ? second : first).allMatch(line -> line.index().length <= 1)
@@ -51,6 +58,18 @@ public final class Patch {
 
     public int block() {
         return block;
+    }
+
+    /**
+     * The weight is a product of the script's factors, which may underflow where a huge cell would have made up for it. A
+     * table shows that, but a pass does not.
+     */
+    public Stream<Bound> premises(RowMemo<RowTraits> traits) {
+        return HoistGram.roundedFactors(weight, traits).size() < 2
+                ? Stream.empty()
+                : Stream.of(wide.columns, narrow.columns)
+                        .filter(RowExpr::variesByRow)
+                        .map(columns -> new Bound(columns, SafeRange.LARGEST));
     }
 
     /** Whether the last step loses over a digit of the cells on the diagonal. A kept X'X may have lost five already. */

@@ -2,6 +2,7 @@ package org.larkspur.planner.physical;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.bounds.Bound;
@@ -66,14 +67,14 @@ public final class Router {
         Bilinear bilinear = aggregate.bilinear().orElseThrow();
         Contract contract = new Contract(bilinear, tables(bilinear.needs(), decision), List.of(), List.of());
         if (!aggregate.allows(GramPlace.SCAN)) {
-            return new Guard(Risk.JOINED_TABLES, contract, failure -> patched(contract, failure));
+            return new Guard(Risk.JOINED_TABLES, contract, failure -> patched(aggregate, contract, failure));
         }
         // If the gate withholds a cell, the sites have built their tables by then, and may as well use them.
         return new Guard(Risk.TABLES, contract, _ -> atSites(aggregate));
     }
 
     /** The blocks whose tables lack a cell go to their own sites, and the rest still comes from the centre. */
-    private PlanNode patched(Contract whole, Failure failure) {
+    private PlanNode patched(Aggregate aggregate, Contract whole, Failure failure) {
         boolean allArrived = failure.tables().size() == whole.tables().size();
         List<Patch> patches = allArrived ? whole.bilinear().patches(failure.tables()) : List.of();
         // A masked product lacks no cell, so a block of one is NaN only if the model is.
@@ -84,15 +85,17 @@ public final class Router {
         }
         List<Table> tables = new ArrayList<>(whole.tables());
         patches.reversed().forEach(patch -> tables.remove(patch.block()));
-        return new Contract(
-                whole.bilinear(),
-                tables,
-                patches,
-                patches.stream().map(patch -> combine(pass(patch.fragment()))).toList());
+        List<Combine> products =
+                patches.stream().map(patch -> combine(pass(patch.fragment()))).toList();
+        return underPremisesOf(patches, aggregate, new Contract(whole.bilinear(), tables, patches, products))
+                .orElseGet(() -> new Refuse(failure.reason()));
     }
 
     private PlanNode atSites(Aggregate aggregate) {
-        return aggregate.split().map(split -> split(aggregate, split)).orElseGet(() -> scan(aggregate));
+        return aggregate
+                .split()
+                .flatMap(split -> underPremisesOf(split.products(), aggregate, split(aggregate, split)))
+                .orElseGet(() -> scan(aggregate));
     }
 
     /** In {@code t(X) %*% (X %*% w - y)} the sites multiply with their X'X, and X'y is a small table at the centre. */
@@ -104,6 +107,20 @@ public final class Router {
         List<Table> tables = tables(split.tables(), GramDecision.at(GramPlace.CENTRE));
         Contract contract = new Contract(aggregate.bilinear().orElseThrow(), tables, split.products(), products);
         return new Guard(Risk.SPLIT_TABLES, contract, _ -> scan(aggregate));
+    }
+
+    /** Empty if the patches have premises, and the run has given those up. */
+    private Optional<PlanNode> underPremisesOf(List<Patch> patches, Aggregate aggregate, PlanNode node) {
+        List<Premise> premises = new ArrayList<>();
+        for (Patch patch : patches) {
+            patch.premises(lowering.traits)
+                    .distinct()
+                    .forEach(bound ->
+                            assume(Stage.LOGICAL, bound, patch.fragment().cohort(), aggregate, premises));
+        }
+        return premises.isEmpty() || stages.contains(Stage.LOGICAL)
+                ? Optional.of(assuming(premises, node))
+                : Optional.empty();
     }
 
     private PlanNode scan(Aggregate aggregate) {
