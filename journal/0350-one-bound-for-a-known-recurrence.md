@@ -37,6 +37,11 @@ It found nothing against the fourth.
 The burst's 80 logistic jobs, at 210,000 rows, are all still predicted: 94.3 evaluations and 12.7 round trips on average, before and after. A job with momentum has the sites
 compute twelve more scores, in its check.
 
+So are the 80 of the `unshared` mix and of the `cleaned` one. Of 400 fresh loops of the fuzzer, with prediction forced, 98 were predicted and none was wrong.
+
+The fuzzer's new family, `feedback`, draws the kinds of loop that the readers found. None of 100 was wrong, but that is weak evidence: it found none on the old check either, nor
+on a build without the limits on the remainder and on resonance. The perturbed run against the prior probably sees most of what it draws. The cases that tell the two apart are in `PredictedLoopsTest`.
+
 **Wrong guess.** Disturbing the first two gradients too. A later fit from the same start takes them up again without asking, errors included, and no update explains that.
 
 **What remains.** 20,000 is a bound on the growth, and is not carried into the estimated error. Doing so would refuse the benchmark's jobs, whose true errors are near 2e-12.

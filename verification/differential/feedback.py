@@ -1,7 +1,7 @@
 """Random fits whose errors feed back in ways that a bound on the curvature does not cover, or only just.
 
-Each has a `strength`, which is tuned until rounding grows to about the tolerance. The growth is put where the path hardly
-shows it: in columns whose gradient is zero by symmetry, or at a point of rest.
+Each has a `strength`, which is tuned until rounding grows to about the tolerance. The growth is put where the path
+hardly shows it: in columns whose gradient is zero by symmetry, or at a point of rest.
 """
 
 from random import Random
