@@ -256,9 +256,11 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0072](0072-drawing-a-plan.md) Drawing a plan
 - [0123](0123-a-page-that-follows-the-leader.md) A page that follows the leader
 - [0124](0124-a-newcomers-reading.md) A newcomer's trial, and a newcomer's reading
-- [0125](0125-lanes-for-the-tests.md) Lanes for the tests
+- [0125](0125-lanes-for-the-tests.md) Lanes for the tests *(superseded in part by 0390)*
+- [0390](0390-suites-side-by-side.md) Suites side by side
 - [0176](0176-a-second-reading.md) A second reading
 - [0177](0177-designs-that-lost.md) Designs that lost, and where to find them
 - [0185](0185-names-in-the-fields-terms.md) Classes are named in the field's terms
 - [0300](0300-what-could-be-deleted.md) What could be deleted, and what could not
+- [0391](0391-a-second-search-for-code-to-delete.md) A second search for code to delete
 - [0320](0320-a-fresh-reading.md) A fresh reading of the planner, a predicted loop and a release
