@@ -33,6 +33,9 @@ scenario's first run 17 jobs then completed on data that had been replaced. Each
 The scenario now does what `operations.md` asks of the operator. It excuses `VERSION_UNAVAILABLE` only for a job that had pinned an older version at the replaced site, which nothing could
 bring back. That excuse was added after the failed run, by the scenario's author.
 
+At size `full` the scenario then failed `fifty-rows`, on 845 lines of one cell that claimed no rows. The checker allows that to a descent's count of zero, which it knows by its hash. But a step's first line also
+covers the stamp, and in these steps, of jobs that were about to fail, the count came first. The checker now works out that hash too, and all 845 lines have it. No other value can.
+
 ## The `freed` check
 
 0310 corrected its own check of stored replies, to excuse the files that a snapshot names. The reason is sound: a snapshot needs those of the jobs that were running when it was taken. But the excuse

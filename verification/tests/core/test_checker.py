@@ -115,6 +115,12 @@ def test_only_a_job_that_ran_at_the_last_snapshot_may_leave_stored_replies(tmp_p
     assert stray_recovery_files(tmp_path) == stray
 
 
+def test_the_hash_of_a_lone_zero_is_known_with_its_stamp_and_with_no_other():
+    line = {"job": "c86225e2-ef02-4ec8-b10a-68bcd7c4ba12", "attempt": 1, "try": 1, "version": "93407a0c07a1328a68c29e62"}
+    logged = "2f4f7602945b1956f15c7664a707609f8f76e639f331afc1a5cfc5f3ed37699a"
+    assert [step for step in range(1, 300) if logged in boundary._hashes_of_a_lone_zero(line | {"step": step})] == [8]
+
+
 @pytest.mark.skipif(not os.path.exists("/proc/self/net/tcp"), reason="the checker needs Linux")
 def test_a_port_is_seen_for_as_long_as_it_is_open():
     with socket.create_server(("127.0.0.1", 0)) as server:
