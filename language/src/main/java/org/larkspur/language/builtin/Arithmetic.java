@@ -36,7 +36,7 @@ final class Arithmetic {
         library.define("%*%", "x, y", call -> MatrixProduct.times(call.graph(), call.value("x"), call.value("y")));
         library.define("ifelse", "test, yes, no", Arithmetic::ifElse);
         library.define("outer", "x, y, op", Arithmetic::outer);
-        library.define("ppred", "x, y, op", call -> call.apply(named(call), call.value("x"), call.value("y")));
+        library.define("ppred", "x, y, op", call -> operator(call, named(call)));
         library.define(
                 "replace",
                 "target, pattern, replacement",
@@ -80,6 +80,8 @@ final class Arithmetic {
             if (function.equates()) {
                 return Central.truth(call.text("x").equals(call.text("y")) == (function == BinaryOp.EQUAL));
             }
+        } else if (function.isLogical()) {
+            Naming.requireSameLevels(left, right);
         }
         return call.apply(function, left, right);
     }

@@ -98,6 +98,17 @@ public final class Naming {
         return new Labels(List.of(), List.of(Column.number(name + "=" + text))).on(result);
     }
 
+    /** Codes of two text columns stand for the same text only if the columns list their levels alike. */
+    static void requireSameLevels(Value left, Value right) {
+        List<String> first = levelsOf(left);
+        List<String> second = levelsOf(right);
+        if (!first.isEmpty() && !second.isEmpty() && !first.equals(second)) {
+            throw Errors.script(
+                    "two text columns with different levels are compared: " + first + " and " + second,
+                    "Compare each with a level, or give both the same levels in the schema.");
+        }
+    }
+
     static List<String> levelsOf(Value column) {
         return Labels.of(column).only().map(Column::levels).orElse(List.of());
     }
