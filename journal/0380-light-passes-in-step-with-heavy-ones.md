@@ -55,6 +55,29 @@ Each cell has one figure for each machine. A star marks runs with the extra quer
 
 From the second row on the coordinators also gain from `304b8fdc`, which replays a loop four times less.
 
+The extra queries took 2.6 to 12.5 s before, once the tables were built. In one run of the last row, with a p99 of 101 s, they took 0.8 to 2.9 s. Those sent in the first
+36 s still took 8 to 22 s: they share a pass with 200 other first steps, on JVMs that are still compiling.
+
+The unshared mix, once each on one machine, had a p99 of 253 s before and 250 s after. Its CG and PCA jobs took 175 and 168 s. Its passes rose from 73 to 101.
+
+## On 32 hyperthreads
+
+An AMD EPYC with AVX2, in turn, with the seed that the changes were tuned on. `f67f8e4b` has `304b8fdc` already. No job failed or was wrong.
+
+| | `f67f8e4b` | `bfce6497` | Ratio of medians |
+|---|---|---|---|
+| p99, s | 73.3, 59.7, 68.8 | 67.1, 66.6, 65.1 | 0.97, which is within the noise |
+| p99 of CG and PCA, s | 29.3, 25.9, 31.7 | 24.8, 24.8, 24.9 | 0.85 |
+| Their median, s | 25.8, 22.9, 21.9 | 18.4, 20.4, 19.6 | 0.86 |
+| Passes | 41, 42, 40 | 50, 47, 47 | 1.15 |
+| Lenders' CPU, s | 1,910, 1,569, 1,812 | 1,776, 1,753, 1,714 | 0.97 |
+| Coordinators' CPU, s | 328, 271, 312 | 262, 262, 262 | 0.84 |
+
+**Both targets are probably still missed.** `da25af2` was not run beside these. With another seed it took 174 s, and 19.5 s for CG and PCA (`0273`), which would make
+the ratios 0.38 and 1.27. The machine is still full, and scheduling does not shrink the work. Fewer evaluations would, and for CG and PCA a cheaper X'X.
+
+## Left
+
 **No gain.** The compiler's usual inlining at the leader saved 16 s of its jobs' time, and cost 16 s of compiling. Compiling later at the sites saved 26 s,
 and their links and logs took 26 s more.
 
