@@ -123,6 +123,6 @@ record Stability(SmoothLoop loop, List<Move> moves, int rounds, double sensitivi
             furthest = Math.max(furthest, Math.abs(deviation));
             reach = Math.max(reach, Vectors.norm(step.to()));
         }
-        return furthest / reach;
+        return furthest == 0 ? 0 : furthest / reach;
     }
 }
