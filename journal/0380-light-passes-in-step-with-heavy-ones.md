@@ -59,6 +59,8 @@ The extra queries took 2.6 to 12.5 s before, once the tables were built. In one 
 36 s still took 8 to 22 s: they share a pass with 200 other first steps, on JVMs that are still compiling.
 
 The unshared mix, once each on one machine, had a p99 of 253 s before and 250 s after. Its CG and PCA jobs took 175 and 168 s. Its passes rose from 73 to 101.
+Four lone descents in a row on a fresh cluster took 5.6, 3.8, 3.5 and 3.8 s before, and 5.5, 3.9, 4.0 and 3.9 s after. On a slower machine the first two took 11.1 and 6.9 s,
+and then 11.6 and 7.9 s. A lone job is never paced, so we expected no change; these few runs cannot rule out a small loss.
 
 ## On 32 hyperthreads
 
