@@ -10,7 +10,6 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Rounding;
-import org.larkspur.planner.physical.CallSite;
 
 /** How one run rounds and decides at the centre. It notes how near its decisions came to going the other way. */
 final class CentralRounding implements Rounding {
@@ -64,7 +63,7 @@ final class CentralRounding implements Rounding {
         if (Arrays.stream(answer.values()).anyMatch(Double::isInfinite)) {
             approaches(line, 0);
         }
-        return noisy.next(CallSite.of(line, aggregate), aggregate.lineage(), answer);
+        return noisy.next(line, aggregate, answer);
     }
 
     boolean doubtedExactness() {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.physical.CallSite;
 
 /**
@@ -27,15 +29,22 @@ final class NoisyAggregates {
 
     private static final int MOST_TURNS = 32;
 
-    private record Turn(CallSite origin, int number) {}
+    private static final int DEPTH_COMPARED = 3;
 
-    private final Map<CallSite, List<Lineage>> recipes = new HashMap<>();
+    /** All the aggregates of a library function have the line of its call, so their topmost steps tell them apart. */
+    private record Origin(CallSite site, int steps) {}
+
+    private record Turn(Origin origin, int number) {}
+
+    private final Map<Origin, List<Lineage>> recipes = new HashMap<>();
     private final Map<Turn, Matrix> noted = new HashMap<>();
     private final Map<Turn, BitSet> zeros = new HashMap<>();
     private long cells;
 
     /** Notes the run's next aggregate, and returns what the run is to take for it. */
-    Matrix next(CallSite origin, Lineage recipe, Matrix value) {
+    Matrix next(int line, Fragment aggregate, Matrix value) {
+        Origin origin = new Origin(CallSite.of(line, aggregate), stepsOf(aggregate.operands(), DEPTH_COMPARED));
+        Lineage recipe = aggregate.lineage();
         List<Lineage> earlier = recipes.computeIfAbsent(origin, _ -> new ArrayList<>());
         if (earlier.size() < MOST_TURNS && !earlier.contains(recipe)) {
             earlier.add(recipe);
@@ -66,6 +75,14 @@ final class NoisyAggregates {
             }
         }));
         return zeroed;
+    }
+
+    private static int stepsOf(List<RowExpr> values, int depth) {
+        int hash = values.size();
+        for (int i = 0; depth > 0 && i < values.size(); i++) {
+            hash = 31 * hash + stepsOf(values.get(i).inputs(), depth - 1);
+        }
+        return hash;
     }
 
     private static boolean isOneRounding(double[] values) {

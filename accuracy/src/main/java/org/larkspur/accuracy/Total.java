@@ -45,6 +45,15 @@ public record Total(Matrix sum, double[] magnitudes) {
         return new Total(new Matrix(first.rows(), first.cols(), sums), magnitudes);
     }
 
+    /** A subnormal product is rounded otherwise if it is fused with its addition. */
+    public Total ofProducts() {
+        return new Total(
+                sum,
+                Arrays.stream(magnitudes)
+                        .map(size -> size == 0 ? 0 : Math.max(size, Double.MIN_NORMAL))
+                        .toArray());
+    }
+
     /** With the larger errors that a mean must have. */
     public Total ofPlainSums() {
         return new Total(

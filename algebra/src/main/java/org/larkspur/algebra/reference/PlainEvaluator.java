@@ -161,8 +161,8 @@ public final class PlainEvaluator {
                 (row, col) -> how.binary(function, repeated(first, row, col), repeated(in.get(1), row, col));
             case RowOp.Product(Matrix factor)
             when how.movesWeights(factor) -> {
-                Cell moved = product(first, how.scaledWeights(factor));
-                yield (row, col) -> how.rescaled(moved.at(row, col));
+                Cell moved = product(first, how.halvedWeights(factor));
+                yield (row, col) -> how.doubled(moved.at(row, col));
             }
             case RowOp.Product(Matrix factor) -> (row, col) -> how.sum(first.values(), row * cols, factor, col);
             case RowOp.Fold(RowFold function)

@@ -158,21 +158,17 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
                 && Arrays.stream(factor.values()).allMatch(weight -> Math.abs(weight) <= SafeRange.LARGEST);
     }
 
-    /** The {@link #weights}, doubled or halved, so that partial sums near the ends of the range overflow or underflow otherwise. */
-    public Matrix scaledWeights(Matrix factor) {
+    /** The {@link #weights}, halved, so that partial sums at the end of the range overflow otherwise. */
+    public Matrix halvedWeights(Matrix factor) {
         double[] weights = weights(factor).values();
-        Arrays.setAll(weights, i -> weights[i] * scale());
+        Arrays.setAll(weights, i -> weights[i] / 2);
         return new Matrix(factor.rows(), factor.cols(), weights);
     }
 
-    /** From a product with the {@link #scaledWeights}. They shift all rows alike, which centring undoes, so each row errs alone too. */
-    public double rescaled(double product) {
-        double result = product / scale();
+    /** From a product with the {@link #halvedWeights}. They shift all rows alike, which centring undoes, so each row errs alone too. */
+    public double doubled(double product) {
+        double result = 2 * product;
         return isShort(result) ? result : result + Math.ulp(result) * units(key(0, result), MOST_UNITS_OF_A_SUM);
-    }
-
-    private double scale() {
-        return draw % 2 == 0 ? 2 : 0.5;
     }
 
     public Matrix weights(Matrix factor) {

@@ -48,7 +48,8 @@ final class Combine {
                 new Combined.Summed(
                         Total.of(partials.cells(), partials.cancelled()).ofPlainSums());
             case Fragment.Cross _, Fragment.KeptGramProduct _ ->
-                new Combined.Summed(Total.of(partials.cells(), partials.cancelled()));
+                new Combined.Summed(
+                        Total.of(partials.cells(), partials.cancelled()).ofProducts());
             case Fragment.Extremes extremes ->
                 new Combined.Exact(
                         new Reply.Value(extreme(partials.cells(), extremes.greatest() ? BinaryOp.MAX : BinaryOp.MIN)));

@@ -24,6 +24,9 @@ public final class Disturbance {
     /** A function is steep where its argument's last place moves the result by this share. */
     private static final double STEEP = 0x1p-42;
 
+    /** Another solver, which does not scale its input, may overflow on such a cell. */
+    private static final double NEARLY_OVERFLOWS = 0x1p1010;
+
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
     private Disturbance() {}
@@ -230,6 +233,9 @@ public final class Disturbance {
 
     /** An error in the last place of this size, which for a subnormal number is that of the smallest normal one. */
     private static double change(Rounding rounding, double key, double size) {
+        if (size > NEARLY_OVERFLOWS && Double.isFinite(size)) {
+            return Double.NaN;
+        }
         return Double.isFinite(key) && size > 0 ? rounding.disturb(key, Math.max(size, Double.MIN_NORMAL)) - key : 0;
     }
 

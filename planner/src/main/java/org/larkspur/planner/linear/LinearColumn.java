@@ -48,9 +48,11 @@ record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, d
 
     LinearColumn plus(double value) {
         boolean bare = isUnscaled() && shift[0] == 0 && offset == 0;
-        return bare
-                ? new LinearColumn(index, coef, mass, new double[] {-value * coef[0]}, 0)
-                : new LinearColumn(index, coef, mass, shift, offset + value);
+        return bare ? new LinearColumn(index, coef, mass, new double[] {-value * coef[0]}, 0) : offsetBy(value);
+    }
+
+    LinearColumn offsetBy(double value) {
+        return new LinearColumn(index, coef, mass, shift, offset + value);
     }
 
     /** Multiplies or divides by a constant. */

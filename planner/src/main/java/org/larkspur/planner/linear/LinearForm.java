@@ -204,11 +204,11 @@ record LinearForm(Map<Term, LinearColumn[]> terms, int cols) {
 
     /** The constant goes to the term that makes this column, where it may be that column's mean. */
     private static void absorb(List<LinearColumn[]> hosts, int col, double value) {
-        LinearColumn[] host = hosts.stream()
-                .filter(lines -> lines[col].index().length > 0)
-                .findFirst()
-                .orElse(hosts.getFirst());
-        host[col] = host[col].plus(value);
+        List<LinearColumn[]> makers =
+                hosts.stream().filter(lines -> lines[col].index().length > 0).toList();
+        LinearColumn[] host = (makers.isEmpty() ? hosts : makers).getFirst();
+        // Several terms were added, and so rounded, before the constant met them.
+        host[col] = makers.size() > 1 ? host[col].offsetBy(value) : host[col].plus(value);
     }
 
     private interface LineRule {

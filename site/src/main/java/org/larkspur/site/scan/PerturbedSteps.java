@@ -34,11 +34,11 @@ final class PerturbedSteps {
         };
     }
 
-    /** Follows the step that put a product with scaled weights in {@code out}. */
-    static Step rescaled(Perturbation how, double[] out, int cols) {
+    /** Follows the step that put a product with halved weights in {@code out}. */
+    static Step doubled(Perturbation how, double[] out, int cols) {
         return tile -> {
             for (int i = 0; i < tile.count() * cols; i++) {
-                out[i] = how.rescaled(out[i]);
+                out[i] = how.doubled(out[i]);
             }
         };
     }

@@ -189,8 +189,8 @@ final class RowCompiler {
                                 PerturbedSteps.binary(how, function, r[ins[0]], r[ins[1]], r[out], value.node.cols()));
             case RowOp.Product(Matrix factor)
             when how.movesWeights(factor) -> {
-                multiply(value, how.scaledWeights(factor), out);
-                steps.add(r -> PerturbedSteps.rescaled(how, r[out], factor.cols()));
+                multiply(value, how.halvedWeights(factor), out);
+                steps.add(r -> PerturbedSteps.doubled(how, r[out], factor.cols()));
             }
             case RowOp.Product(Matrix factor) -> {
                 charge((long) FLOPS_PER_CELL * factor.values().length, 0);
