@@ -23,6 +23,9 @@ CAUGHT_BY_THE_ACCURACY_CHECK = {
     "a group whose digits a pivot rounds away, leaving whole numbers",
 }
 
+# An engine that fuses multiplications with additions may get another answer, so any plan may refuse these.
+NEARLY_DECIDED_BY_ROUNDING = {"terms that are subnormal", "a carried score that cancels step by step"}
+
 PREAMBLE, *SECTIONS = Path(__file__).with_name("rewrites.dml").read_text().split("\n## ")
 SCRIPTS = {
     title: f'{PREAMBLE}\n{body}\nwrite(as.matrix(out), "out")\n'
@@ -80,7 +83,8 @@ def test_every_plan_gives_the_answer_of_the_script_as_written(cluster, datasets,
     expected = reference(title, datasets)
     for force in PLANS:
         outcome = cluster.run(SCRIPTS[title], {}, force=force)
-        if force and title in CAUGHT_BY_THE_ACCURACY_CHECK and outcome.code == "NUMERICALLY_UNSTABLE":
+        may_refuse = title in NEARLY_DECIDED_BY_ROUNDING or (force and title in CAUGHT_BY_THE_ACCURACY_CHECK)
+        if may_refuse and outcome.code == "NUMERICALLY_UNSTABLE":
             continue
         assert outcome.completed, (force, outcome.error)
         assert worst_error(outcome.outputs, expected) <= TOLERANCE, force

@@ -98,7 +98,8 @@ final class CheckedRun {
      */
     private boolean addLateRuns(double used) {
         int before = perturbed.size();
-        amplifies = plain.size() == 1 && used > AMPLIFIED && !source.isApproximate();
+        boolean grows = used > AMPLIFIED && !source.isApproximate();
+        amplifies = grows && plain.size() == 1;
         Map<Rounding.Test, RoundingRange> closeCalls = centre.comparisons()
                 .closeCalls(
                         plain.stream().map(run -> run.centre().comparisons()).toList(), used);
@@ -114,9 +115,8 @@ final class CheckedRun {
         if (zeroed.hasZeros()) {
             perturbed.add(new PerturbedRun(start, new Noise(0, false), thorough, Map.of(), 0, zeroed));
         }
-        // In a short script a few roundings may decide a drift or a sign, and two runs can repeat the script's by
-        // chance.
-        if (!thorough && plain.size() > 1 && !source.isApproximate() && (used > AMPLIFIED || zeroed.hasZeros())) {
+        // Two runs of a short script can give such an aggregate the script's own sign by chance.
+        if (!thorough && plain.size() > 1 && !source.isApproximate() && zeroed.hasZeros()) {
             addAmplifiedPair();
         }
         // Runs that parted and met again may have fallen into the same one of several minima.
@@ -125,7 +125,7 @@ final class CheckedRun {
                 .anyMatch(run -> ofOwn.wereLeftBy(run.centre().trajectory().waypoints()))) {
             IntStream.range(plain.size(), RUNS_AFTER_PARTING)
                     .forEach(draw -> perturbed.add(new PerturbedRun(start, new Noise(draw, false), thorough)));
-        } else if (amplifies) {
+        } else if (grows) {
             IntStream.of(2, 4)
                     .forEach(draw -> perturbed.add(new PerturbedRun(start, new Noise(draw, false), thorough)));
         }
