@@ -20,6 +20,9 @@ public final class Waypoints {
      */
     private static final int STRETCH = 8;
 
+    /** A perturbed run may disturb a whole sum, and must still leave out the same values. */
+    private static final double NEARLY_WHOLE = 0x1p-46;
+
     private static final int MOST_OF_AN_OPERATION = 2048;
     private static final int MOST_IN_ALL = 1 << 17;
     private static final double GOLDEN_RATIO = 0.6180339887498949;
@@ -39,7 +42,7 @@ public final class Waypoints {
     /** Whole numbers are left out, since they are counters as a rule. */
     public void note(int line, String operator, Matrix value) {
         double[] cells = value.values();
-        if (noted == MOST_IN_ALL || (cells.length == 1 && cells[0] == Math.rint(cells[0]))) {
+        if (noted == MOST_IN_ALL || (cells.length == 1 && Math.abs(cells[0] - Math.rint(cells[0])) <= NEARLY_WHOLE * Math.abs(cells[0]))) {
             return;
         }
         Series its = series.computeIfAbsent(new Operation(line, operator, cells.length), _ -> new Series());
