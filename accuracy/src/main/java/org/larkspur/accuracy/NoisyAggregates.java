@@ -70,7 +70,8 @@ final class NoisyAggregates {
             double[] own = noted.getOrDefault(turn, theirs).values();
             for (int i = 0; i < own.length; i++) {
                 // A table has zeros as a rule, such as the variance of a flag within its own cohort.
-                if ((own[i] != 0 || own.length == 1) && Math.abs(theirs.values()[i] - own[i]) > MOVED * Math.abs(own[i])) {
+                if ((own[i] != 0 || own.length == 1)
+                        && Math.abs(theirs.values()[i] - own[i]) > MOVED * Math.abs(own[i])) {
                     zeroed.zeros.computeIfAbsent(turn, _ -> new BitSet()).set(i);
                 }
             }

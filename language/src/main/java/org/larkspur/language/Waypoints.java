@@ -42,7 +42,9 @@ public final class Waypoints {
     /** Whole numbers are left out, since they are counters as a rule. */
     public void note(int line, String operator, Matrix value) {
         double[] cells = value.values();
-        if (noted == MOST_IN_ALL || (cells.length == 1 && Math.abs(cells[0] - Math.rint(cells[0])) <= NEARLY_WHOLE * Math.abs(cells[0]))) {
+        if (noted == MOST_IN_ALL
+                || (cells.length == 1
+                        && Math.abs(cells[0] - Math.rint(cells[0])) <= NEARLY_WHOLE * Math.abs(cells[0]))) {
             return;
         }
         Series its = series.computeIfAbsent(new Operation(line, operator, cells.length), _ -> new Series());

@@ -93,7 +93,7 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
         }
         double tied = function == BinaryOp.ADD ? -left : left;
         double reach = NEARLY_EQUAL * (amplified ? AMPLIFICATION : 1) * Math.min(Math.abs(left), Math.abs(right));
-        boolean near = Math.abs(tied - right) <= reach && !(isWhole(left) && isWhole(right));
+        boolean near = Math.abs(tied - right) < reach && !(isWhole(left) && isWhole(right));
         return function.apply(left, near ? tied : right);
     }
 
