@@ -230,6 +230,28 @@ class PredictedLoopsTest {
                 .matches(failure -> failure.code() == ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
+    /** A rare category without defaults keeps the error in its start. Gaussian rows would damp that away. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anInexactStartIsNotForgotten(boolean isPredicted) {
+        Matrix rare = table(4, (row, col) -> switch (col) {
+            case 0 -> 1;
+            case 1 -> row / 4 % 25 == 0 ? 1 : 0;
+            case 2 -> row / 4 % 25 != 0 && row % 4 == 0 ? 1 : 0;
+            default -> 2000 + new SplittableRandom(row).nextGaussian();
+        });
+        MemoryConsortium slow = new MemoryConsortium().atLenders("D", rare);
+        slow.rates = new SiteRates(0.08, 125e6, 1e6, 1e6, 64L << 20, 0);
+        Scripts started = new Scripts(slow, """
+                D = read('D'); X = D[, 1:2]; y = D[, 3]; v = D[, 4]
+                B = matrix(-1, 2, 1); B[2, 1] = -7 * (mean(v * v) - mean(v) ^ 2)
+                """);
+        String loop = "for (i in 1:600) { B = B - 6 * t(X) %*% (sigmoid(X %*% B) - y) / nrow(X) }";
+        assertThatExceptionOfType(LarkspurException.class)
+                .isThrownBy(() -> started.run(loop, isPredicted ? Scripts.PREDICTED : Scripts.STEPPED))
+                .matches(failure -> failure.code() == ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
     /** The centre sees only the scores' spread, which is small. Those of a rare category swing far in every step. */
     @ParameterizedTest
     @CsvSource({"0.02, false", "0.05, true"})

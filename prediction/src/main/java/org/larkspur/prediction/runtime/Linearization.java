@@ -26,10 +26,19 @@ import org.larkspur.prediction.surrogate.Vectors;
  * <p>A perturbed run's rows differ too, in their rounding and in any constants that the script has computed. The effect of
  * that is measured, by having the sites evaluate its rows at coefficients where the own run's true reply is known. It
  * is carried as an error of every reply.
+ *
+ * <p>The bound says that errors do not grow, but not that they shrink as the prior has them do. So a run that brings an
+ * error from elsewhere, such as an inexact start, is asked at the sites until their true curvature has damped it.
  */
 final class Linearization {
     /** A perturbed run that is further away than this, relatively, is asked at the sites. */
     private static final double NEAR = 1e-6;
+
+    /** Up to this relative size, it does not matter if the prior damps a difference that the real rows would keep. */
+    private static final double NEGLIGIBLE = 1e-12;
+
+    /** The differences that a gradient's own errors build up change it by less than so many times those errors. */
+    private static final double MOST_BUILD_UP = 16;
 
     /** The difference is stretched by this much, so that the prior's own rounding does not show in it. */
     private static final double STRETCH = 256;
@@ -81,10 +90,10 @@ final class Linearization {
                 .filter(neighbour -> clearedAt(neighbour.own.question()).isPresent())
                 .toList();
         for (Neighbour neighbour : measure(stable, trips)) {
-            Combined reply = replyTo(
-                    neighbour, clearedAt(neighbour.own.question()).orElseThrow().reply());
-            replies.put(neighbour.request, reply);
-            answered.put(nameOf(neighbour.request.question()), reply);
+            replyTo(neighbour, clearedAt(neighbour.own.question()).orElseThrow().reply()).ifPresent(reply -> {
+                replies.put(neighbour.request, reply);
+                answered.put(nameOf(neighbour.request.question()), reply);
+            });
         }
         List<Round.Request> rest = neighbours.stream()
                 .map(Neighbour::request)
@@ -152,7 +161,8 @@ final class Linearization {
         return answerable;
     }
 
-    private Combined replyTo(Neighbour neighbour, Combined.Summed own) {
+    /** Empty if the prior would damp an error that the loop's own replies cannot have caused. */
+    private Optional<Combined> replyTo(Neighbour neighbour, Combined.Summed own) {
         AggregateModel model = neighbour.own.model();
         double[] coefficients = neighbour.own.coefficients();
         double[] deviation = Vectors.plus(neighbour.instance.coefficients(), -1, coefficients);
@@ -160,13 +170,21 @@ final class Linearization {
         double[] there =
                 model.prior.at(Vectors.plus(coefficients, STRETCH, deviation)).cells();
         Matrix sum = own.total().sum();
-        double[] cells = Vectors.plus(sum.values(), 1 / STRETCH, Vectors.plus(there, -1, here));
+        double[] change = Vectors.scaled(1 / STRETCH, Vectors.plus(there, -1, here));
         double[] error = errors.get(model).get(neighbour.request.asker());
+        boolean isProbe = neighbour.request.asker() instanceof Asker.Probe;
+        double ownErrors = Vectors.norm(Vectors.plus(error, Math.ulp(1.0), own.total().magnitudes()));
+        if (model.isGradient()
+                && !isProbe
+                && Vectors.norm(deviation) > NEGLIGIBLE * Vectors.norm(coefficients)
+                && Vectors.norm(change) > MOST_BUILD_UP * ownErrors) {
+            return Optional.empty();
+        }
+        double[] cells = Vectors.plus(sum.values(), 1, change);
         // A probe's reply is only compared with the own run's, so the error has to show in it.
-        Vectors.addTo(cells, neighbour.request.asker() instanceof Asker.Probe ? 1 : 0, error);
-        return new Combined.Summed(new Total(
-                        new Matrix(sum.rows(), sum.cols(), cells), own.total().magnitudes()))
-                .withError(error);
+        Vectors.addTo(cells, isProbe ? 1 : 0, error);
+        Total total = new Total(new Matrix(sum.rows(), sum.cols(), cells), own.total().magnitudes());
+        return Optional.of(new Combined.Summed(total).withError(error));
     }
 
     private static Lineage nameOf(Question question) {
