@@ -90,10 +90,11 @@ final class Linearization {
                 .filter(neighbour -> clearedAt(neighbour.own.question()).isPresent())
                 .toList();
         for (Neighbour neighbour : measure(stable, trips)) {
-            replyTo(neighbour, clearedAt(neighbour.own.question()).orElseThrow().reply()).ifPresent(reply -> {
-                replies.put(neighbour.request, reply);
-                answered.put(nameOf(neighbour.request.question()), reply);
-            });
+            replyTo(neighbour, clearedAt(neighbour.own.question()).orElseThrow().reply())
+                    .ifPresent(reply -> {
+                        replies.put(neighbour.request, reply);
+                        answered.put(nameOf(neighbour.request.question()), reply);
+                    });
         }
         List<Round.Request> rest = neighbours.stream()
                 .map(Neighbour::request)
@@ -173,7 +174,8 @@ final class Linearization {
         double[] change = Vectors.scaled(1 / STRETCH, Vectors.plus(there, -1, here));
         double[] error = errors.get(model).get(neighbour.request.asker());
         boolean isProbe = neighbour.request.asker() instanceof Asker.Probe;
-        double ownErrors = Vectors.norm(Vectors.plus(error, Math.ulp(1.0), own.total().magnitudes()));
+        double ownErrors =
+                Vectors.norm(Vectors.plus(error, Math.ulp(1.0), own.total().magnitudes()));
         if (model.isGradient()
                 && !isProbe
                 && Vectors.norm(deviation) > NEGLIGIBLE * Vectors.norm(coefficients)
@@ -183,7 +185,8 @@ final class Linearization {
         double[] cells = Vectors.plus(sum.values(), 1, change);
         // A probe's reply is only compared with the own run's, so the error has to show in it.
         Vectors.addTo(cells, isProbe ? 1 : 0, error);
-        Total total = new Total(new Matrix(sum.rows(), sum.cols(), cells), own.total().magnitudes());
+        Total total =
+                new Total(new Matrix(sum.rows(), sum.cols(), cells), own.total().magnitudes());
         return Optional.of(new Combined.Summed(total).withError(error));
     }
 
