@@ -90,6 +90,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0190](0190-conditions-for-every-rewrite.md) A condition for every rewrite
 - [0200](0200-an-oracle-from-outside.md) A differential fuzzer, with an oracle from outside
 - [0201](0201-what-the-fuzzer-found.md) What the differential fuzzer found on the mended engine
+- [0330](0330-luck-that-perturbed-runs-shared.md) Luck that the perturbed runs shared
 - [0210](0210-no-sample-of-sites.md) The accuracy check asks every site
 - [0211](0211-the-reply-log.md) A run is a function of its replies
 - [0212](0212-rounding-within-rows.md) Rounding within rows is perturbed at the sites
