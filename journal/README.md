@@ -267,3 +267,4 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0300](0300-what-could-be-deleted.md) What could be deleted, and what could not
 - [0391](0391-a-second-search-for-code-to-delete.md) A second search for code to delete
 - [0320](0320-a-fresh-reading.md) A fresh reading of the planner, a predicted loop and a release
+- [0430](0430-a-reading-of-the-bound-and-the-gate.md) A reading of the bound, and of a release

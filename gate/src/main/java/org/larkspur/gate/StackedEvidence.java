@@ -19,7 +19,7 @@ public final class StackedEvidence {
     /** The most rows that are added up plainly, give or take a tile. */
     private static final int LONGEST_BATCH = 2048;
 
-    /** A share's search for unequal pairs gives up after so many times the threshold in rows. */
+    /** A thread's search for unequal pairs gives up after so many times the threshold in rows. */
     private static final int PATIENCE = 32;
 
     private final Rules rules;

@@ -2,7 +2,7 @@ package org.larkspur.prediction.runtime;
 
 /**
  * A bound on how much a {@link Recurrence} amplifies an error, whatever the gradient's Jacobian does between zero and the
- * greatest curvature. {@code docs/prediction.md} derives it. It has two factors:
+ * greatest curvature. {@code docs/prediction.md} explains it. It is the product of two factors, each with a limit:
  *
  * <ul>
  *   <li><em>Overshoot</em> is what a fixed curvature can do. For plain descent, a changing one can do no more.
@@ -34,6 +34,7 @@ final class ErrorGrowth {
     /** @param change by how much the logarithm of any row's slope can differ between the step's two ends */
     void add(Recurrence.Step step, double change) {
         Update update = step.update();
+        // A fit's first step has no error to amplify, and each fit of a loop has its own bound.
         if (step.age() == 0) {
             overshoot = 1;
             resonance = 1;

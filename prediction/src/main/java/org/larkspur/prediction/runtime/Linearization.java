@@ -43,14 +43,17 @@ final class Linearization {
     /** The difference is stretched by this much, so that the prior's own rounding does not show in it. */
     private static final double STRETCH = 256;
 
-    /** The own run's replies at the iterates that have been cleared. */
-    private final Map<Lineage, Prediction.Predicted> cleared = new HashMap<>();
+    /** The own run's replies at the iterates up to which errors are known to be bounded. */
+    private final Map<Lineage, PointReply> stableReplies = new HashMap<>();
 
     /** A perturbed run that starts late asks again what an earlier one did. */
     private final Map<Lineage, Combined> answered = new HashMap<>();
 
-    private final Map<AggregateModel, Prediction.Predicted> anchors = new HashMap<>();
+    /** For each aggregate, the true reply at whose coefficients a perturbed run's rows are measured. */
+    private final Map<AggregateModel, PointReply> references = new HashMap<>();
+    /** How far each variant of the rows is from its reference. Null if the sites gave no finite value. */
     private final Map<Lineage, double[]> measured = new HashMap<>();
+    /** The greatest such distances so far, for each aggregate and perturbed run. */
     private final Map<AggregateModel, Map<Asker, double[]>> errors = new HashMap<>();
 
     /** A perturbed run's request, and the own run's point in the same round that it is near to. */
@@ -67,12 +70,12 @@ final class Linearization {
     }
 
     /** Perturbed runs may be answered near this point. */
-    void clear(Prediction.Predicted own) {
-        cleared.put(nameOf(own.point().question()), own);
+    void markStable(PointReply own) {
+        stableReplies.put(nameOf(own.point().question()), own);
     }
 
-    Optional<Prediction.Predicted> clearedAt(Question question) {
-        return Optional.ofNullable(cleared.get(nameOf(question)));
+    Optional<PointReply> stableReplyTo(Question question) {
+        return Optional.ofNullable(stableReplies.get(nameOf(question)));
     }
 
     Optional<Combined> earlierReplyTo(Question question) {
@@ -83,18 +86,18 @@ final class Linearization {
         return !answered.isEmpty();
     }
 
-    /** A neighbour whose point has not been cleared after all is asked at the sites, in a round trip of its own. */
+    /** A neighbour whose point has not proved stable after all is asked at the sites, in a round trip of its own. */
     Map<Round.Request, Combined> answer(List<Neighbour> neighbours, SiteTrips trips) throws InterruptedException {
         Map<Round.Request, Combined> replies = new IdentityHashMap<>();
         List<Neighbour> stable = neighbours.stream()
-                .filter(neighbour -> clearedAt(neighbour.own.question()).isPresent())
+                .filter(neighbour -> stableReplyTo(neighbour.own.question()).isPresent())
                 .toList();
         for (Neighbour neighbour : measure(stable, trips)) {
-            replyTo(neighbour, clearedAt(neighbour.own.question()).orElseThrow().reply())
-                    .ifPresent(reply -> {
-                        replies.put(neighbour.request, reply);
-                        answered.put(nameOf(neighbour.request.question()), reply);
-                    });
+            PointReply own = stableReplyTo(neighbour.own.question()).orElseThrow();
+            replyTo(neighbour, own.reply()).ifPresent(reply -> {
+                replies.put(neighbour.request, reply);
+                answered.put(nameOf(neighbour.request.question()), reply);
+            });
         }
         List<Round.Request> rest = neighbours.stream()
                 .map(Neighbour::request)
@@ -107,9 +110,9 @@ final class Linearization {
     }
 
     /** Offers a true reply at which to measure. It is taken if its scores are much larger than those of the last. */
-    void offer(Prediction.Predicted truth) {
+    void offerReference(PointReply truth) {
         RowDistribution rows = truth.point().model().design.rows();
-        anchors.merge(
+        references.merge(
                 truth.point().model(),
                 truth,
                 (old, _) -> rows.sizeOf(truth.point().coefficients())
@@ -126,7 +129,7 @@ final class Linearization {
         for (Neighbour neighbour : neighbours) {
             AggregateModel model = neighbour.own.model();
             Question variant = model.aggregate.withCoefficientsOf(
-                    neighbour.instance, anchors.get(model).point().instance());
+                    neighbour.instance, references.get(model).point().instance());
             Lineage name = nameOf(variant);
             variants.add(name);
             if (neighbour.instance.isOwn()) {
@@ -138,7 +141,8 @@ final class Linearization {
         }
         Iterator<Combined> replies = trips.ask(List.copyOf(open.values())).iterator();
         for (Lineage name : open.keySet()) {
-            double[] own = anchors.get(models.get(name)).reply().total().sum().values();
+            double[] own =
+                    references.get(models.get(name)).reply().total().sum().values();
             measured.put(
                     name,
                     AnsweredQuestion.totalOf(replies.next())

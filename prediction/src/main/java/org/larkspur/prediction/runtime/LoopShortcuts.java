@@ -110,9 +110,10 @@ final class LoopShortcuts implements ReplySource {
                 .toList();
         // The own run may have started again, and be repeating rounds that are known.
         boolean isNew = !own.isEmpty() && ownRounds++ == context.past().size() && cells < MOST_CELLS;
-        List<Question> news = isNew ? own.stream().map(Round.Request::question).toList() : List.of();
-        List<AggregateModel.Point> steps = steppedGradientsAmong(news);
-        List<ScoreAggregate> found = untried(news);
+        List<Question> unseen =
+                isNew ? own.stream().map(Round.Request::question).toList() : List.of();
+        List<AggregateModel.Point> steps = steppedGradientsAmong(unseen);
+        List<ScoreAggregate> found = untried(unseen);
 
         RoundAtCentre centre = new RoundAtCentre(round, linearization, steps);
         SiteTrips trips = new SiteTrips(job.sites(), round, centre::answers);
@@ -137,7 +138,7 @@ final class LoopShortcuts implements ReplySource {
 
     private List<AggregateModel.Point> steppedGradientsAmong(List<Question> questions) {
         return questions.stream()
-                .filter(question -> linearization.clearedAt(question).isEmpty())
+                .filter(question -> linearization.stableReplyTo(question).isEmpty())
                 .flatMap(question -> stepped.flatMap(loop -> loop.gradientAt(question)).stream())
                 .toList();
     }
@@ -190,10 +191,10 @@ final class LoopShortcuts implements ReplySource {
         for (AnsweredQuestion answered : round) {
             stepped.get()
                     .gradientAt(answered.question())
-                    .flatMap(point -> Prediction.Predicted.trueAt(point, answered.reply()))
+                    .flatMap(point -> PointReply.trueAt(point, answered.reply()))
                     .ifPresent(truth -> {
-                        linearization.clear(truth);
-                        linearization.offer(truth);
+                        linearization.markStable(truth);
+                        linearization.offerReference(truth);
                     });
         }
     }
@@ -213,8 +214,8 @@ final class LoopShortcuts implements ReplySource {
     }
 
     private void accept(Prediction.Accepted accepted) {
-        accepted.replies().forEach(linearization::clear);
-        accepted.anchors().forEach(linearization::offer);
+        accepted.replies().forEach(linearization::markStable);
+        accepted.references().forEach(linearization::offerReference);
         predictedIterations += accepted.iterations();
         context.progress().predicted(predictedIterations);
     }

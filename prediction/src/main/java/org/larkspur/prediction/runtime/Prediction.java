@@ -65,16 +65,8 @@ final class Prediction implements PredictedRun.Answers {
     /** Empty until it is measured, if the link's steepest slope gives no bound that will do. */
     private Optional<Double> curvature = Optional.empty();
 
-    /** A predicted reply, which may be off by the errors that it carries. */
-    record Predicted(AggregateModel.Point point, Combined.Summed reply) {
-        /** Empty if the sites' reply is a refusal, or is not finite. */
-        static Optional<Predicted> trueAt(AggregateModel.Point point, Combined reply) {
-            return AnsweredQuestion.totalOf(reply).map(total -> new Predicted(point, new Combined.Summed(total)));
-        }
-    }
-
-    /** @param anchors a true evaluation on the path for each model */
-    record Accepted(List<Predicted> replies, List<Predicted> anchors, int iterations) {}
+    /** @param references the check's true evaluations, of which {@link Linearization} keeps one for each model */
+    record Accepted(List<PointReply> replies, List<PointReply> references, int iterations) {}
 
     /** The try ends, and the loop is stepped. The message says why, for the log. */
     private static final class GiveUp extends Exception {
@@ -157,19 +149,19 @@ final class Prediction implements PredictedRun.Answers {
     private Surrogate surrogateOf(AggregateModel model) {
         return truePoints(model)
                 .filter(_ -> excesses.isEmpty())
-                .map(truth -> new Surrogate(truth.point, truth.reply.total()))
+                .map(truth -> new Surrogate(truth.point(), truth.reply().total()))
                 .findFirst()
                 .orElse(null);
     }
 
-    private Stream<Predicted> truePoints(AggregateModel model) {
+    private Stream<PointReply> truePoints(AggregateModel model) {
         return context.past().reversed().stream()
                 .limit(OPENING_ROUNDS)
                 .flatMap(List::stream)
                 .flatMap(answered -> loop
                         .ownPoint(answered.question())
                         .filter(point -> point.model() == model)
-                        .flatMap(point -> Predicted.trueAt(point, answered.reply()))
+                        .flatMap(point -> PointReply.trueAt(point, answered.reply()))
                         .stream());
     }
 
@@ -190,7 +182,8 @@ final class Prediction implements PredictedRun.Answers {
         for (Surrogate surrogate : surrogates.values()) {
             surrogate.use(features);
             truePoints(surrogate.model())
-                    .forEach(truth -> surrogate.learn(truth.point.coefficients(), truth.reply.total()));
+                    .forEach(truth -> surrogate.learn(
+                            truth.point().coefficients(), truth.reply().total()));
         }
         Optional<Double> ofLink = Curvature.ofLink(loop);
         Supplier<Double> expected = () -> Curvature.expected(design, path);
@@ -245,13 +238,13 @@ final class Prediction implements PredictedRun.Answers {
                 "for some rows the link is not smooth or not monotone, or the score moves too fast for momentum");
 
         Map<AggregateModel, List<double[]>> misses = new LinkedHashMap<>();
-        List<Predicted> truths = new ArrayList<>();
+        List<PointReply> truths = new ArrayList<>();
         for (int i = 0; i < iterates.size(); i++) {
             // The script might never reach a point that is refused. Stepping leaves that for the gate to say.
             Total truth = AnsweredQuestion.totalOf(replies.get(i))
                     .orElseThrow(() -> new GiveUp("an iterate was refused, or is not finite"));
             PredictedRun.Iterate iterate = iterates.get(i);
-            truths.add(new Predicted(iterate.point(), new Combined.Summed(truth)));
+            truths.add(new PointReply(iterate.point(), new Combined.Summed(truth)));
             misses.computeIfAbsent(iterate.point().model(), _ -> new ArrayList<>())
                     .add(Vectors.plus(
                             truth.sum().values(),
@@ -266,8 +259,9 @@ final class Prediction implements PredictedRun.Answers {
             require(passesTheGate(run), "an iterate was refused");
             return Optional.of(accept(run.upTo(stability.rounds()), misses, truths));
         }
-        truths.forEach(
-                truth -> surrogates.get(truth.point.model()).learn(truth.point.coefficients(), truth.reply.total()));
+        truths.forEach(truth -> surrogates
+                .get(truth.point().model())
+                .learn(truth.point().coefficients(), truth.reply().total()));
         return Optional.empty();
     }
 
@@ -323,11 +317,11 @@ final class Prediction implements PredictedRun.Answers {
         return excess;
     }
 
-    private Accepted accept(PredictedRun run, Map<AggregateModel, List<double[]>> misses, List<Predicted> truths) {
+    private Accepted accept(PredictedRun run, Map<AggregateModel, List<double[]>> misses, List<PointReply> truths) {
         Map<AggregateModel, double[]> errors = new HashMap<>();
         misses.forEach((model, samples) -> errors.put(model, model.errorBound(samples)));
-        List<Predicted> replies = run.iterates().stream()
-                .map(iterate -> new Predicted(
+        List<PointReply> replies = run.iterates().stream()
+                .map(iterate -> new PointReply(
                         iterate.point(),
                         iterate.reply().withError(errors.get(iterate.point().model()))))
                 .toList();

@@ -13,13 +13,13 @@ final class RoundAtCentre {
     private final Map<Round.Request, Combined> ready = new IdentityHashMap<>();
     private final List<Linearization.Neighbour> neighbours = new ArrayList<>();
 
-    /** @param stepped the own run's points that the sites are about to evaluate, and that may then be cleared */
+    /** @param stepped the own run's points that the sites are about to evaluate, and that may then prove stable */
     RoundAtCentre(Round round, Linearization linearization, List<AggregateModel.Point> stepped) {
         List<AggregateModel.Point> points = new ArrayList<>(stepped);
         // The own run's requests come first.
         for (Round.Request request : round.requests()) {
             if (request.asker() instanceof Asker.Own) {
-                linearization.clearedAt(request.question()).ifPresent(known -> {
+                linearization.stableReplyTo(request.question()).ifPresent(known -> {
                     ready.put(request, known.reply());
                     points.add(known.point());
                 });

@@ -25,7 +25,7 @@ final class SteppedLoop {
     /** Takes the own run's next round. Returns whether the loop is stable up to its questions; once not, never again. */
     boolean follow(List<AnsweredQuestion> round) {
         boolean explained = recurrence.follow(round);
-        // The sites are not asked how far the scores move, so momentum is never cleared here.
+        // The sites are not asked how far the scores move, so a step with momentum always fails the bound.
         for (; judged < recurrence.steps().size(); judged++) {
             growth.add(recurrence.steps().get(judged), Double.POSITIVE_INFINITY);
         }

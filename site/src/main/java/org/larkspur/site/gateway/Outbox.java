@@ -45,7 +45,7 @@ final class Outbox {
         }
     }
 
-    /** Dispatches leave in the order of these calls. */
+    /** Messages leave in the order of these calls. */
     void post(OutgoingMessage outgoing) {
         activity.incrementAndGet();
         logThen(outgoing, message -> {
