@@ -17,7 +17,9 @@ none of the code went through that list, and then ran everything on one commit.
 Still unreached by any test: 200,000 aggregates, 60 s of planning, the limits on one round trip and on a masked product, and those on open requests.
 
 In that run a leader that had lost its majority went on calling itself the leader until the fault was lifted, 20 or 25 s later. It acknowledged nothing. With both its peers'
-disks full it still heard every site, so its `/health` answered 200. My guess is that Ratis counts its followers only when it has nothing else to do. That is not mended.
+disks full it still heard every site, so its `/health` answered 200. Ratis counts its followers only when it has had no write for 3.5 s. So a leader whose messages arrived, but which
+heard no reply, could have kept the others from electing for as long as clients retried. A leader now ends its term after 7 s without a majority, which stops the writes.
+`FailoverTest` cuts one off while jobs keep coming: without this it still led after a minute.
 
 ## A lost mark folder lost every publication
 

@@ -202,7 +202,11 @@ public final class Ledger implements Closeable {
         try {
             leadership.lead(held);
             leaderTerm = held;
-            while (!held.isOver() && replica.info().isLeader() && replica.info().getCurrentTerm() == raftTerm) {
+            // Ending the term stops the writes, and Ratis then steps down if it has no majority.
+            while (!held.isOver()
+                    && replica.info().isLeader()
+                    && replica.info().getCurrentTerm() == raftTerm
+                    && replica.hearsMajority()) {
                 Thread.sleep(WATCH_PERIOD);
             }
         } finally {

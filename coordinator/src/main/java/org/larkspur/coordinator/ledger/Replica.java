@@ -42,6 +42,9 @@ final class Replica implements Closeable {
 
     private static final long LEAST_ROOM_BYTES = 64 << 20;
 
+    /** Twice the longest election timeout, after which a majority that could not hear this leader has chosen another. */
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(7);
+
     private static final Duration BETWEEN_RECLAIMS = Duration.ofSeconds(5);
     private static final long SNAPSHOT_PATIENCE_MILLIS = 60_000;
 
@@ -96,6 +99,14 @@ final class Replica implements Closeable {
 
     DivisionInfo info() {
         return raft.getInfo();
+    }
+
+    /** Of a leader. Ratis checks this itself only after some seconds without a write, so never while jobs keep coming. */
+    boolean hearsMajority() {
+        long heard = info().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .filter(follower -> follower.getLastRpcElapsedTimeMs() < LONGEST_SILENCE.toMillis())
+                .count();
+        return 2 * (heard + 1) > config.peers().size() + 1;
     }
 
     HighWaterMark mark() {

@@ -156,6 +156,23 @@ class FailoverTest {
     }
 
     @Test
+    void aLeaderThatIsCutOffStepsDownThoughJobsKeepComing() {
+        first.cut(true);
+        try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                await().atMost(Coordinators.PATIENCE)
+                        .pollInterval(Duration.ofMillis(200))
+                        .until(() -> {
+                            clients.execute(() -> first.ada().post("/v1/jobs", "{'script': 'draw'}"));
+                            return !first.ledger.replica().info().isLeader();
+                        });
+            } finally {
+                first.cut(false);
+            }
+        }
+    }
+
+    @Test
     void afterAllAreKilledAnyTwoComeBackByThemselves() throws IOException {
         String done = first.ada().complete(1, 10);
         String held = first.ada().submit("{'script': 'hold'}");
