@@ -39,15 +39,17 @@ public final class Waypoints {
     private final Map<Operation, Series> series = new HashMap<>();
     private int noted;
 
-    /** Whole numbers are left out, since they are counters as a rule. */
+    /** Whole numbers are left out, since they are counters as a rule. But a value that settles on one has not died away. */
     public void note(int line, String operator, Matrix value) {
-        double[] cells = value.values();
-        if (noted == MOST_IN_ALL
-                || (cells.length == 1
-                        && Math.abs(cells[0] - Math.rint(cells[0])) <= NEARLY_WHOLE * Math.abs(cells[0]))) {
+        if (noted == MOST_IN_ALL) {
             return;
         }
+        double[] cells = value.values();
         Series its = series.computeIfAbsent(new Operation(line, operator, cells.length), _ -> new Series());
+        if (cells.length == 1 && Math.abs(cells[0] - Math.rint(cells[0])) <= NEARLY_WHOLE * Math.abs(cells[0])) {
+            its.lately = Math.max(its.lately, Math.abs(cells[0]));
+            return;
+        }
         if (its.count == MOST_OF_AN_OPERATION) {
             return;
         }
