@@ -159,6 +159,14 @@ public final class Disturbance {
         return overruled ? Matrix.scalar(1 - outcome.get(0, 0)) : outcome;
     }
 
+    /** A number that {@code min} or {@code max} has replaced by zero. That hides how far it moves, so its sign is judged as a test. */
+    static Matrix clamped(Rounding rounding, Rounding.Test test, double number, Matrix zero) {
+        double across = Math.max(Math.abs(number), Double.MIN_NORMAL);
+        return rounding.overrules(test, number, 0)
+                ? Matrix.scalar(test.function() == BinaryOp.GREATER ? across : -across)
+                : zero;
+    }
+
     /** The results of a function that libraries round differently. */
     public static Matrix results(Rounding rounding, Matrix results) {
         if (rounding.isExact()) {

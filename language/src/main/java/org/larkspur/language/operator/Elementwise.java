@@ -204,6 +204,12 @@ public final class Elementwise {
             Rounding.Test test = new Rounding.Test(jumps.line(), function);
             return Disturbance.outcome(rounding, test, left.get(0, 0), right.get(0, 0), result);
         }
+        boolean picks = function == BinaryOp.MIN || function == BinaryOp.MAX;
+        if (picks && result.values().length == 1 && result.get(0, 0) == 0) {
+            Rounding.Test test =
+                    new Rounding.Test(jumps.line(), function == BinaryOp.MAX ? BinaryOp.GREATER : BinaryOp.LESS);
+            return Disturbance.clamped(rounding, test, left.get(0, 0) + right.get(0, 0), result);
+        }
         jumps.of(function, left, right);
         if (function.adds()) {
             rounding.passes(jumps.line(), function.symbol(), result);
