@@ -14,10 +14,11 @@ Few were luck in the size of a draw. In most, no draw could have moved the resul
 | Partial sums overflow in one order only | a product near 1e308, then `replace` of NaN | Weights are halved, and the result doubled |
 | A table does not know how the rows would have been rounded | `t(x) %*% (y - mean(y))` with `x` near 1e9 | Its cells are disturbed by the size of a row's terms |
 | A library function's aggregates share a line, and only the first was watched | `1 / cov(constant, y)` | They are told apart by their recipes |
+| A clamp at zero hides a value that is a product of two roundings, and so has one sign in mirrored runs | `max(cov(constant, y), 0)` | Its sign is judged as a comparison's is |
 | A sum of fractions comes out whole | `sum(v - mean(v))` for `v` within an ulp of one | It is doubted, and the thorough check decides |
 
-The fresh campaigns also found three stable scripts that a rewrite got wrong, by 6% to 200%: a merged weight underflowed (`0340`). **That class had been there through
-the 700,000 scripts of `0201`,** counted among the results that rounding decides, because nobody had traced them all.
+The fresh campaigns also found three stable scripts that a rewrite got wrong, by 6% to 200%: a merged weight underflowed (`0340`). The rewrite was the same
+through the 700,000 scripts of `0201`, whose wrong answers were not all traced.
 
 ## Options
 
@@ -32,6 +33,8 @@ the 700,000 scripts of `0201`,** counted among the results that rounding decides
   sums for whole ones, it raised the needless refusals from 1.0% to 1.6%. Hence the doubt.
 - **A last place for every subnormal sum** refused plain sums, which are exact there. Only products and solvers have it.
 - **Doubling the weights** in one run of a pair made sentinels of 1e308 overflow that no engine would.
+- **Leaving nearly whole values out of a run's waypoints** kept two runs aligned. But a loop that settled on 1 then seemed to have died away, so that its chaotic start went
+  unnoticed. `LuckyAgreementTest` caught it: 9 of 20 such jobs were returned.
 - `Inf` was at first nearly equal to `-Inf`. The fuzzer did not notice, but SystemDS's `glm` was refused.
 
 ## Campaigns
@@ -45,3 +48,4 @@ Every campaign of scripts is listed, each on fresh seeds but the first. Those be
 | and tables, whole sums | 3,000,000 | 120,000 | 3 | 1.64% |
 | and the doubt | 3,200,000 | 90,000, and two machines lost | 7, and 1 on a lost one | 0.95% |
 | and library functions | 3,400,000 | 90,000 | 1 | 1.01% |
+| `62b0eea6` | 3,600,000 | 102,000 begun; the tally was lost | at least 3 | |
