@@ -17,10 +17,14 @@ import org.larkspur.language.value.Datasets;
 /** Levels size a table and decode a comparison, so they must not outlive the codes that they describe. */
 class TextLevelsTest {
     private static final Datasets.Whole HOMES = new Datasets.Whole(
-            new Matrix(4, 2, new double[] {1, 1, 2, 1, Double.NaN, 1, 1, 3}),
+            new Matrix(4, 4, new double[] {
+                1, 1, 18261, 20191231, 2, 1, 18262, 20200101, Double.NaN, 1, 18263, 20200102, 1, 3, 18264, 20200103
+            }),
             new Schema(List.of(
                     new Column("home", Column.Kind.TEXT, List.of("owner", "rent")),
-                    new Column("past", Column.Kind.TEXT, List.of("rent", "owner", "family")))));
+                    new Column("past", Column.Kind.TEXT, List.of("rent", "owner", "family")),
+                    new Column("opened", Column.Kind.DATE, List.of()),
+                    Column.number("yyyymmdd"))));
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
@@ -30,15 +34,49 @@ class TextLevelsTest {
             X[, 'home'] = X[, 'past']                               | sum(X[, 'home'] == 'rent')           | 3
             X[, 'home'] = 2 * X[, 'home']                           | sum(X[, 'past'] == 'family')         | 1
             X[, 'home'] = X[, 'past']                               | sum(X[, 'home'] == X[, 'past'])      | 4
+            h = ifelse(X[, 3] > 18262, X[, 'past'], X[, 'past'])    | sum(h == 'rent')                     | 3
+            h = ifelse(is.na(X[, 'home']), 3, X[, 'home'])          | sum(table(h, X[, 'past']))           | 4
+            h = ifelse(TRUE, X[, 'past'], X[, 'home'])              | sum(h)                               | 6
+            X = max(X, X)                                           | sum(X[, 'past'] == 'family')         | 1
             """)
     void levelsFollowTheCodes(String change, String count, double expected) {
         assertThat(run("%s; write(%s, 'n')".formatted(change, count))).isEqualTo(expected);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"X[, 'home'] == X[, 'past']", "X[, 1] < X[, 2]", "ppred(X[, 1], X[, 2], '!=')"})
-    void columnsWithDifferentLevelsAreNotComparedByTheirCodes(String test) {
+    @ValueSource(
+            strings = {
+                "X[, 'home'] == X[, 'past']",
+                "X[, 1] < X[, 2]",
+                "ppred(X[, 1], X[, 2], '!=')",
+                "X[, 1:2] == X[, list('past', 'home')]",
+                "X[, 'home'] == X",
+                "ifelse(is.na(X[, 1]), X[, 2], X[, 1])",
+                "max(X[, 1], X[, 2])",
+                "pmin(X[, 1], 2, X[, 2])",
+                "ifelse(X[, 3] > 0, X[, 1], X[, 1]) == X[, 2]"
+            })
+    void columnsWithDifferentLevelsAreNotComparedOrMixedByTheirCodes(String test) {
         assertThatThrownBy(() -> run("write(sum(%s), 'n')".formatted(test))).hasMessageContaining("different levels");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "X[, 'opened']",
+                "max(X[, 3], X[, 3])",
+                "ifelse(X[, 2] == 'rent', X[, 3], X[, 3])",
+                "replace(target = X[, 3], pattern = NaN, replacement = 0)"
+            })
+    void datesAreComparedWithADate(String dates) {
+        assertThat(run("write(sum(%s >= '2020-01-01'), 'n')".formatted(dates))).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"X[, 'yyyymmdd']", "X[, 3:4]", "X[, 3] * 86400", "max(X[, 3], X[, 4])"})
+    void otherNumbersAreNotTakenForDays(String numbers) {
+        assertThatThrownBy(() -> run("write(sum(%s >= '2020-01-01'), 'n')".formatted(numbers)))
+                .hasMessageContaining("not a date column");
     }
 
     private static double run(String statements) {

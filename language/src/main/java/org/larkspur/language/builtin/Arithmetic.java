@@ -1,6 +1,7 @@
 package org.larkspur.language.builtin;
 
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
@@ -81,7 +82,7 @@ final class Arithmetic {
                 return Central.truth(call.text("x").equals(call.text("y")) == (function == BinaryOp.EQUAL));
             }
         } else if (function.isLogical()) {
-            Naming.requireSameLevels(left, right);
+            Naming.requireSameLevels(List.of(left, right));
         }
         return call.apply(function, left, right);
     }
@@ -99,6 +100,7 @@ final class Arithmetic {
         if (yes instanceof Text || no instanceof Text || (decided && !isScalar(yes) && !isScalar(no))) {
             return call.number("test") != 0 ? yes : no;
         }
+        Naming.requireSameLevels(List.of(yes, no));
         return Elementwise.choose(call.graph(), call.value("test"), yes, no);
     }
 

@@ -1,5 +1,6 @@
 package org.larkspur.language.builtin;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,6 +46,8 @@ public final class Naming {
             case "[", "[<-", "removeEmpty" -> Labels.of(result);
             case "==" -> Labels.of(result).isEmpty() ? cellwise(given, result) : Labels.of(result);
             case "as.matrix", "ifRefused" -> first;
+            case "ifelse" -> chosenFrom(given.subList(1, 3), cellwise(given, result));
+            case "min", "max", "pmin", "pmax" -> chosenFrom(given, cellwise(given, result));
             case "replace" -> new Labels(plain(first.rows()), afterReplacing(call, first.cols()));
             case "t" -> first.turned();
             case "inv", "inverse" -> new Labels(plain(first.cols()), plain(first.rows()));
@@ -88,6 +91,13 @@ public final class Naming {
             throw Errors.script(
                     "a matrix is compared with '" + text + "', which is not a date such as 2024-01-31",
                     "Only a single text column has levels: write X[, \"name\"] == \"level\".");
+        } else if (levels.isEmpty() && !holdsDates(column)) {
+            throw Errors.script(
+                    "'%s' is compared with numbers that are not a date column".formatted(text),
+                    "Compare with a number in their own form. If they are days since 1970, as after arithmetic on a date, write %s."
+                            .formatted(BigDecimal.valueOf(code)
+                                    .stripTrailingZeros()
+                                    .toPlainString()));
         } else if (!levels.isEmpty() && code == 0) {
             throw Errors.script(
                     "column '%s' has no level '%s'".formatted(name, text), "Its levels are " + levels + ".");
@@ -98,15 +108,58 @@ public final class Naming {
         return new Labels(List.of(), List.of(Column.number(name + "=" + text))).on(result);
     }
 
-    /** Codes of two text columns stand for the same text only if the columns list their levels alike. */
-    static void requireSameLevels(Value left, Value right) {
-        List<String> first = levelsOf(left);
-        List<String> second = levelsOf(right);
-        if (!first.isEmpty() && !second.isEmpty() && !first.equals(second)) {
-            throw Errors.script(
-                    "two text columns with different levels are compared: " + first + " and " + second,
-                    "Compare each with a level, or give both the same levels in the schema.");
+    private static boolean holdsDates(Value value) {
+        List<Column> columns = Labels.of(value).cols();
+        return !columns.isEmpty() && columns.stream().allMatch(column -> column.kind() == Column.Kind.DATE);
+    }
+
+    /**
+     * Codes of text columns stand for the same text only if the columns list their levels alike. So no others may meet, cell
+     * by cell, in a comparison or a choice.
+     */
+    static void requireSameLevels(List<Value> operands) {
+        List<List<Column>> axes = operands.stream()
+                .map(operand -> Labels.of(operand).cols())
+                .filter(axis -> axis.stream().anyMatch(column -> column.kind() == Column.Kind.TEXT))
+                .toList();
+        int width = axes.stream().mapToInt(List::size).max().orElse(0);
+        for (int col = 0; col < width; col++) {
+            int at = col;
+            // A single column is repeated across. Other widths that do not fit are the operator's to refuse.
+            List<List<String>> levels = axes.stream()
+                    .filter(axis -> axis.size() == 1 || axis.size() == width)
+                    .map(axis -> axis.get(at % axis.size()).levels())
+                    .filter(own -> !own.isEmpty())
+                    .distinct()
+                    .toList();
+            if (levels.size() > 1) {
+                throw Errors.script(
+                        "two text columns with different levels are compared or mixed: %s and %s"
+                                .formatted(levels.get(0), levels.get(1)),
+                        "Compare each with a level, or give both the same levels in the schema.");
+            }
         }
+    }
+
+    /** A choice among dates is a date, and one among codes of the same levels is such a code. */
+    private static Labels chosenFrom(List<Labels> choices, Labels names) {
+        List<Column> first = choices.getFirst().cols();
+        if (choices.stream().anyMatch(choice -> choice.cols().size() != first.size())
+                || first.stream().allMatch(column -> column.kind() == Column.Kind.NUMBER)) {
+            return names;
+        }
+        List<Column> cols = new ArrayList<>();
+        for (Column own : first) {
+            String name = names.cols().size() == first.size()
+                    ? names.cols().get(cols.size()).name()
+                    : "";
+            boolean alike = choices.stream()
+                    .map(choice -> choice.cols().get(cols.size()))
+                    .allMatch(other ->
+                            other.kind() == own.kind() && other.levels().equals(own.levels()));
+            cols.add(alike ? new Column(name, own.kind(), own.levels()) : Column.number(name));
+        }
+        return new Labels(names.rows(), cols);
     }
 
     static List<String> levelsOf(Value column) {

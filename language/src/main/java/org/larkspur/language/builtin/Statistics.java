@@ -78,6 +78,7 @@ final class Statistics {
         if (call.further().isEmpty()) {
             return Reductions.fold(call.graph(), ofOne, Axis.ALL, call.value("x"));
         }
+        Naming.requireSameLevels(call.all());
         return call.all().stream()
                 .reduce((left, right) -> call.apply(ofSeveral, left, right))
                 .orElseThrow();
