@@ -92,11 +92,11 @@ class Api:
         assert reply.status == 200, f"job {job_id} was accepted, and now gives {reply}"
         return reply.body
 
-    def wait(self, job_id: str, timeout=600.0) -> dict:
+    def wait(self, job_id: str, timeout=600.0, poll=LONG_POLL_SECONDS) -> dict:
         """The job once it has ended, or as it stands after the timeout."""
         deadline = time.monotonic() + timeout
         while True:
-            job = self.job(job_id, wait=max(1, min(LONG_POLL_SECONDS, int(deadline - time.monotonic()))))
+            job = self.job(job_id, wait=max(1, min(poll, int(deadline - time.monotonic()))))
             if job["state"] in ENDED or time.monotonic() >= deadline:
                 return job
 
@@ -108,13 +108,13 @@ class Api:
             matrices[name] = np.array(reply.body["values"], dtype=float).reshape(reply.body["rows"], reply.body["cols"])
         return matrices
 
-    def run(self, script: str, args: dict, timeout=600.0, **options) -> Outcome:
+    def run(self, script: str, args: dict, timeout=600.0, poll=LONG_POLL_SECONDS, **options) -> Outcome:
         """A job that outlasts the timeout is cancelled, and returned as it last stood."""
         started = time.monotonic()
         reply = self.submit(script, args, **options)
         if reply.status != 202:
             return Outcome({"state": "FAILED", **reply.body}, time.monotonic() - started)
-        job = self.wait(reply.body["id"], timeout)
+        job = self.wait(reply.body["id"], timeout, poll)
         seconds = time.monotonic() - started
         if job["state"] not in ENDED:
             self.request("DELETE", f"/v1/jobs/{job['id']}")

@@ -21,6 +21,8 @@ from ...harness.error import TOLERANCE, worst_error
 
 MOST_SLOWDOWN = 1.3
 PATIENCE_SECONDS = 900
+# A poll that outlasts every leader is never answered, and the client would take the coordinators for dead.
+POLL_SECONDS = 3
 STEPPED = {"loops": "step"}
 SCRIPTS = {
     "descent": """
@@ -106,7 +108,7 @@ class Trial:
     def _run(self, analyst: int, rate: float) -> Outcome:
         args = {"iterations": self._options.iterations, "rate": rate}
         with self._cluster.analyst(analyst) as api:
-            return api.run(SCRIPTS[self._options.script], args, timeout=PATIENCE_SECONDS, force=STEPPED)
+            return api.run(SCRIPTS[self._options.script], args, timeout=PATIENCE_SECONDS, poll=POLL_SECONDS, force=STEPPED)
 
     def _are_right(self, outcomes: dict[float, Outcome]) -> bool:
         errors = [
