@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Column;
 
 /** A CSV file with a header line. */
@@ -31,9 +30,6 @@ final class CsvReader extends FormatReader {
             } while (isBlank(header));
             if (header.size() == 1 && header.getFirst().matches(".*[;\\t|].*")) {
                 throw new ImportException("its columns are not separated by commas");
-            } else if (!hasKeys() && isRow(columns())) {
-                throw new ImportException(
-                        "its first line is a row, and not a header: it has a number or a date in place of a column's name");
             }
         } catch (JsonProcessingException | CharConversionException e) {
             throw new ImportException("its first line is not CSV in UTF-8");
@@ -82,15 +78,6 @@ final class CsvReader extends FormatReader {
             texts.add(parser.getText());
         }
         return found;
-    }
-
-    /** Names are public, so a borrower's values must not be taken for them. Columns may be numbered, as pandas does. */
-    private static boolean isRow(List<String> names) {
-        int first = names.contains("0") ? 0 : 1;
-        return IntStream.range(0, names.size())
-                .filter(at -> !names.get(at).equals(Integer.toString(first + at)))
-                .mapToObj(names::get)
-                .anyMatch(name -> name.matches(".*\\d.*") && Decoders.kindOf(name) != Column.Kind.TEXT);
     }
 
     private static boolean isBlank(List<String> texts) {

@@ -6,11 +6,17 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Column;
 
 /** One format of file. It finds the fields, and leaves it to decoders to say what their text stands for. */
 abstract sealed class FormatReader permits CsvReader, ParquetReader {
     private static final int MAX_COLUMNS = 16_384;
+
+    /** As a spreadsheet shows them: $68,138.10, 12.5% or 01/27/2020. A range such as 30-59 is a likely name. */
+    private static final Pattern FORMATTED_VALUE =
+            Pattern.compile("[-+]?\\p{Sc}? ?\\d[\\d,.]* ?[%\\p{Sc}]?|\\d{1,2}[-/.]\\d{1,2}[-/.]\\d{2,4}( .*)?");
 
     /** @param kind cells that the file stores as this kind need no decoding */
     record Field(String name, Column.Kind kind, Decoder decoder) {}
@@ -25,6 +31,10 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader {
             throw new ImportException("it is not a file that the site can read");
         }
         FormatReader reader = file.toString().endsWith(SourceFiles.CSV) ? new CsvReader(file) : new ParquetReader(file);
+        if (!reader.hasKeys() && isRow(reader.columns())) {
+            throw new ImportException(
+                    "it has a number or a date in place of a column's name, so its header may be a borrower's row. Give every column a name");
+        }
         Set<String> seen = new HashSet<>();
         for (String name : reader.header()) {
             if (name.isBlank() && !seen.isEmpty()) {
@@ -39,6 +49,25 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader {
             throw new ImportException("there are more than " + MAX_COLUMNS + " columns");
         }
         return reader;
+    }
+
+    /**
+     * Names are public, so a borrower's values must not be taken for them, as happens when a CSV file without a header is
+     * read, or is converted to Parquet. Columns may be numbered, as pandas does, but a lone 0 or 1 is no numbering.
+     */
+    private static boolean isRow(List<String> names) {
+        int first = names.contains("0") ? 0 : 1;
+        long numbered = IntStream.range(0, names.size())
+                .filter(at -> names.get(at).equals(Integer.toString(first + at)))
+                .count();
+        long values = names.stream().filter(FormatReader::isValue).count();
+        return values > numbered || (numbered == 1 && names.size() > 1);
+    }
+
+    private static boolean isValue(String name) {
+        String text = name.strip();
+        return FORMATTED_VALUE.matcher(text).matches()
+                || (text.matches(".*\\d.*") && Decoders.kindOf(text) != Column.Kind.TEXT);
     }
 
     abstract List<String> header();

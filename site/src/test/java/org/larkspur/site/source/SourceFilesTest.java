@@ -67,9 +67,13 @@ class SourceFilesTest {
             key,a,b;1,2,3;2,3   | line 3 ends before column 'b'
             key,a;1,2,3         | line 2 goes on past the last column, 'a'
             key,a;1,"secret7    | not CSV
-            52000.5,41;61000,38 | first line is a row
-            secret7,0,secret7,3 | first line is a row
-            secret7,2024-01-31  | first line is a row
+            52000.5,41;61000,38 | a borrower's row
+            secret7,0,secret7,3 | a borrower's row
+            secret7,2024-01-31  | a borrower's row
+            1,secret7,own       | a borrower's row
+            secret7,"$1,200.50" | a borrower's row
+            secret7,12.5%       | a borrower's row
+            secret7,01/27/2020  | a borrower's row
             ;                   | empty
             """)
     void aBadCsvFileIsRefusedByPlaceAndNeverByValue(String lines, String problem) throws IOException {
@@ -81,7 +85,7 @@ class SourceFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0,1,2", ",0,1", "1,2,3", "key,2023,2024"})
+    @ValueSource(strings = {"0,1,2", ",0,1", "1,2,3", "0,1,label", "30-59,60-89,90+", "key,2023,2024"})
     void numbersMayNameColumnsWhereTheyAreNoRow(String header) throws IOException {
         assertThat(read(csv(header + "\n4,5,6"))).hasSize(1);
     }
@@ -106,6 +110,7 @@ class SourceFilesTest {
             SELECT NULL::BIGINT AS key, 2 a        | column 'key' has a value that is null
             SELECT 1 AS key, 'x' region            | column 'region' is not a number in row 1
             SELECT 1 AS key, DATE '2020-01-01' due | column 'due' is not a number in row 1
+            SELECT 1 "68138.1", 2 "73"             | a borrower's row
             """)
     void aBadParquetFileIsRefusedByColumn(String query, String problem) throws SQLException {
         Path file = parquet(query, "snappy");
