@@ -170,9 +170,13 @@ def _mean(survey: Survey, variable: Variable) -> Task[float]:
 
 
 def _bins_for_mean(survey: Survey, keys: str, cells: Sequence[Cell], values: str) -> Task[list[Bin]]:
-    """The mean of a 0/1 column is a count, and so is the divisor of a column with missing cells. Both bind the bins."""
+    """The mean of a 0/1 column is a count, and so is the divisor of a column with missing cells. Both bind the bins.
+
+    So does their difference, the count of the zeros.
+    """
     missing, other = yield from ask(probe(f"cbind(is.nan({values}), {values} < 0 | {values} > 0 & {values} != 1)", 2))
     flags = [f"is.nan({values})"] * bool(missing != 0) + [f"({values} == 1)"] * bool(other == 0)
+    flags += [f"({values} == 0)"] * bool(missing != 0 and other == 0)
     merges = yield from together(merged_for(survey, keys, cells, flag) for flag in flags)
     return [part for merge in merges for part in merge]
 
