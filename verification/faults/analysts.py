@@ -12,7 +12,7 @@ from typing import Callable, Iterator
 
 from ..harness.api import ENDED, Api
 from ..harness.cluster import ANALYSTS, Cluster
-from .record import Exchange, Order, Record
+from .record import ANOTHER_SCRIPT, Exchange, Order, Record
 from .work import Work, forced_plan
 
 POLL_SECONDS = 10
@@ -131,6 +131,7 @@ class Analysts:
         with self._connect(order) as api, suppress(TimeoutError):
             self._read(api, order, "")
             self._submit(api, order)
+            api.submit(ANOTHER_SCRIPT, {}, request_id=order.request_id)
 
     def _submit(self, api: Api, order: Order) -> bool:
         work = order.work

@@ -19,7 +19,7 @@ BLOCK_ROWS = 256
 
 Question = tuple[Work, Editions]
 
-_ARITHMETIC = b"".join((Path(__file__).parent / name).read_bytes() for name in ("answers.py", "work.py"))
+_ARITHMETIC = b"".join((Path(__file__).parent / name).read_bytes() for name in ("answers.py", "modellers.py", "work.py"))
 
 
 def answers(book: Book, questions: set[Question]) -> dict[Question, dict[str, np.ndarray]]:

@@ -14,6 +14,8 @@ from ..harness.api import ENDED
 from .book import Book, Editions
 from .work import Work, sites_of
 
+ANOTHER_SCRIPT = "print(1)"  # submitted under a request_id that is taken
+
 
 @dataclass(frozen=True)
 class Exchange:
@@ -27,6 +29,10 @@ class Exchange:
     received: float
     status: int | None
     reply: dict | None
+
+    @property
+    def reuses_the_request_id(self) -> bool:
+        return (self.request or {}).get("script") == ANOTHER_SCRIPT
 
 
 @dataclass(eq=False)

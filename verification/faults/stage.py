@@ -12,6 +12,7 @@ from ..benchmarks.burst.mixes import mix
 from ..harness.api import ENDED
 from .analysts import Analysts
 from .book import PARTNER_DATASETS, Book
+from .modellers import Chaotic, Folded, Poisson
 from .record import Order
 from .saboteur import Saboteur
 from .watch import Watch
@@ -42,6 +43,8 @@ class Stage:
     def start_arrivals(self) -> None:
         self.analysts.keep_coming(self._short_jobs(Random(self.seed)), self.book.size.arrivals_per_second)
         self.analysts.one_after_another(itertools.cycle(self.descents("predict")))
+        for work in (Folded(), Chaotic(), Poisson()):
+            self.analysts.one_after_another(itertools.repeat(work))
 
     def burst(self) -> list[Order]:
         """The benchmark's burst, two stepped descents, and a few jobs that carry a vector, which it returns."""

@@ -8,6 +8,7 @@ import numpy as np
 from ..benchmarks.burst import jobs, scripts
 from ..benchmarks.burst.cohorts import Cohort
 from .book import Book
+from .modellers import ModellersLoop
 
 CARRIED_COLUMNS = 8
 CENTRAL_COLUMNS = 4000
@@ -313,7 +314,7 @@ class ManySums:
         return len(book.part(self.dataset, site, edition))
 
 
-Work = Model | Carrier | Chain | Products | Joined | Probe | Wide | Weighted | Reweighted | ManySums
+Work = Model | Carrier | Chain | Products | Joined | Probe | Wide | Weighted | Reweighted | ManySums | ModellersLoop
 
 
 def forced_plan(work: Work) -> dict:

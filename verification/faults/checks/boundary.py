@@ -7,6 +7,7 @@ from itertools import pairwise
 from typing import Iterator
 
 from ...benchmarks.burst.jobs import Logistic
+from ..modellers import Poisson
 from ..record import Fault, Order, Record
 from ..work import Carrier, Chain, Joined, Model, sites_of
 from .findings import Findings
@@ -115,7 +116,7 @@ def _check_release(record: Record, site: str, line: dict, order: Order | None, f
 
 def _says_nothing(line: dict, order: Order) -> bool:
     """A predicted loop counts the rows that break its assumptions. No row stands behind a count of zero."""
-    descent = isinstance(order.work, Model) and isinstance(order.work.job, Logistic)
+    descent = isinstance(order.work.job if isinstance(order.work, Model) else order.work, Logistic | Poisson)
     return not line["cells"] or (descent and line["sha256"] in _hashes_of_a_lone_zero(line))
 
 

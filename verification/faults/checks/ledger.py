@@ -2,12 +2,13 @@
 
 from collections import Counter
 
+from ..modellers import Chaotic
 from ..record import Order, Record
 from ..work import Probe
 from .findings import Findings
 
 LASTING = ("state", "attempt", "versions", "outputs", "printed", "error")
-LAWFUL_STATUSES = (None, 200, 202, 307, 503)
+NO_VERDICT = (None, 307, 503)
 
 
 def check(record: Record, findings: Findings) -> None:
@@ -31,7 +32,10 @@ def _check_acceptance(record: Record, order: Order, findings: Findings) -> None:
     if order.job_id and order.analyst in record.listings and order.job_id not in listed:
         findings.violate("durable", f"{order} was accepted, and is not among its analyst's jobs")
     for exchange in order.exchanges:
-        if exchange.status not in LAWFUL_STATUSES:
+        if exchange.reuses_the_request_id:
+            if exchange.status not in (*NO_VERDICT, 409):
+                findings.violate("one-job-a-request", f"another script under the id of {order} gave {exchange.status}")
+        elif exchange.status not in (*NO_VERDICT, 200, 202):
             claim = "durable" if exchange.status in (404, 409) else "explained-failure"
             findings.violate(claim, f"{exchange.method} {exchange.path} gave {exchange.status} {exchange.reply}")
 
@@ -82,6 +86,7 @@ def _may_fail(record: Record, order: Order) -> bool:
         order.code == "SITE_UNREACHABLE"
         or (order.code == "CANCELLED" and order.cancelled)
         or (order.code == "TOO_FEW_ROWS" and isinstance(order.work, Probe))
+        or (order.code == "NUMERICALLY_UNSTABLE" and isinstance(order.work, Chaotic))
         or (order.code == "VERSION_UNAVAILABLE" and _lost_an_old_version(record, order))
     )
 

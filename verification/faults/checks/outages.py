@@ -2,6 +2,7 @@
 
 from statistics import median
 
+from ..modellers import ModellersLoop
 from ..record import Fault, Order, Record, instant
 from ..work import Model, sites_of
 from .findings import Findings
@@ -65,9 +66,8 @@ def _check_those_in_need(fault: Fault, orders: list[Order], findings: Findings) 
 def _check_the_others(fault: Fault, orders: list[Order], findings: Findings) -> None:
     """A short job from the first half of the wait must not be kept until the blocked jobs have been cleared away."""
     deadline = fault.ordered + DEADLINE_SECONDS
-    meanwhile = [
-        order for order in orders if fault.struck < order.placed < deadline and not isinstance(order.work, Model)
-    ]
+    short = [order for order in orders if not isinstance(order.work, Model | ModellersLoop)]
+    meanwhile = [order for order in short if fault.struck < order.placed < deadline]
     for order in meanwhile:
         if order.placed < deadline - DEADLINE_SECONDS / 2 and order.ending.received > deadline:
             findings.violate("others-proceed", f"{order} waited {order.ending.received - order.placed:.0f} s")

@@ -1,5 +1,6 @@
 """That the faults met both kinds of loop. Their answers are checked with all the others."""
 
+from ..modellers import Poisson
 from ..record import Record
 from ..work import forced_plan
 from .findings import Findings
@@ -15,6 +16,7 @@ def check(record: Record, findings: Findings) -> None:
         if fault.aimed_at_prediction and not orders:
             findings.violate("inconclusive", f"the {fault.kind} of {fault.node} met no loop between two of its passes")
     findings.figures.append(
-        f"{len(predicted)} jobs were predicted; {sum(map(bool, struck))} of {len(struck)} faults came "
-        f"between the passes of {len(set().union(*struck))} of them"
+        f"{len(predicted)} jobs were predicted, {sum(isinstance(order.work, Poisson) for order in predicted)} with a "
+        f"Poisson link; {sum(map(bool, struck))} of {len(struck)} faults came between the passes of "
+        f"{len(set().union(*struck))} of them"
     )

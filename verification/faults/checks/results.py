@@ -4,8 +4,9 @@ import math
 
 import numpy as np
 
-from ...harness.error import TOLERANCE, worst_error
+from ...harness.error import TOLERANCE, relative_error, worst_error
 from ..answers import answers
+from ..modellers import Folded
 from ..record import Order, Record
 from ..work import Model
 from .findings import Findings
@@ -25,6 +26,17 @@ def check(record: Record, findings: Findings) -> None:
         f"{len(errors)} answers on {mixes} sets of versions; the worst is off by {max(errors.values(), default=0):.1e}"
     )
     _check_that_a_mix_would_show(record, completed, findings)
+    _check_folds(record, [order for order in completed if isinstance(order.work, Folded)], findings)
+
+
+def _check_folds(record: Record, orders: list[Order], findings: Findings) -> None:
+    """A row has one fold for ever. So a fold's size never changes, and its sums change only with the versions."""
+    first_on = {}
+    for order in orders:
+        for output, earlier in (("size", orders[0]), ("parts", first_on.setdefault(record.editions(order), order))):
+            if not relative_error(*(_outputs(each).get(output, np.nan) for each in (order, earlier))) <= 2 * TOLERANCE:
+                findings.violate("same-folds", f"{order} and {earlier} disagree on the {output} of a fold")
+    findings.figures.append(f"{len(orders)} jobs on {len(first_on)} sets of versions compared their folds")
 
 
 def _pinned_well(record: Record, order: Order, findings: Findings) -> bool:

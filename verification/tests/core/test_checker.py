@@ -12,7 +12,7 @@ import pytest
 
 from ...faults.checks import boundary, explanations, ledger, perimeter, prediction
 from ...faults.checks.findings import Findings
-from ...faults.record import Exchange, Fault, Order, Record
+from ...faults.record import ANOTHER_SCRIPT, Exchange, Fault, Order, Record
 from ...faults.sizes import SIZES
 from ...faults.watch import listening_ports, memory_cap, stray_recovery_files
 from ...faults.work import Products
@@ -55,6 +55,14 @@ def test_a_coordinator_that_is_cut_off_may_accept_no_new_job(node, struck, wrong
     cut = Fault("cut", node, struck, struck, 0, lifted=40)
     record = record_of((50, {"state": "COMPLETED"}), faults=[cut], apis={"one": "host:1", "two": "host:2"})
     assert violated(ledger, record) == ({"deposed"} if wrong else set())
+
+
+@pytest.mark.parametrize("status, wrong", [(409, False), (503, False), (202, True)])
+def test_another_script_may_not_have_a_request_id_that_is_taken(status, wrong):
+    record = record_of((50, {"state": "COMPLETED"}))
+    reuse = Exchange("host:1", "POST", "/v1/jobs", {"script": ANOTHER_SCRIPT}, 60, 60, status, {"id": "j"})
+    record.orders[0].exchanges.append(reuse)
+    assert violated(ledger, record) == ({"one-job-a-request"} if wrong else set())
 
 
 @pytest.mark.parametrize(
