@@ -7,7 +7,7 @@ import numpy as np
 from .book import Book
 
 FOLDED_ITERATIONS = 15
-CHAOTIC_ITERATIONS = 60
+CHAOTIC_ITERATIONS = 30
 POISSON_ITERATIONS, POISSON_COLUMNS, POISSON_STEP = 120, 20, 0.02
 
 
@@ -53,14 +53,14 @@ class Folded(_OnAllLoans):
 
 @dataclass(frozen=True)
 class Chaotic(_OnAllLoans):
-    """A logistic map that each aggregate nudges. Rounding decides its leading digits, so it must be refused."""
+    """Each step multiplies an error by 4.5 on average, whatever the data. So rounding decides the result."""
 
     def submission(self) -> tuple[str, dict]:
         script = f"""
             X = read($X)
             b = 0.3
             for (i in 1:{CHAOTIC_ITERATIONS}) {{
-              b = 3.9 * b * (1 - b) + 0.01 * mean(cos(X[, 1] * b))
+              b = cos(9 * b + i + mean(cos(X[, 1] * b)))
             }}
             write(b, $b)
         """
@@ -68,8 +68,8 @@ class Chaotic(_OnAllLoans):
 
     def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
         x, b = np.concatenate([part[:, 0] for part in parts["loans"]]), 0.3
-        for _ in range(CHAOTIC_ITERATIONS):
-            b = 3.9 * b * (1 - b) + 0.01 * np.cos(x * b).mean()
+        for i in range(1, CHAOTIC_ITERATIONS + 1):
+            b = np.cos(9 * b + i + np.cos(x * b).mean())
         return {"b": np.array([[b]])}
 
 
