@@ -11,8 +11,11 @@ import org.larkspur.site.WorkersConfig;
 
 /** The command lines of a site that scans on Spark. The process that scans is Spark's to start. */
 public final class SparkProcess {
-    /** For Spark's driver, and for the findings of the passes under way, which each worker sends in full. */
-    private static final long DRIVER_BYTES = 384L << 20;
+    /**
+     * Heap for Spark's driver, and for the findings of the passes under way, which each worker sends in full. A gateway is
+     * allowed 128 MiB more than this, which Spark's classes and threads take outside the heap.
+     */
+    private static final long DRIVER_BYTES = 256L << 20;
 
     private static final long DRIVER_BYTES_PER_WORKER = 128L << 20;
 
