@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.rows.RowExpr;
 
 /** The consortium's table of moments for two atoms, from which products of their linear forms are read. */
 public final class GramTable {
@@ -16,7 +17,10 @@ public final class GramTable {
     private final boolean symmetric;
 
     public GramTable(Coverage coverage, MomentTable table) {
-        this.cells = usableCells(table);
+        // With no weight to underflow, a table of zeros is an empty cohort's.
+        boolean isEmpty =
+                coverage.key().weight().equals(RowExpr.ONE) && table.cells().isZero();
+        this.cells = isEmpty ? table.cells().values() : usableCells(table);
         this.width = table.cells().cols();
         this.left = Axis.of(coverage.left(), table.leftPivot());
         this.right = Axis.of(coverage.right(), table.rightPivot());
