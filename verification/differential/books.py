@@ -14,6 +14,8 @@ SEGMENT, GRADE, REGION, IN_SEGMENT, COIN, RARE = range(1, 7)
 BINARY, COUNT, POSITIVE, REAL, WEIGHT = range(1, 6)
 MIXED = ("mixedA", "mixedB", "mixedC", "mixedD", "mixedE", "mixedF", "uneven")
 FEATURES = ("features", "unruly", "gappy")
+# Before a table's name, it names a copy that the partner holds.
+AT_PARTNER = "partner_"
 
 _SENTINELS = (-1.0, -999.0, -9999.0, 99999999.0, -1e30, 9.99e307, 0.0)
 _SCALES = (1e-320, 1e-307, 1e-200, 1e-162, 1e-155, 1e-30, 1e-8, 1e8, 1e30, 1e150, 1e155, 1e200, 1e303)
@@ -26,7 +28,7 @@ def book(number: int) -> "Book":
 
 
 def read(dataset: str) -> np.ndarray:
-    table, number = dataset.split("_")
+    table, number = dataset.removeprefix(AT_PARTNER).split("_")
     return book(int(number)).tables[table]
 
 
@@ -35,8 +37,9 @@ def datasets_of(script: str) -> set[str]:
 
 
 def write_datasets(folder: Path, datasets: set[str]) -> None:
-    for dataset in sorted(datasets, key=lambda name: name.split("_")[1]):
-        write_split(folder, dataset, read(dataset), book(int(dataset.split("_")[1])).sizes)
+    for number, dataset in sorted((int(name.split("_")[-1]), name) for name in datasets):
+        sizes = {"partner-1": book(number).rows} if dataset.startswith(AT_PARTNER) else book(number).sizes
+        write_split(folder, dataset, read(dataset), sizes)
 
 
 class Book:

@@ -17,13 +17,19 @@ from ..harness.cluster import Cluster
 from ..harness.command import ROOT, CommandFailed
 from . import books
 from .feedback import random_feedback
+from .joins import random_join
 from .loops import random_loop
 from .scripts import random_script
 from .shrink import shrink
 from .verdict import Kind, Reference, Verdict, judge
 
 # A family's generator, and how many of its consecutive seeds share a book.
-FAMILIES = {"scripts": (random_script, 200), "loops": (random_loop, 25), "feedback": (random_feedback, 25)}
+FAMILIES = {
+    "scripts": (random_script, 200),
+    "joins": (random_join, 100),
+    "loops": (random_loop, 25),
+    "feedback": (random_feedback, 25),
+}
 BOOKS_PER_CLUSTER = 25
 FINDINGS = (Kind.WRONG, Kind.BROKEN, Kind.NEEDLESS)
 JOB_SECONDS = 300
@@ -48,6 +54,7 @@ class Engine:
             command = [self.checkout / "bin" / "larkspur", "cluster"]
             try:
                 up = [*command, "up", "--dir", run, "--data", data, "--rtt-ms", "0"]
+                up += ["--allow-masked-joins"] * any(name.startswith(books.AT_PARTNER) for name in datasets)
                 if (done := subprocess.run(up, stdin=subprocess.DEVNULL, capture_output=True, text=True)).returncode:
                     raise CommandFailed(done.stdout + done.stderr)
                 yield Session(run, self.force)
@@ -106,7 +113,8 @@ def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Tri
     for at in range(0, len(seeds), per_book * BOOKS_PER_CLUSTER):
         part = seeds[at : at + per_book * BOOKS_PER_CLUSTER]
         used = map(books.book, {seed // per_book for seed in part})
-        tables = ("codes", "labels", *books.FEATURES, *(books.MIXED if family == "scripts" else ()))
+        tables = ["codes", "labels", *books.FEATURES, *(books.MIXED if family in ("scripts", "joins") else ())]
+        tables += [books.AT_PARTNER + table for table in tables if family == "joins"]
         with engine.serving({book.dataset(table) for book in used for table in tables}) as session:
             with multiprocessing.get_context("fork").Pool(
                 engine.at_once, signal.signal, (signal.SIGTERM, signal.SIG_DFL)

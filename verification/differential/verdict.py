@@ -16,7 +16,7 @@ from .syntax import parse
 
 STABLE = 1e-12
 REORDERINGS = 6
-PRIVACY_CODES = ("TOO_FEW_ROWS", "ROW_DATA_RELEASE")
+PRIVACY_CODES = ("TOO_FEW_ROWS", "ROW_DATA_RELEASE", "CROSS_SITE_ROWS")
 
 
 class Kind(Enum):

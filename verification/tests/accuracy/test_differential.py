@@ -11,6 +11,7 @@ from ...harness import systemds
 from ...harness.error import TOLERANCE
 
 SCRIPTS_PER_LOOP = 40
+SCRIPTS_PER_JOIN = 10
 SCRIPTS_PER_PEER_RUN = 40
 
 
@@ -43,6 +44,21 @@ def test_no_script_gets_a_wrong_answer_and_few_are_refused(seeds):
     tally = campaign("scripts", seeds)
     assert tally.returned > 0.7 * len(seeds)
     assert tally.needless_share < 0.02
+
+
+def test_no_script_on_a_partners_columns_gets_a_wrong_answer(seeds):
+    few = seeds[: len(seeds) // SCRIPTS_PER_JOIN]
+    assert campaign("joins", few).returned > 0.15 * len(few)
+
+
+def test_a_cohort_of_no_rows_sums_to_zero_across_sites():
+    script = """
+        codes = read("codes_1")
+        none = codes[, 1] == 9
+        X = removeEmpty(target=cbind(read("mixedA_1"), read("partner_features_1")), margin="rows", select=none)
+        write(1 + t(X) %*% X, "out1")"""
+    with Engine().serving(books.datasets_of(script)) as session:
+        assert session.verdict(script).kind == Kind.RIGHT
 
 
 def test_no_loop_gets_a_wrong_answer(seeds):
