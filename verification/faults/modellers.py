@@ -53,14 +53,14 @@ class Folded(_OnAllLoans):
 
 @dataclass(frozen=True)
 class Chaotic(_OnAllLoans):
-    """Each step multiplies an error by 4.5 on average, whatever the data. So rounding decides the result."""
+    """Each step multiplies the last place of its aggregate by about 15. So rounding decides the result."""
 
     def submission(self) -> tuple[str, dict]:
         script = f"""
             X = read($X)
             b = 0.3
             for (i in 1:{CHAOTIC_ITERATIONS}) {{
-              b = cos(9 * b + i + mean(cos(X[, 1] * b)))
+              b = cos(20 * mean(sin(X[, 1] / 10 + 3 * b + i)))
             }}
             write(b, $b)
         """
@@ -69,7 +69,7 @@ class Chaotic(_OnAllLoans):
     def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
         x, b = np.concatenate([part[:, 0] for part in parts["loans"]]), 0.3
         for i in range(1, CHAOTIC_ITERATIONS + 1):
-            b = np.cos(9 * b + i + np.cos(x * b).mean())
+            b = np.cos(20 * np.sin(x / 10 + 3 * b + i).mean())
         return {"b": np.array([[b]])}
 
 
