@@ -1,6 +1,7 @@
 """Bins: sets of a variable's values, which can be tested at the sites and on one's own rows alike."""
 
 import math
+import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby
@@ -102,7 +103,10 @@ def grouped(parts: Sequence[Bin], counts: Sequence[float], bins: Bins) -> list[s
     if isinstance(bins, Real) or intervals < 2:
         return equal_shares(list(counts[:intervals]), bins if isinstance(bins, Real) else 1) + others
     possible = np.array([part.lower for part in parts[1:intervals]])
-    starts = sorted({0, *(1 + int(abs(possible - edge).argmin()) for edge in bins if math.isfinite(edge))})
+    nearest = {edge: int(abs(possible - edge).argmin()) for edge in bins if math.isfinite(edge)}
+    if moved := [f"{edge:.15g} to {possible[at]:.15g}" for edge, at in nearest.items() if possible[at] != edge]:
+        warnings.warn(f"edges were moved to those of the column's finest bins: {', '.join(moved)}", stacklevel=2)
+    starts = sorted({0, *(1 + at for at in nearest.values())})
     return [slice(start, end) for start, end in zip(starts, [*starts[1:], intervals])] + others
 
 

@@ -166,8 +166,13 @@ class LinearModel(Estimator):
             if not name.isidentifier() or name in values or selection.defines(name):
                 raise ValueError(f"'{name}' cannot name a column in the script: choose another word")
         lines = "".join(f"{name} = {dml}\n" for name, dml in (values | further).items())
-        text = f"# Evaluates a fitted {type(self).__name__}.\n{selection.script()}{lines}{script}"
-        return survey.client.run(text, args, tolerance=self.tolerance)
+        prefix = f"# Evaluates a fitted {type(self).__name__}.\n{selection.script()}{lines}"
+        try:
+            return survey.client.run(prefix + script, args, tolerance=self.tolerance)
+        except errors.LarkspurError as error:
+            own_line = (error.line or 0) - prefix.count("\n")
+            error.line, error.source = (own_line, error.source) if own_line > 0 else (None, None)
+            raise
 
     @property
     def _link(self) -> str:

@@ -231,6 +231,21 @@ def test_chosen_edges_move_to_the_nearest_that_every_lender_accepts(lenders, fra
     assert_allclose(model.preprocess(frame).Age, table.woe @ np.array(members(frame.Age, table)), rtol=1e-12)
 
 
+def test_an_edge_that_moves_is_reported(lenders, recwarn):
+    kept = lenders.histogram("credit_data", "Age", bins=3).upper.iloc[0]
+    lenders.histogram("credit_data", "Age", bins=[kept])
+    assert not [warning for warning in recwarn if "edges were moved" in str(warning.message)]
+    with pytest.warns(UserWarning, match=f"edges were moved .*: {kept + 0.001:g} to {kept:g}$"):
+        lenders.histogram("credit_data", "Age", bins=[kept, kept + 0.001])
+
+
+def test_an_error_in_an_evaluation_counts_the_analysts_own_lines(lenders):
+    model = LogisticRegression(client=lenders).fit("credit_data", BAD, ["Age"])
+    with pytest.raises(errors.RowDataRelease) as raised:
+        model.evaluate('p = prediction\nwrite(p, "p")', "credit_data", BAD)
+    assert (raised.value.line, raised.value.source) == (2, 'write(p, "p")')
+
+
 def test_a_column_that_rests_on_few_rows_is_named(lenders):
     with pytest.raises(errors.TooFewRows, match="variation in 'Age > 67'") as raised:
         LogisticRegression(client=lenders).fit("credit_data", BAD, ["Amount", "Age > 67"])
@@ -276,7 +291,17 @@ def test_the_recipes_in_the_reference_run(lenders, pooled, frame):
     recipes = doctest.DocTestParser().get_doctest(page.read_text(), {}, page.name, str(page), 0)
     recipes.globs |= {"larkspur": larkspur, "consortium": lenders}
     assert doctest.DocTestRunner().run(recipes, clear_globs=False).failed == 0
-    approved = recipes.globs["model"].predict_proba(frame)[:, 1] <= 0.3
+    p = recipes.globs["model"].predict_proba(frame)[:, 1]
+    grades = pd.DataFrame(
+        {"loans": 1, "defaults": frame.late, "expected_defaults": p, "expected_loss": p * 0.45 * frame.Amount}
+    ).groupby(np.searchsorted([0.2, 0.35, 0.5], p))
+    for name, totals in grades.sum().items():
+        assert_allclose(recipes.globs["grades"][name].ravel(), totals, rtol=1e-9)
+    bands = pd.cut(frame.Income, [-np.inf, 87.5, 133, np.inf], labels=False)
+    assert_array_equal(recipes.globs["own_edges"].table.events, frame.late.groupby(bands, dropna=False).sum())
+    groups = frame.Home.map({"owner": 1, "parents": 2, "priv": 2}).astype(float).fillna(0)
+    assert_array_equal(recipes.globs["own_groups"].table.events, frame.late.groupby(groups).sum())
+    approved = p <= 0.3
     assert recipes.globs["policy"]["bad_rate"].item() == pytest.approx(frame.late[approved].mean(), rel=1e-9)
     assert recipes.globs["by_lender"]["lender-02"][BAD].item() == pytest.approx(frame.late[pooled.lender == 2].mean())
 
