@@ -251,6 +251,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0257](0257-attacking-the-modellers-tools.md) Attacking schemas, folds, bins and predicted loops
 - [0360](0360-each-site-draws-its-own-folds.md) Each site draws its own folds
 - [0361](0361-two-leaks-by-way-of-the-files.md) Two leaks by way of the files
+- [0440](0440-thirty-tasks-of-a-modeller.md) Thirty tasks of a modeller
 - [0450](0450-attacking-the-mended-surface.md) Attacking the mended surface
 
 ## Tools, and the code itself
