@@ -252,6 +252,26 @@ class PredictedLoopsTest {
                 .matches(failure -> failure.code() == ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
+    /** The constant's error is the same in every step, so over many short steps it adds up and does not average out. */
+    @ParameterizedTest
+    @ValueSource(doubles = {350, 400, 500})
+    void anInexactConstantInTheRowsIsNotAveragedAway(double mean) {
+        Matrix offset = table(3, (row, col) -> switch (col) {
+            case 0 -> 1 + row % 5 / 4.0;
+            case 1 -> row % 4 == 0 ? 1 : 0;
+            default -> mean + new SplittableRandom(row).nextGaussian();
+        });
+        MemoryConsortium slow = new MemoryConsortium().atLenders("D", offset);
+        slow.rates = new SiteRates(0.08, 125e6, 1e6, 1e6, 64L << 20, 0);
+        Scripts scaled = new Scripts(slow, """
+                D = read('D'); v = D[, 3]; X = D[, 1] / (mean(v * v) - mean(v) ^ 2); y = D[, 2]; B = matrix(0, 1, 1)
+                """);
+        String loop = "for (i in 1:1500) { B = B - 0.0002 * t(X) %*% (sigmoid(X %*% B) - y) / nrow(X) }";
+        assertThatExceptionOfType(LarkspurException.class)
+                .isThrownBy(() -> scaled.run(loop, Scripts.PREDICTED))
+                .matches(failure -> failure.code() == ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
     /** The centre sees only the scores' spread, which is small. Those of a rare category swing far in every step. */
     @ParameterizedTest
     @CsvSource({"0.02, false", "0.05, true"})

@@ -1,6 +1,7 @@
 package org.larkspur.prediction.runtime;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -25,7 +26,7 @@ import org.larkspur.prediction.surrogate.Vectors;
  *
  * <p>A perturbed run's rows differ too, in their rounding and in any constants that the script has computed. The effect of
  * that is measured, by having the sites evaluate its rows at coefficients where the own run's true reply is known. It
- * is carried as an error of every reply.
+ * is carried as an error of every reply, partly random as rounding is, and partly steady as a constant's error is.
  *
  * <p>The bound says that errors do not grow, but not that they shrink as the prior has them do. So a run that brings an
  * error from elsewhere, such as an inexact start, is asked at the sites until their true curvature has damped it.
@@ -40,6 +41,9 @@ final class Linearization {
     /** The differences that a gradient's own errors build up change it by less than so many times those errors. */
     private static final double MOST_BUILD_UP = 16;
 
+    /** The steady part of a measured error. The random part is at least the whole error, so the two never cancel. */
+    private static final double STEADY_SHARE = 0.5;
+
     /** The difference is stretched by this much, so that the prior's own rounding does not show in it. */
     private static final double STRETCH = 256;
 
@@ -53,7 +57,7 @@ final class Linearization {
     private final Map<AggregateModel, PointReply> references = new HashMap<>();
     /** How far each variant of the rows is from its reference. Null if the sites gave no finite value. */
     private final Map<Lineage, double[]> measured = new HashMap<>();
-    /** The greatest such distances so far, for each aggregate and perturbed run. */
+    /** The greatest such distances so far, for each aggregate and perturbed run, with the signs of the latest. */
     private final Map<AggregateModel, Map<Asker, double[]>> errors = new HashMap<>();
 
     /** A perturbed run's request, and the own run's point in the same round that it is near to. */
@@ -155,11 +159,12 @@ final class Linearization {
             double[] difference = measured.get(variants.get(i));
             if (difference != null) {
                 AggregateModel model = neighbour.own.model();
-                errors.computeIfAbsent(model, _ -> new HashMap<>())
+                double[] error = errors.computeIfAbsent(model, _ -> new HashMap<>())
                         .compute(
                                 neighbour.request.asker(),
                                 (_, old) ->
                                         model.errorBound(old == null ? List.of(difference) : List.of(difference, old)));
+                Arrays.setAll(error, cell -> Math.copySign(error[cell], difference[cell]));
                 answerable.add(neighbour);
             }
         }
@@ -176,7 +181,8 @@ final class Linearization {
                 model.prior.at(Vectors.plus(coefficients, STRETCH, deviation)).cells();
         Matrix sum = own.total().sum();
         double[] change = Vectors.scaled(1 / STRETCH, Vectors.plus(there, -1, here));
-        double[] error = errors.get(model).get(neighbour.request.asker());
+        double[] signed = errors.get(model).get(neighbour.request.asker());
+        double[] error = Arrays.stream(signed).map(Math::abs).toArray();
         boolean isProbe = neighbour.request.asker() instanceof Asker.Probe;
         double ownErrors =
                 Vectors.norm(Vectors.plus(error, Math.ulp(1.0), own.total().magnitudes()));
@@ -187,8 +193,8 @@ final class Linearization {
             return Optional.empty();
         }
         double[] cells = Vectors.plus(sum.values(), 1, change);
-        // A probe's reply is only compared with the own run's, so the error has to show in it.
-        Vectors.addTo(cells, isProbe ? 1 : 0, error);
+        // A probe's reply is only compared with the own run's, so all of the error has to show in it.
+        Vectors.addTo(cells, isProbe ? 1 : STEADY_SHARE, signed);
         Total total =
                 new Total(new Matrix(sum.rows(), sum.cols(), cells), own.total().magnitudes());
         return Optional.of(new Combined.Summed(total).withError(error));
