@@ -100,6 +100,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0216](0216-terms-that-were-regrouped.md) Terms that were regrouped
 - [0217](0217-feedback-that-the-bound-does-not-cover.md) Feedback that the curvature bound does not cover
 - [0400](0400-errors-that-the-prior-forgot.md) Errors that the prior forgot
+- [0420](0420-errors-that-do-not-average-out.md) Errors that do not average out, and dates and levels that were mixed
 - [0340](0340-zeros-range-and-the-kept-product.md) Signs of zero, range, and cells that a huge column hid
 - [0401](0401-a-loan-book-against-the-rewrites.md) A loan book against the rewrites
 - [0460](0460-fuzzing-across-sites.md) Fuzzing across sites
