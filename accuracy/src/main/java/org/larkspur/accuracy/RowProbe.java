@@ -113,23 +113,28 @@ final class RowProbe {
     private Question amplified(Question question, Perturbation how, List<Matrix> theirs) {
         int side = how.draw() % 2 == 0 ? 1 : -1;
         return RowPerturbation.rewritten(question, new RowMemo<>((node, inputs) -> {
-            RowExpr moved = switch (node.op()) {
-                case RowOp.Constant(Matrix row) -> RowExpr.constant(extrapolated(row, theirs, side));
-                case RowOp.Product(Matrix factor) ->
-                    node.input(0)
+            // Each step has its own factor, or two means that are equal by chance would move together and stay tied.
+            double factor =
+                    side * Perturbation.AMPLIFICATION * (1 + node.lineage().a() * 0x1p-64);
+            RowExpr moved = node.op() instanceof RowOp.Product(Matrix weights)
+                    ? node.input(0)
                             .times(extrapolated(
-                                    movesAllWeights && !how.movesWeights(factor) ? how.weights(factor) : factor,
+                                    movesAllWeights && !how.movesWeights(weights) ? how.weights(weights) : weights,
                                     theirs,
-                                    side));
-                default -> node;
-            };
-            RowExpr perturbed = RowPerturbation.perturbed(moved, inputs, how);
+                                    factor))
+                    : node;
+            List<RowExpr> operands = inputs.stream()
+                    .map(input -> input.op() instanceof RowOp.Constant(Matrix row)
+                            ? RowExpr.constant(extrapolated(row, theirs, factor))
+                            : input)
+                    .toList();
+            RowExpr perturbed = RowPerturbation.perturbed(moved, operands, how);
             return how.draw() == 0 ? new NearTies(how, exposures).close(node, perturbed) : perturbed;
         }));
     }
 
-    /** A broadcast value, moved to one side by the perturbed run's deviation from it, amplified. A literal has none. */
-    private static Matrix extrapolated(Matrix own, List<Matrix> theirs, int side) {
+    /** A broadcast value, moved by a multiple of the perturbed run's deviation from it. A literal has none. */
+    private static Matrix extrapolated(Matrix own, List<Matrix> theirs, double factor) {
         double[] values = own.values();
         // A look at one cell rules out most candidates, of which a long recipe has many.
         double reach = SAME_VALUE * Arrays.stream(values).map(Math::abs).sum();
@@ -141,11 +146,7 @@ final class RowProbe {
                 .orElse(own)
                 .values();
         double[] cells = values.clone();
-        Arrays.setAll(
-                cells,
-                i -> Double.isFinite(cells[i])
-                        ? cells[i] + side * Perturbation.AMPLIFICATION * (other[i] - cells[i])
-                        : cells[i]);
+        Arrays.setAll(cells, i -> Double.isFinite(cells[i]) ? cells[i] + factor * (other[i] - cells[i]) : cells[i]);
         return new Matrix(own.rows(), own.cols(), cells);
     }
 

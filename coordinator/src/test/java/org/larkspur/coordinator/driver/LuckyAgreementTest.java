@@ -24,6 +24,9 @@ class LuckyAgreementTest {
             one = sum(abs(x) / sum(abs(x))); totals = colSums(cbind(x / 10 * 3, x * 0.3)); steps = seq(1, 10)
             """;
 
+    private static final String IMPUTED =
+            "known = X[, 2] > 0; m = sum((x + 50) * known) / sum(known); z = ifelse(known, x + 50, m)\n";
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -86,6 +89,21 @@ class LuckyAgreementTest {
                 s = (round(X) + 5.1) %*% sqrt(seq(2, 4) / 9); low = 0; high = 32; B = 0
                 for (i in 1:STEPS) { cut = (low + high) / 2; B = sum(s > cut); if (B > 500.5) low = cut else high = cut }
                 """.replace("STEPS", "" + steps))).isZero();
+    }
+
+    /** The mean that fills the gaps is the new mean too, but for rounding. */
+    @ParameterizedTest
+    @ValueSource(strings = {"z - mean(z) > 0", "z <= mean(z)", "(z - mean(z)) / sd(z) >= 0"})
+    void rowsThatTieWithAMeanTakenAgainAreRefused(String test) {
+        assertThat(returned(MANY_PASSES + IMPUTED + "B = sum(b) + sum(" + test + ")"))
+                .isZero();
+    }
+
+    @Test
+    void rowsThatTieWithTheVeryMeanThatFilledThemAreReturned() throws InterruptedException {
+        for (int seed = 0; seed < TABLES; seed++) {
+            on(seed).assertRight(MANY_PASSES + IMPUTED + "B = sum(b) + sum(z - m > 0)");
+        }
     }
 
     /** Another engine may find the column's spread to be zero. */
