@@ -14,7 +14,7 @@ import org.larkspur.planner.Question;
 import org.larkspur.planner.rewrite.RowMemo;
 
 /**
- * Makes a recipe's tests for equality and for zero, and its powers of differences, take nearly equal values for equal. Another engine's rounding may make
+ * Makes a recipe's tests for equality and for zero, and its powers and absolute values of differences, take nearly equal values for equal. Another engine's rounding may make
  * a constant column equal to its mean, which random noise almost never does.
  */
 record NearTies(Perturbation how, RowMemo<Exposure> exposures) {
@@ -29,7 +29,7 @@ record NearTies(Perturbation how, RowMemo<Exposure> exposures) {
                     || function == BinaryOp.AND
                     || function == BinaryOp.OR
                     || function == BinaryOp.XOR -> 2;
-            case RowOp.Unary(UnaryOp function) when function == UnaryOp.NOT -> 1;
+            case RowOp.Unary(UnaryOp function) when function == UnaryOp.NOT || function == UnaryOp.ABS -> 1;
             case RowOp.Binary(BinaryOp function) when function == BinaryOp.POWER -> 1;
             case RowOp.Choose _ -> 1;
             default -> 0;

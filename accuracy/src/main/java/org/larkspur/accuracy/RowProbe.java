@@ -36,6 +36,8 @@ final class RowProbe {
     /** A perturbed run's value that is further than this from the script's is not the same value. */
     private static final double SAME_VALUE = 1e-8;
 
+    private static final double ONLY_ROUNDING = 1e-13;
+
     private static final int LARGE_TABLE = 1024;
     private static final Perturbation AMPLIFIED = new Perturbation(2, true, false);
 
@@ -141,13 +143,18 @@ final class RowProbe {
         double[] other = theirs.stream()
                 .filter(value ->
                         value.values().length == values.length && !(Math.abs(value.values()[0] - values[0]) > reach))
-                .min(Comparator.comparingDouble(value -> RelativeError.of(own, value)))
+                .min(Comparator.comparingDouble(value -> rank(RelativeError.of(own, value))))
                 .filter(value -> RelativeError.of(own, value) < SAME_VALUE)
                 .orElse(own)
                 .values();
         double[] cells = values.clone();
         Arrays.setAll(cells, i -> Double.isFinite(cells[i]) ? cells[i] + factor * (other[i] - cells[i]) : cells[i]);
         return new Matrix(own.rows(), own.cols(), cells);
+    }
+
+    /** One of two nearly equal values may have come out unchanged by chance, so the other's deviation goes first. */
+    private static double rank(double deviation) {
+        return deviation == 0 ? ONLY_ROUNDING : deviation;
     }
 
     /** Cell by cell, since the script may pick a small one. A probe that is refused may have moved a few rows. */

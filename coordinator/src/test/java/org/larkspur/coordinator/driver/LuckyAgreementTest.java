@@ -93,7 +93,7 @@ class LuckyAgreementTest {
 
     /** The mean that fills the gaps is the new mean too, but for rounding. */
     @ParameterizedTest
-    @ValueSource(strings = {"z - mean(z) > 0", "z <= mean(z)", "(z - mean(z)) / sd(z) >= 0"})
+    @ValueSource(strings = {"z - mean(z) > 0", "z <= mean(z)", "(z - mean(z)) / sd(z) >= 0", "abs(z - mean(z)) > 0"})
     void rowsThatTieWithAMeanTakenAgainAreRefused(String test) {
         assertThat(returned(MANY_PASSES + IMPUTED + "B = sum(b) + sum(" + test + ")"))
                 .isZero();
