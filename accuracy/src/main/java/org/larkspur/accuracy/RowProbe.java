@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
@@ -37,6 +38,9 @@ final class RowProbe {
     private static final double SAME_VALUE = 1e-8;
 
     private static final double ONLY_ROUNDING = 1e-13;
+
+    /** Its multiples keep their fractions well apart. */
+    private static final double GOLDEN_RATIO = 0.6180339887498949;
 
     private static final int LARGE_TABLE = 1024;
     private static final Perturbation AMPLIFIED = new Perturbation(2, true, false);
@@ -114,10 +118,11 @@ final class RowProbe {
 
     private Question amplified(Question question, Perturbation how, List<Matrix> theirs) {
         int side = how.draw() % 2 == 0 ? 1 : -1;
+        AtomicInteger steps = new AtomicInteger();
         return RowPerturbation.rewritten(question, new RowMemo<>((node, inputs) -> {
             // Each step has its own factor, or two means that are equal by chance would move together and stay tied.
             double factor =
-                    side * Perturbation.AMPLIFICATION * (1 + node.lineage().a() * 0x1p-64);
+                    side * Perturbation.AMPLIFICATION * (0.5 + steps.incrementAndGet() * GOLDEN_RATIO % 1);
             RowExpr moved = node.op() instanceof RowOp.Product(Matrix weights)
                     ? node.input(0)
                             .times(extrapolated(
