@@ -85,12 +85,17 @@ final class RowProbe {
                                 hasMoved(replies.apply(probe.own), replies.apply(probe.amplified), probe.limit));
     }
 
-    /** A probe keeps nothing at the sites, so it cannot follow a carried vector far. */
+    /**
+     * A probe keeps nothing at the sites, so it cannot follow a carried vector far. Nor can it tell which values are rounded if the
+     * perturbed run is a round ahead or behind.
+     */
     private void probeBothSides(Question question, Exposure exposure, List<Question> perturbed) {
-        List<Matrix> theirs = exposure.isShort() ? broadcastsOf(question.origin(), perturbed) : List.of();
-        gaveUp |= !exposure.isShort() || (theirs.isEmpty() && !exposure.jumpsAfterInexact());
+        List<Question> theirs = perturbed.stream()
+                .filter(other -> other.origin().equals(question.origin()))
+                .toList();
+        gaveUp |= !exposure.isShort() || theirs.isEmpty();
         if (!gaveUp) {
-            add(question, AMPLIFIED.forTies(false), theirs, MOVED_BY_A_TIE);
+            add(question, AMPLIFIED.forTies(false), broadcastsOf(theirs), MOVED_BY_A_TIE);
         }
     }
 
@@ -106,9 +111,8 @@ final class RowProbe {
                         && (long) fragment.resultRows() * fragment.resultCols() > LARGE_TABLE);
     }
 
-    private static List<Matrix> broadcastsOf(CallSite origin, List<Question> questions) {
+    private static List<Matrix> broadcastsOf(List<Question> questions) {
         return RowExpr.inputsFirst(questions.stream()
-                        .filter(question -> question.origin().equals(origin))
                         .flatMap(question -> question.fragment().roots().stream())
                         .toList())
                 .stream()
@@ -121,8 +125,7 @@ final class RowProbe {
         AtomicInteger steps = new AtomicInteger();
         return RowPerturbation.rewritten(question, new RowMemo<>((node, inputs) -> {
             // Each step has its own factor, or two means that are equal by chance would move together and stay tied.
-            double factor =
-                    side * Perturbation.AMPLIFICATION * (0.5 + steps.incrementAndGet() * GOLDEN_RATIO % 1);
+            double factor = side * Perturbation.AMPLIFICATION * (0.5 + steps.incrementAndGet() * GOLDEN_RATIO % 1);
             RowExpr moved = node.op() instanceof RowOp.Product(Matrix weights)
                     ? node.input(0)
                             .times(extrapolated(
