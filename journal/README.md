@@ -104,6 +104,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0340](0340-zeros-range-and-the-kept-product.md) Signs of zero, range, and cells that a huge column hid
 - [0401](0401-a-loan-book-against-the-rewrites.md) A loan book against the rewrites
 - [0460](0460-fuzzing-across-sites.md) Fuzzing across sites
+- [0461](0461-a-mean-that-is-taken-twice.md) A mean that is taken twice
 
 ## The shared scan and its kernels
 
