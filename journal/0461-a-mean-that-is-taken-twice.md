@@ -16,7 +16,7 @@ still wrong:
 | Cause | Wrong | Now |
 |---|---|---|
 | Factors drawn from a hash came out within 0.1% of each other | 1 | they are multiples of the golden ratio |
-| The perturbed run was a round behind, so the probe moved no constant at all | 2 | the thorough check |
+| The perturbed run was a round behind, so the probe moved no constant at all | 2 | it then moves all that are not whole. The thorough check would have doubled the round trips of a Huber fit |
 | `abs(d) > 0` is a test for zero, which noise cannot cross | 6 | `NearTies` closes the gap beneath `abs` |
 | A smooth but steep function of the gap, such as `d / (abs(d) + 1e-12)`, after a long loop | 5 | **not mended** |
 

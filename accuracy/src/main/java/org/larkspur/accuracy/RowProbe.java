@@ -85,18 +85,31 @@ final class RowProbe {
                                 hasMoved(replies.apply(probe.own), replies.apply(probe.amplified), probe.limit));
     }
 
-    /**
-     * A probe keeps nothing at the sites, so it cannot follow a carried vector far. Nor can it tell which values are rounded if the
-     * perturbed run is a round ahead or behind.
-     */
+    /** A probe keeps nothing at the sites, so it cannot follow a carried vector far. */
     private void probeBothSides(Question question, Exposure exposure, List<Question> perturbed) {
         List<Question> theirs = perturbed.stream()
                 .filter(other -> other.origin().equals(question.origin()))
                 .toList();
-        gaveUp |= !exposure.isShort() || theirs.isEmpty();
+        gaveUp |= !exposure.isShort() || (theirs.isEmpty() && !exposure.jumpsAfterInexact());
         if (!gaveUp) {
-            add(question, AMPLIFIED.forTies(false), broadcastsOf(theirs), MOVED_BY_A_TIE);
+            add(
+                    question,
+                    AMPLIFIED.forTies(false),
+                    theirs.isEmpty() ? guessedFrom(question) : broadcastsOf(theirs),
+                    MOVED_BY_A_TIE);
         }
+    }
+
+    /** A perturbed run that is a round ahead or behind cannot show which values are rounded. Then all are, but for whole ones. */
+    private static List<Matrix> guessedFrom(Question own) {
+        return broadcastsOf(List.of(own)).stream()
+                .map(value -> new Matrix(
+                        value.rows(),
+                        value.cols(),
+                        Arrays.stream(value.values())
+                                .map(cell -> cell == Math.rint(cell) ? cell : Math.nextUp(cell))
+                                .toArray()))
+                .toList();
     }
 
     private void add(Question question, Perturbation how, List<Matrix> theirs, double limit) {
