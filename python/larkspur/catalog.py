@@ -1,6 +1,7 @@
 """What a consortium holds: names and sizes, never rows."""
 
 import difflib
+import re
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -56,5 +57,12 @@ class Dataset:
 
 
 def suggestion(name: str, known: Iterable[str]) -> str:
-    nearest = difflib.get_close_matches(name, list(known), n=1)
+    names = list(known)
+    # By its letters alone, lender-3 is as near to lender-13 as to lender-03.
+    nearest = [each for each in names if _unpadded(each) == _unpadded(name)]
+    nearest = nearest or difflib.get_close_matches(name, names, n=1)
     return f"; did you mean '{nearest[0]}'?" if nearest else ""
+
+
+def _unpadded(name: str) -> str:
+    return re.sub(r"(?<!\d)0+(?=\d)", "", name)
