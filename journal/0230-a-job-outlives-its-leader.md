@@ -45,3 +45,16 @@ The killed runs made 4 to 8 more round trips, which is under a second. We take t
 | The stored replies are ignored | 6 jobs that repeated their steps, one 470 for 300 iterations | not a claim of the simulator |
 
 **Left.** These sites are small, so the time is that of round trips. On large ones the pass that rebuilds a carried vector does all the arithmetic of its chain (`0109`).
+
+**Afterwards.** Both benchmarks were run again on 8 cores of a 32-core machine that other work overloaded, so the times say little. Every answer was within 2e-15.
+
+| Engine | Run | Load average | Result |
+|---|---|---|---|
+| `929bbce1` | `once` | 12 to 26 | 1.09 times as long |
+| | `once`, carried | 30 to 100, rising in the killed run | **1.52** |
+| | `repeated`, both scripts | 25 to 180 | no verdict: the benchmark's polls of 30 s outlasted every leader, and it gave up after 180 s. It now polls for 3 s, which a second reader checked |
+| `6f30a8a8` | `repeated` | 38 to 148 | all 64 right, after 12 kills in 183 s |
+| | `repeated`, carried | 130 to 290 | **25 right, and 39 failed** with `LIMIT_EXCEEDED`, after 53 kills in 797 s |
+
+Those that failed had stored no reply under 20 leaders in a row. The one whose log was read made about one round trip under each. The sites free their kept vectors at each change of leader, and the
+rebuild probably outlasted the leader every time. That was not profiled, and is not mended. Keeping the vectors of an attempt that is resumed would remove the rebuild.
