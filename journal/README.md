@@ -226,6 +226,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0183](0183-changed-fault-tests-read-again.md) Changed fault tests, read by someone else
 - [0310](0310-the-final-check.md) The final check
 - [0370](0370-a-second-final-check.md) A second final check
+- [0410](0410-a-third-final-check.md) A third final check
 
 ## The benchmark and the local cluster
 
