@@ -35,7 +35,8 @@ def answer(w: float) -> float:
 
 
 def segments(folder: Path) -> list[Path]:
-    return sorted(folder.glob("*.jsonl*"))
+    """Those that operations.md names. A site that was stopped while archiving leaves a hidden draft beside them."""
+    return sorted([*folder.glob("*.jsonl"), *folder.glob("*.jsonl.gz")])
 
 
 @pytest.fixture(scope="module")
