@@ -15,6 +15,7 @@ GROUPS = {
         "scripts": {"run_scripts"},
         "differential": {"test_no_script_gets_a_wrong_answer_and_few_are_refused"},
         "oracle": {"test_systemds_agrees_with_the_oracle"},
+        "joins": {"test_no_script_on_a_partners_columns_gets_a_wrong_answer"},
         "loops": {"test_differential.py"},
     },
     "tools": {
