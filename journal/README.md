@@ -105,6 +105,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0401](0401-a-loan-book-against-the-rewrites.md) A loan book against the rewrites
 - [0460](0460-fuzzing-across-sites.md) Fuzzing across sites
 - [0461](0461-a-mean-that-is-taken-twice.md) A mean that is taken twice
+- [0462](0462-the-last-campaigns.md) The last campaigns
 
 ## The shared scan and its kernels
 
