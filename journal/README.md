@@ -44,6 +44,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0272](0272-stability-without-a-second-run.md) Knowing that a loop damps errors, without a second run at the sites
 - [0350](0350-one-bound-for-a-known-recurrence.md) One bound for a known recurrence, in place of many tests
 - [0273](0273-predicted-loops-timed.md) Predicted loops, timed
+- [0381](0381-the-final-engine-timed.md) The final engine, timed
 - [0274](0274-the-coordinators-heap.md) The coordinator's heap under predicted loops
 
 ## The language
