@@ -94,8 +94,8 @@ public record SiteConfig(
                 .startsWith(within.toAbsolutePath().normalize());
     }
 
-    /** Each holds about 7 MB outside the heap, in its copies of blocks and tiles. A site with little memory has room for few. */
+    /** Each holds 7 to 15 MB outside the heap, in its copies of blocks and tiles. A site with little memory has room for few. */
     int affordableScanThreads() {
-        return (int) Math.min(scanThreads, 10 + memoryBytes / (32 << 20));
+        return (int) Math.min(scanThreads, 9 + memoryBytes / (32 << 20));
     }
 }

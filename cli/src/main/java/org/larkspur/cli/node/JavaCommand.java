@@ -18,7 +18,7 @@ public final class JavaCommand {
 
     /** A site may use 1 GiB beyond its budget. Its heap has room beside its work for the young generation and for what
      * never grows. What these two leave is for code, classes and stacks. */
-    private static final long SITE_HEAP_BEYOND_BUDGET = WorkMemory.BYTES + 160 * MIB;
+    private static final long SITE_HEAP_BEYOND_BUDGET = WorkMemory.BYTES + 128 * MIB;
 
     private static final long SITE_DIRECT_MEMORY = 128 * MIB;
 
@@ -68,7 +68,7 @@ public final class JavaCommand {
         flags.add("-XX:MaxDirectMemorySize=" + (SITE_DIRECT_MEMORY + moreBytes));
         flags.add("-XX:ActiveProcessorCount=" + Math.max(2, config.scanThreads()));
         flags.add("-XX:CICompilerCount=2");
-        flags.addAll(heap <= SMALL_HEAP ? List.of("-XX:+UseSerialGC", "-Xms192m", "-Xmn96m") : List.of("-XX:+UseG1GC"));
+        flags.addAll(heap <= SMALL_HEAP ? List.of("-XX:+UseSerialGC", "-Xms192m", "-Xmn64m") : List.of("-XX:+UseG1GC"));
         flags.addAll(INLINE_SLICES);
         // A scan empties the address cache, which all that runs beside it must then refill page by page.
         if (Files.isReadable(HUGE_PAGES) && !Files.readString(HUGE_PAGES).contains("[never]")) {
