@@ -107,6 +107,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0460](0460-fuzzing-across-sites.md) Fuzzing across sites
 - [0461](0461-a-mean-that-is-taken-twice.md) A mean that is taken twice
 - [0462](0462-the-last-campaigns.md) The last campaigns
+- [0463](0463-room-outside-the-heap.md) Room outside a site's heap
 
 ## The shared scan and its kernels
 
