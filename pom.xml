@@ -15,7 +15,6 @@
     <module>language</module>
     <module>planner</module>
     <module>accuracy</module>
-    <module>prediction</module>
     <module>protocol</module>
     <module>gate</module>
     <module>site</module>
@@ -56,11 +55,6 @@
       <dependency>
         <groupId>org.larkspur</groupId>
         <artifactId>larkspur-accuracy</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.larkspur</groupId>
-        <artifactId>larkspur-prediction</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

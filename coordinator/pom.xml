@@ -39,10 +39,6 @@
     </dependency>
     <dependency>
       <groupId>org.larkspur</groupId>
-      <artifactId>larkspur-prediction</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.larkspur</groupId>
       <artifactId>larkspur-protocol</artifactId>
     </dependency>
     <dependency>

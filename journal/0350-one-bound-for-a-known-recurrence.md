@@ -4,7 +4,7 @@
 answer: crossings, gathering speed, symmetry and steering ([0214](0214-momentum-that-keeps-swinging.md), [0217](0217-feedback-that-the-bound-does-not-cover.md)). A skew
 preconditioner beside a moving coefficient still got through, and was off by 4.7e-9. The tests all watched for symptoms, because nothing was known of the script's update.
 
-**Choice.** Identify the update, and bound what it can do. [`prediction.md`](../docs/prediction.md#the-bound-on-the-growth-of-errors) has the argument. One replay with random
+**Choice.** Identify the update, and bound what it can do. `prediction.md` has the argument. One replay with random
 errors does the first part, where the old check took three. AdaGrad, Adam and L1 shrinkage are no longer predicted, and a stepped loop with momentum has a true perturbed run again.
 
 ## Options for momentum

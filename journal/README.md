@@ -13,10 +13,10 @@ These decisions explain the system as it is.
 | [0010](0010-a-machine-that-can-wait.md) | A script runs on a machine that can wait, so that aggregates share round trips and nothing of row length is computed at the centre. |
 | [0220](0220-the-plan-is-a-graph.md) | The planner rehearses the script, and builds one graph that costing, `explain`, approvals and execution all walk. |
 | [0002](0002-share-the-scan.md) | All the jobs at a site share each pass over its rows. |
-| [0270](0270-predicted-loops.md) | A smooth loop runs at the centre against a surrogate, which the sites correct and check. |
+| [0551](0551-every-loop-is-stepped.md) | Every loop is stepped. Predicting loops at the centre was six times as fast, and returned wrong answers. |
 | [0003](0003-what-1e-9-takes.md) | Careful sums do not give nine digits, so each script is run again under other roundings, and refused if it moves. |
 | [0210](0210-no-sample-of-sites.md) | That run is evaluated at every site. A sample of sites was cheaper, and returned wrong answers. |
-| [0211](0211-the-reply-log.md) | A run is a function of its replies. The accuracy check, prediction and recovery all replay it from them. |
+| [0211](0211-the-reply-log.md) | A run is a function of its replies. The accuracy check and recovery both replay it from them. |
 | [0004](0004-what-50-rows-means.md) | "At least 50 rows" becomes seven rules, which each site applies for itself, and which cannot stop differencing. |
 | [0017](0017-certificates.md) | The gate proves most cells from cheap bounds, and counts exactly only where those fail. |
 | [0030](0030-the-boundary-log.md) | Nothing leaves a site until its line is in the log, on two disks. |
@@ -37,7 +37,7 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0005](0005-partner-columns.md) Products of a lender's and a partner's columns
 - [0006](0006-planning-and-lineage.md) What earlier work says about planning and lineage *(superseded in part by 0230)*
 
-## Predicted loops
+## Predicted loops, since removed
 
 - [0270](0270-predicted-loops.md) Predict a loop by answering its questions, not by rewriting it
 - [0271](0271-the-surrogate.md) The surrogate: a Gaussian prior, and an interpolant over made-up rows
@@ -277,3 +277,16 @@ entry names is on `main`, so `git show` finds [a design that lost](0177-designs-
 - [0391](0391-a-second-search-for-code-to-delete.md) A second search for code to delete
 - [0320](0320-a-fresh-reading.md) A fresh reading of the planner, a predicted loop and a release
 - [0430](0430-a-reading-of-the-bound-and-the-gate.md) A reading of the bound, and of a release
+
+## Bugs found by outside review, and their fixes
+
+The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R), hangs and crashes (H), security (S) and other promises (P).
+
+| Entry | Subject |
+|---|---|
+| [0551](0551-every-loop-is-stepped.md) | Every loop is stepped (R1) |
+| [0552](0552-a-steady-error-in-a-surrogate.md) | A surrogate's steady error was judged by one draw (R2) |
+| [0553](0553-iterates-that-were-not-sampled.md) | Iterates that were not sampled got made-up values (R3) |
+| [0554](0554-a-recorded-aggregate-and-the-coefficients-error.md) | The coefficients' error never reached a recorded aggregate (R4) |
+| [0555](0555-a-link-that-rises-and-falls.md) | A link that rises and falls was predicted (R5) |
+| [0593](0593-a-try-at-prediction-harmed-the-job.md) | A try at prediction failed or stalled a good job (H23) |

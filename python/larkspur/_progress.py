@@ -24,10 +24,6 @@ class ProgressLine:
             f"round trip {trips}" + (f" of about {expected}" if trips <= expected else ""),
             f"{status.stats['bytes_from_sites'] / 1e6:.1f} MB from the sites",
         ]
-        if iterations := status.stats.get("predicted_iterations"):
-            parts.append(f"{iterations} iterations predicted and checked")
-        elif passes := status.stats.get("prediction_passes"):
-            parts.append(f"{passes} round trips spent on predicting its loop")
         if status.waiting_for:
             parts.append(f"waiting for {status.waiting_for}")
         self._show(" | ".join(parts))

@@ -1,7 +1,7 @@
 """Compares a cluster with NumPy on random scripts. Exits 1 if a result is wrong or a job fails unexpectedly.
 
 python3 -m verification.differential scripts --count 5000 --first 0
-python3 -m verification.differential loops --count 500 --force loops=predict
+python3 -m verification.differential loops --count 500
 python3 -m verification.differential replay FILE...
 """
 

@@ -143,18 +143,17 @@ def _shrink(task: tuple[Session, Trial]) -> Trial:
     if verdict.kind != trial.verdict.kind:
         return trial
     return Trial(
-        trial.name, shorter, Verdict(verdict.kind, trial.verdict.stable, trial.verdict.predicted, verdict.detail)
+        trial.name, shorter, Verdict(verdict.kind, trial.verdict.stable, verdict.detail)
     )
 
 
 class Tally:
     def __init__(self):
-        self.kinds, self.stable, self.predicted = Counter(), 0, 0
+        self.kinds, self.stable = Counter(), 0
 
     def add(self, verdict: Verdict) -> None:
         self.kinds[verdict.kind] += 1
         self.stable += verdict.stable
-        self.predicted += verdict.predicted
 
     @property
     def returned(self) -> int:
@@ -170,7 +169,7 @@ class Tally:
         return "\n".join(
             [
                 *(f"{self.kinds[kind]:>8}  {kind.value}" for kind in Kind),
-                f"{total} run, {self.returned} returned ({self.returned / max(total, 1):.1%}), {self.predicted} predicted, "
+                f"{total} run, {self.returned} returned ({self.returned / max(total, 1):.1%}), "
                 f"{self.kinds[Kind.WRONG]} wrong, {self.kinds[Kind.BROKEN]} broken; "
                 f"{self.kinds[Kind.NEEDLESS]} of {self.stable} stable ones refused ({self.needless_share:.2%})",
             ]

@@ -82,7 +82,6 @@ def distance(outputs: dict | None, reference: dict | None) -> float:
 class Verdict:
     kind: Kind
     stable: bool
-    predicted: bool = False
     detail: str = ""
 
 
@@ -90,9 +89,8 @@ def judge(reference: Reference, outcome: Outcome) -> Verdict:
     if outcome.completed:
         kind, detail = _judge_result(reference, outcome.outputs)
         claimed = max((outcome.job.get("estimated_error") or {}).values(), default=0)
-        predicted = bool(outcome.stats.get("predicted_iterations"))
-        detail += f"; said to be within {claimed:.1e}" + "; predicted" * predicted
-        return Verdict(kind, reference.is_stable, predicted, detail)
+        detail += f"; said to be within {claimed:.1e}"
+        return Verdict(kind, reference.is_stable, detail)
     detail = f"{outcome.code or outcome.job['state']}: {outcome.error.get('message')}"
     if outcome.code in PRIVACY_CODES:
         return Verdict(Kind.GATED, False, detail=detail)

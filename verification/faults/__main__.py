@@ -36,7 +36,6 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--fault-seed", type=int, help="draws other faults for the same data and jobs")
     parser.add_argument("--workers", type=int, default=0, help="gives the largest lender so many, in every scenario")
     parser.add_argument("--allow-masked-joins", action="store_true", help="adds joined jobs to every scenario")
-    parser.add_argument("--step-burst", action="store_true", help="predicts none of its loops, which is far heavier")
     parser.add_argument("--clusters", type=int, help="how many run side by side; default: what the machine allows")
     parser.add_argument("--dir", type=Path, default=ROOT / "target" / "promises", help="for the data and the records")
     parser.add_argument("--data", type=Path, help="where to keep the data instead, for later runs to share")
@@ -49,8 +48,7 @@ def parse() -> argparse.Namespace:
 def scenario_of(name: str, options: argparse.Namespace) -> Scenario:
     scenario = (SCENARIOS | PARTS)[name]
     workers, masked_joins = max(scenario.workers, options.workers), scenario.masked_joins or options.allow_masked_joins
-    burst_loops = "step" if options.step_burst else None
-    return replace(scenario, workers=workers, masked_joins=masked_joins, burst_loops=burst_loops)
+    return replace(scenario, workers=workers, masked_joins=masked_joins)
 
 
 def verdict_of(trial: Trial) -> Findings:

@@ -117,13 +117,13 @@ class Analysts:
         self._abandoned.set()
 
     def _follow(self, order: Order) -> None:
-        """A predicted loop is watched closely, so that the record shows how far it had got when a fault came."""
+        """Some descents are watched closely, so that the record shows how far they had got when a fault came."""
         with self._connect(order) as api:
             while not self._abandoned.is_set():
                 with suppress(TimeoutError):
                     if order.job_id or self._submit(api, order):
-                        if not self._read(api, order, "" if order.must_predict else f"?wait={POLL_SECONDS}"):
-                            time.sleep(CLOSE_POLL_SECONDS * order.must_predict)
+                        if not self._read(api, order, "" if order.is_watched_closely else f"?wait={POLL_SECONDS}"):
+                            time.sleep(CLOSE_POLL_SECONDS * order.is_watched_closely)
                             continue
                     return
 

@@ -1,4 +1,4 @@
-"""Loops that rest on the accuracy check, on prediction beyond the logit, and on folds. One of each is always running."""
+"""Loops that rest on the accuracy check, on a link beyond the logit, and on folds. One of each is always running."""
 
 from dataclasses import dataclass
 

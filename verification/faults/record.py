@@ -85,19 +85,18 @@ class Order:
         return any(exchange.method == "DELETE" for exchange in self.exchanges)
 
     @property
-    def must_predict(self) -> bool:
+    def is_watched_closely(self) -> bool:
         return getattr(self.work, "loops", None) == "predict"
 
-    def was_predicting_at(self, fault: "Fault") -> bool:
-        """Seen past its first pass before the fault, and short of its last one afterwards. It ended predicted."""
-        final = self.result.get("stats", {})
-        passes = [(view, view.reply["stats"]["prediction_passes"]) for view in self.views]
-        # While the loops are held up, only a pass that had already been answered can end.
+    def was_iterating_at(self, fault: "Fault") -> bool:
+        """Seen past its first step before the fault, and short of its last one afterwards. It completed."""
+        trips = [(view, view.reply["stats"]["round_trips"]) for view in self.views]
+        # While the loops are held up, only a step that had already been answered can end.
         since, slack = (fault.struck, 0) if fault.loops_held_since is None else (fault.loops_held_since, 1)
         return (
-            final.get("predicted_iterations", 0) > 0
-            and any(view.received < fault.ordered and made > 0 for view, made in passes)
-            and any(view.sent > since and made + slack < final["prediction_passes"] for view, made in passes)
+            self.completed
+            and any(view.received < fault.ordered and made > 1 for view, made in trips)
+            and any(view.sent > since and made + slack < self.result["stats"]["round_trips"] for view, made in trips)
         )
 
     def met(self, fault: "Fault") -> bool:
@@ -120,7 +119,7 @@ class Fault:
     lifted: float = math.inf
     recovered: float = math.inf
     intermediates_when_lifted: float | None = None
-    aimed_at_prediction: bool = False
+    aimed_at_loop: bool = False
     loops_held_since: float | None = None  # by a pause that lasted until this fault had struck
 
     @property

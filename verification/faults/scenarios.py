@@ -1,4 +1,4 @@
-"""The scenarios. Short jobs and predicted loops arrive throughout each, and each publishes new data while jobs run."""
+"""The scenarios. Short jobs and descents arrive throughout each, and each publishes new data while jobs run."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -20,7 +20,7 @@ NEAR_MISS_SECONDS = 110
 LEADER_CHANGE_SECONDS = 60
 MINORITY_SECONDS = 20
 ROT_SECONDS = 10
-SECONDS_TO_BE_SEEN = 0.5  # for every predicted loop to be asked how far it has got
+SECONDS_TO_BE_SEEN = 0.5  # for every descent to be asked how far it has got
 ANSWER_SECONDS = 3  # for a site to answer all the open steps
 WITNESS_SECONDS = 3  # for its peers to hear that a coordinator has moved on since its backup
 
@@ -153,8 +153,8 @@ def resumed(stage: Stage) -> None:
     _lift_all(stage, [(saboteur.strike("kill", node), "kept") for node in (saboteur.leader(), site)])
 
 
-def predicted(stage: Stage) -> None:
-    """Each kind of fault strikes between two passes of a predicted loop: at a lender, and then at the leader."""
+def mid_loop(stage: Stage) -> None:
+    """Each kind of fault strikes between two iterations of a descent: at a lender, and then at the leader."""
     saboteur, lender = stage.saboteur, stage.book.size.lenders[0]
     stage.await_round_trips(stage.burst(), 10)
     for kind, node, seconds, disk in (
@@ -167,13 +167,13 @@ def predicted(stage: Stage) -> None:
         ("cut", None, 10, "kept"),
     ):
         node = node or saboteur.leader()
-        orders = stage.predictions_under_way()
+        orders = stage.descents_under_way()
         # A cut takes longer than a few passes, and a leader that is struck shows no progress. So the loops are held up.
         delay = saboteur.strike("pause", lender) if kind == "cut" or node != lender else None
         if delay:
             time.sleep(SECONDS_TO_BE_SEEN)
         fault = saboteur.strike(kind, node)
-        fault.aimed_at_prediction = True
+        fault.aimed_at_loop = True
         if delay:
             fault.loops_held_since = delay.struck
             saboteur.lift(delay)
@@ -181,8 +181,8 @@ def predicted(stage: Stage) -> None:
             saboteur.publish(stage.book.publishers[0])
         _hold(stage, fault, seconds, disk)
         stage.await_end(orders)
-    orders = stage.predictions_under_way()
-    saboteur.rot(lender, 5).aimed_at_prediction = True
+    orders = stage.descents_under_way()
+    saboteur.rot(lender, 5).aimed_at_loop = True
     stage.await_end(orders)
     saboteur.await_recovery()
 
@@ -432,14 +432,13 @@ class Scenario:
     budget: Callable[[Book], int] = _usual_budget
     workers: int = 0
     masked_joins: bool = False
-    burst_loops: str | None = None
 
 
 # The longest come first, so that clusters that run side by side end together.
 SCENARIOS = {
     "random": Scenario(random_faults),
     "outages": Scenario(outages),
-    "predicted": Scenario(predicted),
+    "mid-loop": Scenario(mid_loop),
     "absences": Scenario(absences, coordinators=1),
     "coordinator-disks": Scenario(coordinator_disks),
     "workers-lost": Scenario(workers_lost, coordinators=1, workers=3),

@@ -38,7 +38,6 @@ class Stage:
     random_faults: int
     fault_seed: int = 0
     masked_joins: bool = False
-    burst_loops: str | None = None  # "step", or the planner's choice
 
     def start_arrivals(self) -> None:
         self.analysts.keep_coming(self._short_jobs(Random(self.seed)), self.book.size.arrivals_per_second)
@@ -49,7 +48,7 @@ class Stage:
     def burst(self) -> list[Order]:
         """The benchmark's burst, two stepped descents, and a few jobs that carry a vector, which it returns."""
         for arrival in mix("burst", self.seed, self.book.size.burst, ITERATIONS):
-            self.analysts.place(Model(arrival.job, self.burst_loops))
+            self.analysts.place(Model(arrival.job))
         for work in self.descents("step")[:2]:
             self.analysts.place(work)
         return self.carriers(self.book.size.burst // 20 + 2, ITERATIONS)
@@ -59,13 +58,13 @@ class Stage:
         jobs = [arrival.job for arrival in mix("burst", self.seed, self.book.size.burst, ITERATIONS)]
         return [Model(job, loops) for job in jobs if isinstance(job, Logistic)][:DESCENTS]
 
-    def predictions_under_way(self) -> list[Order]:
-        """Places predicted loops, and returns them as soon as one has made its first pass."""
+    def descents_under_way(self) -> list[Order]:
+        """Places descents, and returns them as soon as one is seen to iterate."""
         orders = [self.analysts.place(work) for work in self.descents("predict")]
         deadline = time.monotonic() + self.book.size.patience
-        while not any(view.reply["stats"]["prediction_passes"] for order in orders for view in order.views[-1:]):
+        while not any(view.reply["stats"]["round_trips"] > 1 for order in orders for view in order.views[-1:]):
             if all(order.ending for order in orders) or time.monotonic() > deadline:
-                raise Inconclusive(f"{orders[0]} and the others were never seen to predict")
+                raise Inconclusive(f"{orders[0]} and the others were never seen to iterate")
             time.sleep(0.01)
         return orders
 

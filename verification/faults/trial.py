@@ -14,7 +14,7 @@ from ..harness.cluster import Cluster, eventually, running_cluster
 from ..harness.command import CommandFailed, larkspur
 from .analysts import Analysts
 from .book import Book
-from .checks import boundary, explanations, ledger, memory, outages, perimeter, prediction, results
+from .checks import boundary, explanations, ledger, loops, memory, outages, perimeter, results
 from .checks.findings import Findings
 from .record import Record
 from .saboteur import Saboteur
@@ -55,7 +55,7 @@ class Trial:
         record.save(self.folder / "record.jsonl")
         self._audit(record, anchors)
         findings.figures.append(_faults_in_words(record, time.monotonic() - started))
-        for promise in (ledger, explanations, results, prediction, outages, boundary, perimeter, memory):
+        for promise in (ledger, explanations, results, loops, outages, boundary, perimeter, memory):
             promise.check(record, findings)
         if not findings.violations:
             for bulk in ("cluster", "backups"):
@@ -72,7 +72,7 @@ class Trial:
             analysts = Analysts(cluster, record, self.seed)
             saboteur = Saboteur(cluster, record, analysts, watch)
             draws = self.seed, self.random_faults, self.fault_seed
-            stage = Stage(self.book, analysts, saboteur, watch, *draws, record.masked_joins, self.scenario.burst_loops)
+            stage = Stage(self.book, analysts, saboteur, watch, *draws, record.masked_joins)
             stage.start_arrivals()
             try:
                 play(stage)

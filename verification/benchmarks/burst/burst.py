@@ -14,7 +14,6 @@ from .scripts import submission
 from .usage import Usage
 
 LARGEST_LENDER = "lender-01"
-MIDDLE_PASS = 4  # of the seven or eight that a predicted loop takes
 
 
 @dataclass(frozen=True)
@@ -100,13 +99,13 @@ class _Analyst:
 
 
 def _kill_midway(cluster: Cluster, victim: str, analysts: list[_Analyst], clock: _Clock) -> Kill:
-    """Midway is when the first logistic job has made half its round trips, stepped or predicted. The node is started again at once."""
+    """Midway is when the first logistic job has made half its round trips. The node is started again at once."""
     number, watched = next((n, each) for n, each in enumerate(analysts, 1) if isinstance(each.arrival.job, Logistic))
     eventually(lambda: watched.job_id or watched.finished, 600, "the watched job to be accepted")
     with cluster.analyst(number) as api:
         while watched.job_id and (job := api.job(watched.job_id))["state"] not in ENDED:
             stats = job["stats"]
-            if stats["round_trips"] >= watched.arrival.job.iterations / 2 or stats["prediction_passes"] >= MIDDLE_PASS:
+            if stats["round_trips"] >= watched.arrival.job.iterations / 2:
                 break
             time.sleep(0.25)
     node = LARGEST_LENDER if victim == "largest-lender" else eventually(cluster.leader, 60, "a leader")

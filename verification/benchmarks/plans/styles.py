@@ -2,7 +2,7 @@
 
 from .pairs import AT_A_PARTNER, AT_THE_LENDERS, GRAM, RARE, ROWS, Pair, Setting
 
-LOOPS = [{"loops": "step"}, {"loops": "predict"}, {"planner": "naive"}]
+LOOPS = [{"loops": "step"}, {"planner": "naive"}]
 
 _CONJUGATE_GRADIENT = """r = t(X) %*% y; p = r; w = 0 * r
 for (i in 1:$iterations) {

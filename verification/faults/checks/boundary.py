@@ -6,8 +6,6 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from typing import Iterator
 
-from ...benchmarks.burst.jobs import Logistic
-from ..modellers import Poisson
 from ..record import Fault, Order, Record
 from ..work import Carrier, Chain, Joined, Model, sites_of
 from .findings import Findings
@@ -23,7 +21,6 @@ SECONDS_BETWEEN_RENEWALS = 2
 BYTES_A_CELL_AT_MOST = 32
 BYTES_OF_ENVELOPE = 4096
 # The field of a reply that holds one cell of 0.0: three nested messages, the shape, the value, and that it is symmetric.
-LONE_ZERO = bytes.fromhex("2214 0a12 0a10 0801 1001 1a08 0000000000000000 2001")
 
 Steps = dict[int, dict[int, float]]  # when each step was first answered, by the attempt's leader and the step
 
@@ -107,36 +104,11 @@ def _check_release(record: Record, site: str, line: dict, order: Order | None, f
         if 0 < rows < THRESHOLD and line["cells"]:
             findings.violate("fifty-rows", f"{where} released {line['cells']} cells for {order}, on {rows} rows")
         elif not _counts_every_row(record, site, edition, line, order) and not (
-            THRESHOLD <= claimed <= rows if claimed is not None else rows == 0 or _says_nothing(line, order)
+            THRESHOLD <= claimed <= rows if claimed is not None else rows == 0 or not line["cells"]
         ):
             findings.violate("fifty-rows", f"{where} claims {claimed} rows for {order}, and the files have {rows}")
         if line["bytes"] > BYTES_OF_ENVELOPE + BYTES_A_CELL_AT_MOST * line["cells"]:
             findings.violate("fifty-rows", f"{where} has {line['bytes']} bytes for {line['cells']} cells")
-
-
-def _says_nothing(line: dict, order: Order) -> bool:
-    """A predicted loop counts the rows that break its assumptions. No row stands behind a count of zero."""
-    descent = isinstance(order.work.job if isinstance(order.work, Model) else order.work, Logistic | Poisson)
-    return not line["cells"] or (descent and line["sha256"] in _hashes_of_a_lone_zero(line))
-
-
-def _hashes_of_a_lone_zero(line: dict) -> set[str]:
-    """The first answer of a step also carries the stamp and the version."""
-    attempt = _field(1, line["job"].encode()) + _field(2, line["attempt"])
-    stamp = _field(1, attempt) + _field(2, line["step"]) + _field(3, line["try"])
-    heading = _field(1, stamp) + _field(2, line["version"].encode())
-    return {hashlib.sha256(_field(3, start + LONE_ZERO)).hexdigest() for start in (b"", heading)}
-
-
-def _field(number: int, value: int | bytes) -> bytes:
-    """As Protocol Buffers writes it."""
-    if isinstance(value, int):
-        return _varint(number << 3) + _varint(value)
-    return _varint(number << 3 | 2) + _varint(len(value)) + value
-
-
-def _varint(n: int) -> bytes:
-    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + _varint(n >> 7)
 
 
 def _is_outline(record: Record, line: dict, order: Order | None) -> bool:

@@ -66,12 +66,12 @@ def test_no_loop_gets_a_wrong_answer(seeds):
     assert campaign("loops", few).returned > 0.4 * len(few)
 
 
-def test_no_predicted_loop_gets_a_wrong_answer(seeds):
+def test_no_loop_that_asks_to_be_predicted_gets_a_wrong_answer(seeds):
     few = seeds[-(len(seeds) // SCRIPTS_PER_LOOP) :]
-    assert campaign("loops", few, loops="predict").predicted > 0
+    assert campaign("loops", few, loops="predict").returned > 0.4 * len(few)
 
 
-def test_no_loop_hides_its_feedback_from_a_prediction(seeds):
+def test_no_loop_with_hidden_feedback_gets_a_wrong_answer(seeds):
     few = seeds[: len(seeds) // SCRIPTS_PER_LOOP // 2]
     assert campaign("feedback", few, loops="predict").returned > 0
 

@@ -10,8 +10,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from ...faults.checks import boundary, explanations, ledger, perimeter, prediction
+from ...faults.checks import boundary, explanations, ledger, loops, perimeter
 from ...faults.checks.findings import Findings
+from ...faults.modellers import Poisson
 from ...faults.record import ANOTHER_SCRIPT, Exchange, Fault, Order, Record
 from ...faults.sizes import SIZES
 from ...faults.watch import listening_ports, memory_cap, stray_recovery_files
@@ -66,15 +67,17 @@ def test_another_script_may_not_have_a_request_id_that_is_taken(status, wrong):
 
 
 @pytest.mark.parametrize(
-    "before, after, iterations, struck", [(2, 3, 298, True), (0, 3, 298, False), (2, 9, 298, False), (2, 3, 0, False)]
+    "before, after, end, struck",
+    [(2, 3, "COMPLETED", True), (1, 3, "COMPLETED", False), (2, 9, "COMPLETED", False), (2, 3, "FAILED", False)],
 )
-def test_a_fault_strikes_a_predicted_loop_only_between_its_passes(before, after, iterations, struck):
-    def stats(passes):
-        return {"stats": {"prediction_passes": passes, "predicted_iterations": iterations}}
+def test_a_fault_strikes_a_loop_only_between_its_steps(before, after, end, struck):
+    def stats(trips):
+        return {"stats": {"round_trips": trips, "predicted_iterations": 0}}
 
-    views = (19, stats(before)), (21, stats(after)), (30, stats(9) | {"state": "COMPLETED"})
-    record = record_of(*views, faults=[Fault("kill", "lender-05", 20, 20, 1, aimed_at_prediction=True)])
-    assert violated(prediction, record) == (set() if struck else {"inconclusive"})
+    views = (19, stats(before)), (21, stats(after)), (30, stats(9) | {"state": end})
+    record = record_of(*views, faults=[Fault("kill", "lender-05", 20, 20, 1, aimed_at_loop=True)])
+    record.orders[0].work = Poisson()
+    assert violated(loops, record) == (set() if struck else {"inconclusive"})
 
 
 @pytest.mark.parametrize("copy, wrong", [("a\nb\nc\n", False), ("a\nb\nc", False), ("a\n", True), ("a\nB\nc\n", True)])
@@ -121,12 +124,6 @@ def test_only_a_job_that_ran_at_the_last_snapshot_may_leave_stored_replies(tmp_p
     (folder / "image-1-9.json.gz").write_bytes(gzip.compress(json.dumps({"rows": [row]}).encode()))
     (folder / "recovery-a").touch()
     assert stray_recovery_files(tmp_path) == stray
-
-
-def test_the_hash_of_a_lone_zero_is_known_with_its_stamp_and_with_no_other():
-    line = {"job": "c86225e2-ef02-4ec8-b10a-68bcd7c4ba12", "attempt": 1, "try": 1, "version": "93407a0c07a1328a68c29e62"}
-    logged = "2f4f7602945b1956f15c7664a707609f8f76e639f331afc1a5cfc5f3ed37699a"
-    assert [step for step in range(1, 300) if logged in boundary._hashes_of_a_lone_zero(line | {"step": step})] == [8]
 
 
 @pytest.mark.skipif(not os.path.exists("/proc/self/net/tcp"), reason="the checker needs Linux")

@@ -11,6 +11,6 @@ public sealed interface Asker {
     /** A perturbed run. They are numbered from 0, and one may start after the script's own run has ended. */
     record Perturbed(int number) implements Asker {}
 
-    /** No run: the check repeats a question with the rows' arithmetic perturbed, or a prediction asks one of its own. */
+    /** No run: the check repeats a question with the rows' arithmetic perturbed. */
     record Probe() implements Asker {}
 }

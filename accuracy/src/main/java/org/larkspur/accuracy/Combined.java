@@ -44,11 +44,6 @@ public sealed interface Combined {
     }
 
     record Summed(Total total) implements Combined {
-        /** The same sum, where each cell may be off by this much more. Perturbed runs are disturbed by that too. */
-        public Summed withError(double[] absolute) {
-            return new Summed(total.withError(absolute));
-        }
-
         @Override
         public Reply reply() {
             return new Reply.Value(total.sum());

@@ -37,9 +37,4 @@ public record Round(List<Request> requests, List<Request> answered, Supplier<Col
         requests.forEach(request -> (isAnswered.test(request) ? closed : open).add(request));
         return new Round(open, closed, liveRows);
     }
-
-    /** Another round at the same point of the runs. */
-    public Round with(List<Request> otherRequests, List<Request> otherAnswered) {
-        return new Round(otherRequests, otherAnswered, liveRows);
-    }
 }

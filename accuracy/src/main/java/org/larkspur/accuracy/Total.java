@@ -74,13 +74,6 @@ public record Total(Matrix sum, double[] magnitudes) {
         return new Total(sum, Arrays.stream(sum.values()).map(Math::abs).toArray()).ofPlainSums();
     }
 
-    /** A magnitude is disturbed by about its last place, so an absolute error is as good as a larger magnitude. */
-    Total withError(double[] absolute) {
-        double[] larger = new double[magnitudes.length];
-        Arrays.setAll(larger, i -> magnitudes[i] + absolute[i] / Math.ulp(1.0));
-        return new Total(sum, larger);
-    }
-
     /** The sum as another order of adding might have given it. */
     Matrix disturbed(Rounding rounding) {
         double[] cells = new double[magnitudes.length];

@@ -32,12 +32,11 @@ class ArchitectureTest {
         "language, algebra|kernels",
         "planner, algebra|kernels|language",
         "accuracy, algebra|kernels|language|planner",
-        "prediction, algebra|kernels|language|planner|accuracy",
         "protocol, algebra|kernels",
         "gate, algebra|kernels|protocol",
         "site, algebra|kernels|protocol|gate",
         "masked, algebra|kernels|protocol|gate|site",
-        "coordinator, algebra|kernels|language|planner|accuracy|prediction|protocol"
+        "coordinator, algebra|kernels|language|planner|accuracy|protocol"
     })
     void aModuleSeesOnlyTheModulesThatItMay(String module, String visible) {
         noClasses()
@@ -58,7 +57,7 @@ class ArchitectureTest {
     void planningAndArithmeticTouchNeitherFilesNorTheNetwork() {
         noClasses()
                 .that()
-                .resideInAPackage("org.larkspur.[algebra|kernels|language|planner|accuracy|prediction|gate]..")
+                .resideInAPackage("org.larkspur.[algebra|kernels|language|planner|accuracy|gate]..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "java.net..", "java.sql..")

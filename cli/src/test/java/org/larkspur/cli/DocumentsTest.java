@@ -32,7 +32,6 @@ class DocumentsTest {
             "docs/limits.md",
             "docs/partners.md",
             "docs/planner.md",
-            "docs/prediction.md",
             "docs/recovery.md",
             "docs/rewrites.md",
             "docs/security.md",

@@ -13,7 +13,6 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Speculation;
 import org.larkspur.planner.kept.MaterializationPolicy;
 import org.larkspur.planner.physical.GramPlace;
-import org.larkspur.planner.physical.LoopStrategy;
 import org.larkspur.planner.rewrite.Stage;
 
 /**
@@ -23,30 +22,19 @@ import org.larkspur.planner.rewrite.Stage;
  * @param stages those whose rewrites the plan may use
  */
 public record Forcing(
-        Optional<GramPlace> gram,
-        Optional<MaterializationPolicy> rows,
-        Optional<LoopStrategy> loops,
-        boolean naive,
-        Set<Stage> stages) {
-    public static final Forcing NONE =
-            new Forcing(Optional.empty(), Optional.empty(), Optional.empty(), false, Set.of(Stage.values()));
+        Optional<GramPlace> gram, Optional<MaterializationPolicy> rows, boolean naive, Set<Stage> stages) {
+    public static final Forcing NONE = new Forcing(Optional.empty(), Optional.empty(), false, Set.of(Stage.values()));
 
     static final String GRAM = "gram";
     static final String ROWS = "rows";
-    static final String LOOPS = "loops";
 
     /** Pushes each aggregate down as it was written, in a round trip of its own, and keeps every named vector. */
-    private static final Forcing NAIVE = new Forcing(
-            Optional.of(GramPlace.SCAN),
-            Optional.of(MaterializationPolicy.KEEP_ALL),
-            Optional.of(LoopStrategy.STEP),
-            true,
-            Set.of());
+    private static final Forcing NAIVE =
+            new Forcing(Optional.of(GramPlace.SCAN), Optional.of(MaterializationPolicy.KEEP_ALL), true, Set.of());
 
     public static Forcing parse(Map<String, String> alternatives) {
         Optional<GramPlace> gram = Optional.empty();
         Optional<MaterializationPolicy> rows = Optional.empty();
-        Optional<LoopStrategy> loops = Optional.empty();
         boolean naive = false;
         for (Map.Entry<String, String> forced : alternatives.entrySet()) {
             String option = forced.getValue().toUpperCase(Locale.ROOT);
@@ -54,30 +42,30 @@ public record Forcing(
                 case "gram=scan", "gram=sites", "gram=centre" -> gram = Optional.of(GramPlace.valueOf(option));
                 case "rows=fuse", "rows=keep", "rows=recompute" ->
                     rows = Optional.of(MaterializationPolicy.valueOf(option));
-                case "loops=step", "loops=predict" -> loops = Optional.of(LoopStrategy.valueOf(option));
                 case "planner=naive" -> naive = true;
-                // It is what every job gets now, but a stored job may still ask for it.
-                case "twin=full" -> {}
+                // Every loop is stepped beside a full perturbed run, but older clients and stored jobs may ask for
+                // these.
+                case "loops=step", "loops=predict", "twin=full" -> {}
                 default ->
                     throw new LarkspurException(
                             ErrorCode.SCRIPT_ERROR,
                             "that is not an alternative that can be forced",
-                            "The alternatives are gram=scan|sites|centre, rows=fuse|keep|recompute, loops=step|predict and planner=naive.");
+                            "The alternatives are gram=scan|sites|centre, rows=fuse|keep|recompute and planner=naive.");
             }
         }
-        return naive ? NAIVE : new Forcing(gram, rows, loops, false, NONE.stages);
+        return naive ? NAIVE : new Forcing(gram, rows, false, NONE.stages);
     }
 
     /** A failed premise of the logical stage says that some stored value is not finite, and that may as well be a weight. */
     Forcing without(Stage stage) {
         Set<Stage> left = new HashSet<>(stages);
         left.removeAll(stage == Stage.LOGICAL ? Set.of(stage, Stage.SCAN) : Set.of(stage));
-        return new Forcing(gram, rows, loops, naive, left);
+        return new Forcing(gram, rows, naive, left);
     }
 
     /** Keeps to the script's own order of operations. */
     public Forcing asWritten() {
-        return new Forcing(Optional.of(GramPlace.SCAN), Optional.of(MaterializationPolicy.KEEP), loops, false, stages);
+        return new Forcing(Optional.of(GramPlace.SCAN), Optional.of(MaterializationPolicy.KEEP), false, stages);
     }
 
     public boolean leavesThePlanOpen() {
@@ -90,7 +78,7 @@ public record Forcing(
                 .flatMap(choice -> choice.alternatives().stream())
                 .map(Explanation.Alternative::name)
                 .collect(Collectors.toSet());
-        return Stream.of(gram, rows, loops)
+        return Stream.of(gram, rows)
                 .flatMap(Optional::stream)
                 .map(option -> option.name().toLowerCase(Locale.ROOT))
                 .filter(option -> !offered.contains(option))
@@ -103,8 +91,6 @@ public record Forcing(
                                 "rows=fuse cannot apply: no row-length value is a sum of products with the same columns.";
                             case "keep" ->
                                 "rows=keep cannot apply: no row-length value is carried from one round trip to another.";
-                            case "predict" ->
-                                "loops=predict cannot apply: no loop has aggregates that a surrogate could stand for.";
                             default -> null;
                         }))
                 .toList();

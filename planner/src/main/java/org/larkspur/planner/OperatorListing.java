@@ -123,13 +123,7 @@ final class OperatorListing {
             }
             case PlanNode.Loop loop -> {
                 inputsOf(loop, aggregate, line);
-                yield add(
-                        loop,
-                        loop.line(),
-                        "loop: " + loop.strategy().name().toLowerCase(Locale.ROOT),
-                        "",
-                        List.of(),
-                        1);
+                yield add(loop, loop.line(), "loop: step", "", List.of(), 1);
             }
             case PlanNode.Materialize value -> {
                 kept.put(value.line(), value);

@@ -7,7 +7,6 @@ import org.larkspur.planner.cost.Estimate;
 import org.larkspur.planner.kept.Materialization;
 import org.larkspur.planner.physical.CallSite;
 import org.larkspur.planner.physical.GramDecision;
-import org.larkspur.planner.physical.LoopStrategy;
 import org.larkspur.planner.physical.PlanNode;
 
 /**
@@ -36,20 +35,11 @@ public record Plan(
     }
 
     /** @param gram empty if there was no choice to make */
-    public record CallSitePlan(long times, Optional<GramDecision> gram, LoopStrategy strategy) {}
+    public record CallSitePlan(long times, Optional<GramDecision> gram) {}
 
     /** A call site that the rehearsal did not reach is scanned, unless something else is forced. */
     public CallSitePlan at(CallSite origin) {
         CallSitePlan foreseen = callSites.get(origin);
-        return foreseen != null
-                ? foreseen
-                : new CallSitePlan(0, forcing.gram().map(GramDecision::at), LoopStrategy.STEP);
-    }
-
-    public List<PlanNode.Loop> loops() {
-        return roots.stream()
-                .filter(PlanNode.Loop.class::isInstance)
-                .map(PlanNode.Loop.class::cast)
-                .toList();
+        return foreseen != null ? foreseen : new CallSitePlan(0, forcing.gram().map(GramDecision::at));
     }
 }

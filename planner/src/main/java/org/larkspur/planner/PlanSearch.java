@@ -25,14 +25,12 @@ import org.larkspur.planner.cost.CostTally;
 import org.larkspur.planner.cost.Estimate;
 import org.larkspur.planner.cost.Forecast;
 import org.larkspur.planner.cost.GramFamily;
-import org.larkspur.planner.cost.LoopPredictor;
 import org.larkspur.planner.cost.PassTrials;
 import org.larkspur.planner.kept.Materialization;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
 import org.larkspur.planner.physical.GramDecision;
 import org.larkspur.planner.physical.GramPlace;
-import org.larkspur.planner.physical.LoopStrategy;
 import org.larkspur.planner.physical.Lowering;
 import org.larkspur.planner.physical.PlanNode;
 import org.larkspur.planner.physical.Router;
@@ -55,18 +53,15 @@ final class PlanSearch {
 
     private final Forecast forecast;
     private final CostModel costs;
-    private final LoopPredictor predictor;
     private final Forcing forcing;
     private final Lowering lowering;
     private final Map<List<Object>, PlanNode.Result> routes = new HashMap<>();
     private final Map<CallSite, GramDecision> grams = new HashMap<>();
-    private final Map<Rehearsal.Loop, Estimate> predicted = new LinkedHashMap<>();
     private Materialization rows;
 
-    PlanSearch(Forecast forecast, SiteGroups groups, Conditions conditions, LoopPredictor predictor, Forcing forcing) {
+    PlanSearch(Forecast forecast, SiteGroups groups, Conditions conditions, Forcing forcing) {
         this.forecast = forecast;
         this.costs = new CostModel(groups, conditions);
-        this.predictor = predictor;
         this.forcing = forcing;
         this.lowering = new Lowering(groups);
         this.rows = Materialization.uniform(forcing.rows().orElse(FUSE));
@@ -79,9 +74,6 @@ final class PlanSearch {
         if (settled.isEmpty() && !forcing.naive()) {
             choices.addAll(sweep(valueChoices()));
         }
-        loops().stream()
-                .limit(MOST_CHOICES_OF_A_KIND)
-                .forEach(loop -> chooseStrategy(loop).ifPresent(choices::add));
         return plan(choices);
     }
 
@@ -173,30 +165,6 @@ final class PlanSearch {
         return variables;
     }
 
-    /** A surrogate stands for a function of one product, so a predicted loop has its scores fused if they may be. */
-    private Optional<Explanation.Choice> chooseStrategy(Rehearsal.Loop loop) {
-        Materialization ifStepped = rows;
-        Materialization ifPredicted = rows.fusing(
-                rows.fuses() || (forcing.rows().isEmpty() && forecast.passes().holdsRecipes()));
-        Estimate with = estimate((_, _) -> {});
-        predicted.put(loop, Estimate.ZERO);
-        Estimate stepped = with.minus(estimate((_, _) -> {}));
-        predicted.remove(loop);
-        rows = ifPredicted;
-        Optional<Estimate> price = predictor.price(nodeOf(loop), stepped);
-        rows = ifStepped;
-        return price.map(estimate -> choose(new Variable<>(
-                Forcing.LOOPS,
-                loop.line(),
-                "a loop of %d iterations".formatted(loop.iterations()),
-                List.of(LoopStrategy.values()),
-                forcing.loops(),
-                strategy -> {
-                    predicted.compute(loop, (_, _) -> strategy == LoopStrategy.PREDICT ? estimate : null);
-                    rows = strategy == LoopStrategy.PREDICT ? ifPredicted : ifStepped;
-                })));
-    }
-
     private Estimate estimate(BiConsumer<PlanNode, Estimate> itemize) {
         PassTrials.Outcome passes = forecast.passes().under(rows);
         List<PlanNode.Result> nodes = IntStream.range(0, forecast.specimens().size())
@@ -206,16 +174,14 @@ final class PlanSearch {
         for (List<Forecast.Ask> round : forecast.rounds()) {
             for (Forecast.Ask ask : round) {
                 PlanNode.Result node = nodes.get(ask.specimen());
-                if (strategyAt(node.aggregate().origin()) == LoopStrategy.STEP) {
-                    tally.charge(node, passes.loads().get(ask.number()).iterator());
-                }
+                tally.charge(node, passes.loads().get(ask.number()).iterator());
                 if (forcing.naive()) {
                     tally.endRound();
                 }
             }
             tally.endRound();
         }
-        return predicted.values().stream().reduce(tally.total(), Estimate::plus);
+        return tally.total();
     }
 
     private PlanNode.Result route(int specimen) {
@@ -226,22 +192,11 @@ final class PlanSearch {
                 _ -> new Router(lowering, rows.stagesAmong(forcing.stages())).route(aggregate, decision));
     }
 
-    private LoopStrategy strategyAt(CallSite origin) {
-        return !predicted.isEmpty() && predicted.containsKey(forecast.loops().get(origin))
-                ? LoopStrategy.PREDICT
-                : LoopStrategy.STEP;
-    }
-
     private List<Rehearsal.Loop> loops() {
         return forecast.loops().values().stream()
                 .distinct()
                 .sorted(Comparator.comparingInt(Rehearsal.Loop::line))
                 .toList();
-    }
-
-    private PlanNode.Loop nodeOf(Rehearsal.Loop loop) {
-        LoopStrategy strategy = predicted.containsKey(loop) ? LoopStrategy.PREDICT : LoopStrategy.STEP;
-        return new PlanNode.Loop(loop.line(), loop.iterations(), strategy, resultsIn(loop));
     }
 
     /** @param loop null for the aggregates outside all loops */
@@ -260,15 +215,14 @@ final class PlanSearch {
                 new ArrayList<>(forecast.passes().under(rows).kept().values());
         roots.addAll(resultsIn(null));
         for (Rehearsal.Loop loop : loops()) {
-            roots.add(nodeOf(loop));
-            usages.put(roots.getLast(), new Plan.Usage(loop.iterations(), predicted.getOrDefault(loop, Estimate.ZERO)));
+            roots.add(new PlanNode.Loop(loop.line(), loop.iterations(), resultsIn(loop)));
+            usages.put(roots.getLast(), new Plan.Usage(loop.iterations(), Estimate.ZERO));
         }
         Map<CallSite, Plan.CallSitePlan> callSites = new HashMap<>();
         forecast.aggregates()
                 .collect(Collectors.groupingBy(Aggregate::origin, Collectors.counting()))
-                .forEach((origin, times) -> callSites.put(
-                        origin,
-                        new Plan.CallSitePlan(times, Optional.ofNullable(grams.get(origin)), strategyAt(origin))));
+                .forEach((origin, times) ->
+                        callSites.put(origin, new Plan.CallSitePlan(times, Optional.ofNullable(grams.get(origin)))));
         return new Plan(forcing, roots, usages, callSites, rows, estimate, choices, forecast.guessedSizes());
     }
 }

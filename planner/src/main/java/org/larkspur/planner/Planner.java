@@ -15,7 +15,6 @@ import org.larkspur.language.machine.Script;
 import org.larkspur.planner.cost.Conditions;
 import org.larkspur.planner.cost.DryRun;
 import org.larkspur.planner.cost.Forecast;
-import org.larkspur.planner.cost.LoopPredictor;
 import org.larkspur.planner.kept.Materialization;
 import org.larkspur.planner.physical.Lowering;
 import org.larkspur.planner.rewrite.SiteGroups;
@@ -31,22 +30,15 @@ public final class Planner {
     private final Catalog catalog;
     private final SiteGroups groups;
     private final Conditions conditions;
-    private final LoopPredictor predictor;
     private final Replanner.Memory memory;
     private final Map<Forcing, Forecast> foreseen = new HashMap<>();
 
     public Planner(Script script, Map<String, Object> args, Catalog catalog, Conditions conditions) {
-        this(script, args, catalog, conditions, LoopPredictor.NONE);
-    }
-
-    public Planner(
-            Script script, Map<String, Object> args, Catalog catalog, Conditions conditions, LoopPredictor predictor) {
         this.script = script;
         this.args = args;
         this.catalog = catalog;
         this.groups = new SiteGroups(catalog);
         this.conditions = conditions;
-        this.predictor = predictor;
         this.memory = new Replanner.Memory(this, groups, conditions);
     }
 
@@ -114,6 +106,6 @@ public final class Planner {
     }
 
     private Plan search(Forecast forecast, Forcing forcing, Optional<Materialization> settled) {
-        return new PlanSearch(forecast, groups, conditions, predictor, forcing).cheapest(settled);
+        return new PlanSearch(forecast, groups, conditions, forcing).cheapest(settled);
     }
 }

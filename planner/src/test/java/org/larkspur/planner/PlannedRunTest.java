@@ -19,8 +19,6 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.cost.Estimate;
-import org.larkspur.planner.cost.LoopPredictor;
-import org.larkspur.planner.physical.LoopStrategy;
 import org.larkspur.planner.physical.PlanNode;
 import org.larkspur.planner.rewrite.Stage;
 
@@ -36,17 +34,16 @@ class PlannedRunTest {
     private static final String WEIGHTED = "w = w - t(X * y) %*% tanh(X %*% w)";
     private static final String SCORED = "move = t(X) %*% tanh(z); w = w - move; z = z - X %*% move";
 
-    private static Planner planner(String step, LoopPredictor predictor) {
+    private static Planner planner(String step) {
         return new Planner(
                 Script.compile(LOOP.replace("STEP", step)),
                 Map.of(),
                 StandIn.catalog(false),
-                new StandIn.Steady(SiteRates.ASSUMED, false),
-                predictor);
+                new StandIn.Steady(SiteRates.ASSUMED, false));
     }
 
     private static PlannedRun start(String step) {
-        Planner planner = planner(step, LoopPredictor.NONE);
+        Planner planner = planner(step);
         return planner.start(planner.plan(Forcing.NONE), Rounding.NONE);
     }
 
@@ -95,7 +92,7 @@ class PlannedRunTest {
 
     @Test
     void aFailedPremiseAsksForAPlanWithoutItsStage() {
-        Planner planner = planner(SCORED, LoopPredictor.NONE);
+        Planner planner = planner(SCORED);
         PlannedRun run = planner.start(planner.plan(Forcing.NONE), Rounding.NONE);
         Optional<Forcing> restart = Optional.empty();
         while (restart.isEmpty() && !run.questions().isEmpty()) {
@@ -110,7 +107,7 @@ class PlannedRunTest {
 
     @Test
     void aGuardThatFailsInOneRunLeavesThePlansOtherRunsAlone() {
-        Planner planner = planner(WEIGHTED, LoopPredictor.NONE);
+        Planner planner = planner(WEIGHTED);
         Plan plan = planner.plan(Forcing.NONE);
         List<String> first = finish(planner.start(plan, Rounding.NONE), (_, question) -> plain(question));
         finish(planner.start(plan, Rounding.NONE), (trip, question) -> trip == 3 ? REFUSED : plain(question));
@@ -120,39 +117,20 @@ class PlannedRunTest {
     }
 
     @Test
-    void aLoopIsPredictedWhereThatIsCheaperOrForced() {
-        LoopPredictor cheap =
-                (loop, stepped) -> Optional.of(Estimate.of(4, 4, stepped.seconds() * 4 / loop.iterations()));
-        LoopPredictor costly = (_, stepped) -> Optional.of(stepped.plus(stepped));
-        Plan plan = planner(SCORED, cheap).plan(Forcing.NONE);
-        PlanNode.Loop loop = plan.loops().getFirst();
-
-        assertThat(List.of(loop.line(), loop.iterations(), loop.strategy()))
-                .isEqualTo(List.of(2, 40L, LoopStrategy.PREDICT));
-        assertThat(loop.callSites()).isNotEmpty().allMatch(site -> plan.at(site).strategy() == LoopStrategy.PREDICT);
-        assertThat(plan.estimate().passes()).isEqualTo(4);
-        assertThat(plan.materialization().fuses()).isTrue();
-        assertThat(strategy(costly, Map.of())).isEqualTo(LoopStrategy.STEP);
-        assertThat(strategy(costly, Map.of("loops", "predict"))).isEqualTo(LoopStrategy.PREDICT);
-        assertThat(strategy(cheap, Map.of("loops", "step"))).isEqualTo(LoopStrategy.STEP);
-        assertThat(planner(SCORED, LoopPredictor.NONE)
-                        .explain(Forcing.parse(Map.of("loops", "predict")))
-                        .warnings())
-                .hasSize(1);
-    }
-
-    private static LoopStrategy strategy(LoopPredictor predictor, Map<String, String> force) {
-        return planner(SCORED, predictor)
-                .plan(Forcing.parse(force))
-                .loops()
-                .getFirst()
-                .strategy();
+    void aLoopIsSteppedWhicheverWayIsAskedFor() {
+        String stepped = planner(SCORED).explain(Forcing.NONE).text();
+        for (String way : List.of("step", "predict")) {
+            assertThat(planner(SCORED)
+                            .explain(Forcing.parse(Map.of("loops", way)))
+                            .text())
+                    .isEqualTo(stepped)
+                    .contains("loop: step");
+        }
     }
 
     @Test
     void theOperatorsSharesAddUpToThePlanWithoutItsOpeningAndClosingTrips() {
-        Explanation plan = planner("print(sum(abs(X %*% w))); " + WEIGHTED, LoopPredictor.NONE)
-                .explain(Forcing.NONE);
+        Explanation plan = planner("print(sum(abs(X %*% w))); " + WEIGHTED).explain(Forcing.NONE);
         Estimate sum =
                 plan.operators().stream().map(Explanation.Operator::estimate).reduce(Estimate.ZERO, Estimate::plus);
 

@@ -27,15 +27,12 @@ public final class ProgressLine {
             RemoteJob job = api.job(id, Duration.ofSeconds(terminal ? 1 : 10));
             String line = String.format(
                     Locale.ROOT,
-                    "Job %s %s after %.1f s: %d round trips, %s from the sites%s%s",
+                    "Job %s %s after %.1f s: %d round trips, %s from the sites%s",
                     id,
                     job.state().toLowerCase(Locale.ROOT),
                     (System.nanoTime() - start) / 1e9,
                     job.roundTrips(),
                     job.fromSites(),
-                    job.predictedIterations() > 0
-                            ? ", " + job.predictedIterations() + " iterations predicted and checked"
-                            : "",
                     job.waitingFor().map(reason -> " (" + reason + ")").orElse(""));
             screen.print((terminal ? ERASE_LINE : "") + line + (terminal && !job.hasEnded() ? "" : "\n"));
             screen.flush();

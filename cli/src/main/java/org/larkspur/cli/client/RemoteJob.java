@@ -34,10 +34,6 @@ public record RemoteJob(JsonNode json) {
         return json.path("stats").path("round_trips").asLong();
     }
 
-    public long predictedIterations() {
-        return json.path("stats").path("predicted_iterations").asLong();
-    }
-
     public ByteSize fromSites() {
         return new ByteSize(json.path("stats").path("bytes_from_sites").asLong());
     }

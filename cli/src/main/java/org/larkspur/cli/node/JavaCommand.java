@@ -85,7 +85,8 @@ public final class JavaCommand {
         List<String> flags = nodeFlags();
         long heap = Math.clamp(memory / 4 / MIB, 1024, 16_384);
         flags.addAll(List.of("-XX:+UseG1GC", "-Xms512m", "-Xmx" + heap + "m"));
-        // A predicted path lives for a second or so. It should die young, or at least not make the heap grow.
+        // What a job computes in a round lives for a second or so. It should die young, or at least not make the heap
+        // grow.
         flags.add("-XX:MaxNewSize=" + Math.max(384, heap / 8) + "m");
         flags.addAll(List.of("-XX:GCTimeRatio=3", "-XX:InitiatingHeapOccupancyPercent=25", "-XX:-G1UseAdaptiveIHOP"));
         // A deposed leader allocates next to nothing, and would otherwise never collect what its jobs left.

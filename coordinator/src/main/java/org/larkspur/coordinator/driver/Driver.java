@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.larkspur.accuracy.AccuracyCheck;
 import org.larkspur.accuracy.AccuracyVerdict;
 import org.larkspur.accuracy.ReplyLog;
-import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
@@ -18,11 +18,10 @@ import org.larkspur.language.Progress;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
+import org.larkspur.planner.Plan;
 import org.larkspur.planner.Planner;
 import org.larkspur.planner.cost.Conditions;
-import org.larkspur.planner.rewrite.SiteGroups;
-import org.larkspur.prediction.runtime.PredictedLoops;
-import org.larkspur.prediction.runtime.ShortcutRunner;
+import org.larkspur.planner.cost.Load;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +46,7 @@ public final class Driver implements Engine {
     public Explanation explain(Submission submission, RunOptions options) {
         Script script = Script.compile(submission.script());
         Catalog catalog = consortium.catalog();
-        Planner planner = plannerOf(script, submission, catalog, consortium);
+        Planner planner = new Planner(script, submission.args(), catalog, consortium);
         Explanation explanation = planner.explain(Forcing.parse(options.force()));
         LongLoops.check(script, submission.args(), catalog, explanation);
         rehearsed.keep(submission, planner);
@@ -62,38 +61,28 @@ public final class Driver implements Engine {
         Supplier<Set<DatasetName>> datasets = () -> script.datasets(submission.args(), consortium.catalog());
         try (Federation federation = recovery.open(consortium, attempt, submission, datasets)) {
             Conditions conditions = recovery.conditions(consortium);
-            Planner planner = plannerOf(script, submission, federation.catalog(), conditions);
+            Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
             rehearsed.take(submission).ifPresent(planner::learnFrom);
             ReplyLog log = new ReplyLog(recovery.replies(new SiteReplies(federation, combine)), MOST_BYTES_LOGGED);
-            long seed = Lineage.of("checks").add(attempt.job().name()).build().a();
-            ShortcutRunner runner =
-                    new ShortcutRunner(log, new SiteGroups(federation.catalog()), conditions, seed, recovery.loops());
-            return checked(planner, forcing, runner, options.tolerance());
+            return checked(planner, forcing, log, options.tolerance());
         }
     }
 
-    private static Planner plannerOf(Script script, Submission submission, Catalog catalog, Conditions conditions) {
-        return new Planner(
-                script,
-                submission.args(),
-                catalog,
-                conditions,
-                new PredictedLoops(new SiteGroups(catalog), conditions));
-    }
-
     /** Each new start gives up a shortcut for good, so there are few, and the log replays what they have in common. */
-    private JobResult checked(Planner planner, Forcing forcing, ShortcutRunner runner, double tolerance)
+    private JobResult checked(Planner planner, Forcing forcing, ReplyLog log, double tolerance)
             throws InterruptedException {
-        AccuracyVerdict verdict = runner.run(planner, planner.plan(forcing), tolerance);
+        Plan plan = planner.plan(forcing);
+        AccuracyVerdict verdict = new AccuracyCheck(rounding -> planner.start(plan, rounding), log)
+                .run(tolerance, Load.perturbedRunsFor(plan.estimate().passes()));
         return switch (verdict) {
             case AccuracyVerdict.Vouched vouched -> resultOf(vouched);
             // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
             case AccuracyVerdict.Unstable unstable
             when unstable.reordered() && forcing.leavesThePlanOpen() ->
-                checked(planner, forcing.asWritten(), runner, tolerance);
+                checked(planner, forcing.asWritten(), log, tolerance);
             case AccuracyVerdict.Replan(Forcing safer) -> {
                 LOG.info("a premise failed; starting again with the rewrites of {}", safer.stages());
-                yield checked(planner, safer, runner, tolerance);
+                yield checked(planner, safer, log, tolerance);
             }
             case AccuracyVerdict.Unstable unstable -> throw unstable.reason();
         };

@@ -10,7 +10,6 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.recovery.RecoveryLog;
-import org.larkspur.prediction.runtime.LoopProgress;
 
 /**
  * What an attempt has to show: so far, while it runs, and for good once the ledger holds it.
@@ -25,7 +24,7 @@ public record AttemptReport(
 
     private static final int MAX_PRINTED_CHARACTERS = 200_000;
 
-    /** The last three are those of {@link LoopProgress.Figures}. */
+    /** The last three are zero, except in the reports of releases that predicted loops. */
     public record Stats(
             long roundTrips,
             long bytesFromSites,
@@ -43,14 +42,7 @@ public record AttemptReport(
 
     static AttemptReport of(RecoveryLog log) {
         Federation.Traffic traffic = log.traffic();
-        LoopProgress.Figures loops = log.loops().figures();
-        Stats stats = new Stats(
-                traffic.roundTrips(),
-                traffic.bytesFromSites(),
-                traffic.bytesToSites(),
-                loops.passes(),
-                loops.evaluations(),
-                loops.iterations());
+        Stats stats = new Stats(traffic.roundTrips(), traffic.bytesFromSites(), traffic.bytesToSites(), 0, 0, 0);
         return new AttemptReport(log.versions(), stats, List.of(), List.of(), null);
     }
 

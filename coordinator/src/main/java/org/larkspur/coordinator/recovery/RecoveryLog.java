@@ -24,7 +24,6 @@ import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Resumption;
 import org.larkspur.planner.cost.Conditions;
-import org.larkspur.prediction.runtime.LoopProgress;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.Wire.RecoveryPiece;
 import org.slf4j.Logger;
@@ -53,7 +52,6 @@ public final class RecoveryLog {
     private final RecoveryPiece.State.Builder state;
     private final RecordedConditions.Answers told;
     private final List<RecoveryPiece.StoredReply> unstored = new ArrayList<>();
-    private final LoopProgress loops = new LoopProgress();
     private int unstoredBytes;
     private RecoveryPiece.State lastTaken = RecoveryPiece.State.getDefaultInstance();
     private volatile Federation federation;
@@ -141,11 +139,6 @@ public final class RecoveryLog {
                     .map(request -> replies.get(request.question().lineage()))
                     .toList();
         };
-    }
-
-    /** A replay counts them again from the start, so they need not be stored. */
-    public LoopProgress loops() {
-        return loops;
     }
 
     public boolean isResumed() {

@@ -282,7 +282,7 @@ components:
               force:
                 description: >-
                   Alternatives that the planner must take, by the name of the choice.
-                  `loops` takes `step` or `predict`.
+                  `loops` takes `step` or `predict`, and the loop is stepped either way.
                 type: [object, "null"]
                 maxProperties: 256
                 propertyNames: {maxLength: 256}
@@ -409,13 +409,13 @@ components:
           properties:
             predicted_iterations:
               type: integer
-              description: The iterations that ran at the coordinator, on a prediction that the sites have checked.
+              description: Zero, unless the job ran under a release that predicted loops.
             prediction_passes:
               type: integer
-              description: The round trips that corrected or checked a prediction, even one that was then given up.
+              description: Zero, unless the job ran under a release that predicted loops.
             prediction_evaluations:
               type: integer
-              description: The aggregates that the sites computed in those.
+              description: Zero, unless the job ran under a release that predicted loops.
           additionalProperties: {type: integer}
         error: {$ref: "#/components/schemas/Error"}
         script: {type: string}

@@ -42,7 +42,6 @@ function costs(job, estimate) {
   return html(
     "div.tiles",
     tile("Round trips", count(job.stats.round_trips), `estimated ${count(estimate.round_trips)}`),
-    job.stats.prediction_passes > 0 && predictedIterations(job),
     tile("From the sites", bytes(job.stats.bytes_from_sites), `estimated ${bytes(estimate.bytes_from_sites)}`),
     tile("To the sites", bytes(job.stats.bytes_to_sites), `estimated ${bytes(estimate.bytes_to_sites)}`),
     tile("Time", duration(secondsRun(job)), `estimated ${duration(estimate.seconds)}`),
@@ -52,13 +51,6 @@ function costs(job, estimate) {
       `tolerance ${job.tolerance.toExponential()}`,
     ),
   );
-}
-
-function predictedIterations(job) {
-  const { predicted_iterations: iterations, prediction_evaluations: evaluations } = job.stats;
-  const work = `the sites evaluated ${count(evaluations)}`;
-  const givenUp = hasEnded(job) && !iterations;
-  return tile("Iterations predicted", count(iterations), givenUp ? "tried, then run step by step" : work);
 }
 
 function errorPanel(job) {

@@ -31,17 +31,10 @@ export function secondsRun(job) {
 export function progress(job, plan) {
   const made = job.stats.round_trips;
   const expected = plan.estimate.round_trips;
-  const trip = `round trip ${count(made)}${made <= expected ? ` of about ${count(expected)}` : ""}`;
-  const text = job.stats.prediction_passes ? `${trip}; ${prediction(job.stats)}` : trip;
+  const text = `round trip ${count(made)}${made <= expected ? ` of about ${count(expected)}` : ""}`;
   return html(
     "div.progress",
     meter(Math.min(0.97, made / expected), text),
     job.waiting_for ? html("span.held", `Waiting for ${job.waiting_for}`) : html("span.note", text),
   );
-}
-
-function prediction({ predicted_iterations: iterations, prediction_passes: passes }) {
-  return iterations
-    ? `${plural(iterations, "iteration")} predicted and checked`
-    : `${count(passes)} of them spent on predicting its loop`;
 }

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -22,7 +20,6 @@ import org.larkspur.language.machine.Script;
 /** Runs scripts that leave their result in {@code B}, through the driver or pooled, after a common opening. */
 record Scripts(MemoryConsortium consortium, String opening) {
     static final RunOptions STEPPED = new RunOptions(1e-9, Map.of("loops", "step"));
-    static final RunOptions PREDICTED = new RunOptions(1e-9, Map.of("loops", "predict"));
 
     interface Cell {
         double at(int row, int col);
@@ -55,29 +52,16 @@ record Scripts(MemoryConsortium consortium, String opening) {
                 .value();
     }
 
-    /** A loop is run both ways. The consortium is left with the record of the stepped run. */
     void assertRight(String script) throws InterruptedException {
-        if (hasLoop(script)) {
-            assertThat(RelativeError.of(pooled(script), run(script, PREDICTED)))
-                    .as(script)
-                    .isLessThan(1e-10);
-            consortium.forget();
-        }
         assertThat(RelativeError.of(pooled(script), run(script))).as(script).isLessThan(1e-11);
     }
 
     void assertFails(String script, ErrorCode code) {
-        for (RunOptions options : hasLoop(script) ? List.of(PREDICTED, STEPPED) : List.of(STEPPED)) {
-            consortium.forget();
-            assertThatThrownBy(() -> run(script, options), "%s", script)
-                    .isInstanceOfSatisfying(
-                            LarkspurException.class,
-                            failure -> assertThat(failure.code()).isEqualTo(code));
-        }
-    }
-
-    private boolean hasLoop(String script) {
-        return Pattern.compile("(for|while) \\(").matcher(opening + script).find();
+        consortium.forget();
+        assertThatThrownBy(() -> run(script), "%s", script)
+                .isInstanceOfSatisfying(
+                        LarkspurException.class,
+                        failure -> assertThat(failure.code()).isEqualTo(code));
     }
 
     Submission submission(String script) {

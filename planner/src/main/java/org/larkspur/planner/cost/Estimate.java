@@ -27,22 +27,14 @@ public record Estimate(
     }
 
     public Estimate plus(Estimate other) {
-        return plus(1, other);
-    }
-
-    public Estimate minus(Estimate other) {
-        return plus(-1, other);
-    }
-
-    private Estimate plus(int sign, Estimate other) {
         return new Estimate(
-                roundTrips + sign * other.roundTrips,
-                bytesFromSites + sign * other.bytesFromSites,
-                bytesToSites + sign * other.bytesToSites,
-                passes + sign * other.passes,
-                memoryBytes + sign * other.memoryBytes,
-                seconds + sign * other.seconds,
-                maskedBytes + sign * other.maskedBytes,
-                maskedSeconds + sign * other.maskedSeconds);
+                roundTrips + other.roundTrips,
+                bytesFromSites + other.bytesFromSites,
+                bytesToSites + other.bytesToSites,
+                passes + other.passes,
+                memoryBytes + other.memoryBytes,
+                seconds + other.seconds,
+                maskedBytes + other.maskedBytes,
+                maskedSeconds + other.maskedSeconds);
     }
 }

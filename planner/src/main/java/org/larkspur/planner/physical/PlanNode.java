@@ -1,10 +1,7 @@
 package org.larkspur.planner.physical;
 
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -162,13 +159,7 @@ public sealed interface PlanNode {
      * @param iterations as the rehearsal counted or guessed them
      * @param inputs the aggregates of its body, with those of inner loops and of the functions that it calls
      */
-    record Loop(int line, long iterations, LoopStrategy strategy, List<Result> inputs) implements Central {
-        public Set<CallSite> callSites() {
-            return inputs.stream()
-                    .map(result -> result.aggregate().origin())
-                    .collect(Collectors.toCollection(LinkedHashSet::new));
-        }
-    }
+    record Loop(int line, long iterations, List<Result> inputs) implements Central {}
 
     /** Why a guard's input may fail. */
     enum Risk {

@@ -72,11 +72,6 @@ public final class SiteGroups {
         return catalog.optIns();
     }
 
-    /** Whether all these sites answer questions that are not in an approval. */
-    public boolean answerAnything(List<SiteId> sites) {
-        return sites.stream().noneMatch(catalog::needsApprovals);
-    }
-
     public static String describe(List<SiteId> sites) {
         List<SiteId> sorted = sites.stream().sorted().toList();
         return sorted.size() <= 2

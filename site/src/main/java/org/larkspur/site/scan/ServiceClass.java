@@ -11,7 +11,7 @@ public enum ServiceClass {
     SHORT(48),
     /** A few vectors, for a job that goes on asking. */
     ITERATING(6),
-    /** Many vectors at once, as in a round of a predicted loop. */
+    /** Many vectors at once, as in a round of a parfor. */
     WIDE(96),
     /** As much as a table of moments. */
     HEAVY(0);

@@ -17,13 +17,11 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.SiteRates;
-import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
 /** Loops of 200 iterations, spelled in many ways. */
-class PredictedLoopsTest {
-    private static final int FEW_ROUND_TRIPS = 25;
+class DescentsTest {
     private static final String DESCENT = "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B) - y) / n";
 
     private final MemoryConsortium consortium = new MemoryConsortium().atLenders("D", loans());
@@ -75,9 +73,8 @@ class PredictedLoopsTest {
                 "z = X %*% B; l = mean(log(1 + exp(z)) - y * z); B = B - 0.2 * t(X) %*% (sigmoid(z) - y) / n; if (abs(l - b) < 1e-6) { i = 999 }; b = l",
                 "B = B - 0.2 * (t(X) %*% (sigmoid(X %*% B) - y) / n + 0.1 ^ (1 + i %/% 50) * B)",
             })
-    void aSmoothLoopIsPredicted(String step) throws InterruptedException {
+    void aSmoothLoopIsRight(String step) throws InterruptedException {
         assertRight(loop(step));
-        assertThat(consortium.roundTrips).as(step).isLessThanOrEqualTo(FEW_ROUND_TRIPS);
     }
 
     @ParameterizedTest
@@ -94,11 +91,11 @@ class PredictedLoopsTest {
                 "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B) - y + 0.01 * (i == 117) * amount) / n",
                 "score = 0.9 * score + tanh(X %*% B - score); B = B - 0.01 * t(X) %*% (score - amount) / n"
             })
-    void anyOtherLoopIsStillRight(String step) throws InterruptedException {
+    void aLoopWithKinksOrAChangingCohortIsRight(String step) throws InterruptedException {
         assertRight(loop(step));
     }
 
-    /** The bound on the curvature covers none of these. Another sum steers them, or their steps are not scalars. */
+    /** Another sum steers these, or their steps are not scalars. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -113,7 +110,7 @@ class PredictedLoopsTest {
                 "z = X %*% B + b; g = t(X) %*% (sigmoid(z) - y); b = b - 0.2 * mean(sigmoid(z - 1) - y); B = B - 0.2 * g / n",
                 "z = X %*% B + b; g = t(X) %*% (sigmoid(z) - y); b = b - 0.1 * mean(tanh(z) - y); B = B - 0.2 * g / n"
             })
-    void aLoopWithOtherFeedbackIsStepped(String step) throws InterruptedException {
+    void aLoopWithOtherFeedbackIsRight(String step) throws InterruptedException {
         assertRight(loop(step));
         assertThat(consortium.roundTrips).as(step).isGreaterThanOrEqualTo(200);
     }
@@ -142,12 +139,11 @@ class PredictedLoopsTest {
                 "for (k in 1:3) { for (i in 1:100) { STEP; B = B * (1 - 0.001 / k) } }",
                 "for (k in 1:3) { B = u; v = u; for (i in 1:100) { last = B; STEP; B = B + 0.2 * k * v; v = B - last } }"
             })
-    void thePlannerPredictsALongLoopOfUnknownLength(String loop) throws InterruptedException {
+    void aLongLoopOfUnknownLengthIsRight(String loop) throws InterruptedException {
         String step = "g = t(X) %*% (sigmoid(X %*% B) - y) / n; B = B - 0.1 * g; size = sqrt(sum(g ^ 2))";
         String script = "size = 1; " + loop.replace("STEP", step);
         assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script, RunOptions.DEFAULT)))
                 .isLessThan(1e-10);
-        assertThat(consortium.roundTrips).as(loop).isLessThanOrEqualTo(FEW_ROUND_TRIPS);
     }
 
     /** Every fixed curvature damps these errors, and so do Gaussian rows. The rare categories' own curvature does not. */
@@ -172,9 +168,8 @@ class PredictedLoopsTest {
     }
 
     @Test
-    void aSecondLoopIsPredictedToo() throws InterruptedException {
+    void aSecondLoopIsRightToo() throws InterruptedException {
         assertRight(loop(DESCENT) + "; B = B[1:8, ]\n" + loop("B = B - 0.05 * t(X) %*% (exp(X %*% B) - counts) / n"));
-        assertThat(consortium.roundTrips).isLessThanOrEqualTo(2 * FEW_ROUND_TRIPS);
     }
 
     /** Gaussian rows would damp these steps. The rare categories, whose scores are where the link is steep, do not. */
@@ -226,14 +221,13 @@ class PredictedLoopsTest {
                 """);
         String loop = "for (i in 1:280) { B = B - P %*% ((t(X) %*% sigmoid(X %*% B) - rest) / sizes) }";
         assertThatExceptionOfType(LarkspurException.class)
-                .isThrownBy(() -> skewed.run(loop, Scripts.PREDICTED))
+                .isThrownBy(() -> skewed.run(loop))
                 .matches(failure -> failure.code() == ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     /** A rare category without defaults keeps the error in its start. Gaussian rows would damp that away. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void anInexactStartIsNotForgotten(boolean isPredicted) {
+    @Test
+    void anInexactStartIsNotForgotten() {
         Matrix rare = table(4, (row, col) -> switch (col) {
             case 0 -> 1;
             case 1 -> row / 4 % 25 == 0 ? 1 : 0;
@@ -248,7 +242,7 @@ class PredictedLoopsTest {
                 """);
         String loop = "for (i in 1:600) { B = B - 6 * t(X) %*% (sigmoid(X %*% B) - y) / nrow(X) }";
         assertThatExceptionOfType(LarkspurException.class)
-                .isThrownBy(() -> started.run(loop, isPredicted ? Scripts.PREDICTED : Scripts.STEPPED))
+                .isThrownBy(() -> started.run(loop))
                 .matches(failure -> failure.code() == ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
@@ -268,14 +262,14 @@ class PredictedLoopsTest {
                 """);
         String loop = "for (i in 1:1500) { B = B - 0.0002 * t(X) %*% (sigmoid(X %*% B) - y) / nrow(X) }";
         assertThatExceptionOfType(LarkspurException.class)
-                .isThrownBy(() -> scaled.run(loop, Scripts.PREDICTED))
+                .isThrownBy(() -> scaled.run(loop))
                 .matches(failure -> failure.code() == ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     /** The centre sees only the scores' spread, which is small. Those of a rare category swing far in every step. */
     @ParameterizedTest
-    @CsvSource({"0.02, false", "0.05, true"})
-    void momentumIsSteppedIfAFewScoresMoveFast(double push, boolean isStepped) throws InterruptedException {
+    @ValueSource(doubles = {0.02, 0.05})
+    void momentumIsRightIfAFewScoresMoveFast(double push) throws InterruptedException {
         Matrix rare = table(3, (row, col) -> switch (col) {
             case 0 -> row / 4 % 100 == 0 ? 10 : 0;
             case 1 -> 0;
@@ -289,12 +283,10 @@ class PredictedLoopsTest {
                   B = B + v
                 }
                 """.replace("PUSH", Double.toString(push));
-        assertThat(RelativeError.of(pushed.pooled(loop), pushed.run(loop, Scripts.PREDICTED)))
-                .isLessThan(1e-10);
-        assertThat(sites.roundTrips > 300).isEqualTo(isStepped);
+        assertThat(RelativeError.of(pushed.pooled(loop), pushed.run(loop))).isLessThan(1e-10);
     }
 
-    /** A rare category's score peaks in the middle of the path, where few iterates are evaluated. */
+    /** A rare category's score peaks in the middle of the path. */
     @ParameterizedTest
     @CsvSource(
             delimiter = ';',
@@ -328,30 +320,14 @@ class PredictedLoopsTest {
     }
 
     @Test
-    void aRefusalDuringTheTryDoesNotFailTheJob() throws InterruptedException {
-        consortium.refuses = fragment -> consortium.roundTrips == 5 && fragment instanceof Fragment.Cross;
-        assertRight(loop(DESCENT));
-        assertThat(consortium.roundTrips).isGreaterThan(200);
-    }
-
-    @Test
-    void aStepThatTheGateRefusesFailsTheJobEitherWay() {
+    void aStepThatTheGateRefusesFailsTheJob() {
         consortium.refuses = fragment -> RowExpr.inputsFirst(fragment.roots()).stream()
                 .anyMatch(node -> node.op() instanceof RowOp.Product(Matrix factor) && factor.get(0, 0) < -0.5);
         scripts.assertFails(loop(DESCENT), ErrorCode.TOO_FEW_ROWS);
     }
 
-    @Test
-    void aSteppedLoopNeedsNoPerturbedRunWhileItsCurvatureIsBounded() throws InterruptedException {
-        consortium.rates = new SiteRates(0.08, 125e6, 1e6, 1e6, 64L << 20, 0);
-        scripts.assertRight(loop(DESCENT));
-        assertThat(consortium.received.get(MemoryConsortium.lender(3)).stream()
-                        .filter(Fragment.Cross.class::isInstance))
-                .hasSizeBetween(200, 215);
-    }
-
     private void assertRight(String script) throws InterruptedException {
-        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script, Scripts.PREDICTED)))
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script)))
                 .as(script)
                 .isLessThan(1e-10);
     }

@@ -1,1 +1,0 @@
-"""How long one analyst waits on an idle cluster."""

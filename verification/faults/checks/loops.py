@@ -1,0 +1,18 @@
+"""That faults met loops midway, and that every loop was stepped. Their answers are checked with all the others."""
+
+from ..record import Record
+from .findings import Findings
+
+
+def check(record: Record, findings: Findings) -> None:
+    for order in record.orders:
+        if order.completed and order.result["stats"]["predicted_iterations"]:
+            findings.violate("stats", f"{order} was to be stepped, and reports {order.result['stats']}")
+    watched = [order for order in record.orders if order.is_watched_closely]
+    struck = [[order for order in watched if order.was_iterating_at(fault)] for fault in record.faults]
+    for fault, orders in zip(record.faults, struck):
+        if fault.aimed_at_loop and not orders:
+            findings.violate("inconclusive", f"the {fault.kind} of {fault.node} met no loop between two of its steps")
+    findings.figures.append(
+        f"{sum(map(bool, struck))} of {len(struck)} faults came between the steps of {len(set().union(*struck))} descents"
+    )
