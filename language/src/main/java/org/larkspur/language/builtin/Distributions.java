@@ -14,6 +14,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.operator.Disturbance;
+import org.larkspur.language.operator.RangeRules;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
@@ -88,7 +89,8 @@ final class Distributions {
             }
         };
         Central.Type type = target.isScalar() ? Central.Type.DOUBLE : Central.Type.MATRIX;
-        return graph.compute(call.name(), type, target.rows(), target.cols(), recipe, target);
+        return graph.compute(
+                call.name(), type, target.rows(), target.cols(), RangeRules.distribution(call.name(), recipe), target);
     }
 
     private static ContinuousDistribution distribution(Call call, String family) {

@@ -52,7 +52,7 @@ public final class Slices {
                 "[",
                 down.length(),
                 across.length(),
-                () -> Cellwise.tabulate(down.length(), across.length(), cell),
+                RangeRules.slice(down, across, () -> Cellwise.tabulate(down.length(), across.length(), cell)),
                 source);
     }
 

@@ -41,6 +41,7 @@ public sealed interface Span {
         double number = graph.need(value).get(0, 0);
         if (value.type() != Central.Type.INTEGER) {
             Discontinuities.at(graph, value).atWholes(number);
+            graph.decides(value, "an index or a size", range -> whole(range.low()) != whole(range.high()));
         }
         return whole(number);
     }

@@ -59,6 +59,9 @@ public final class Lazy<T> {
 
     int sweep;
 
+    /** Only in a run that carries ranges. */
+    RangeTracker.Track track;
+
     Lazy(Kind kind, int line, Supplier<T> recipe, Lazy<?>[] inputs) {
         this.kind = kind;
         this.line = line;

@@ -42,7 +42,13 @@ public final class WorkDecoder {
         work.getFragmentsList().forEach(fragment -> fragments.add(Fragments.decode(fragment, earlier)));
         Set<Lineage> retained = new HashSet<>();
         work.getRetainedList().forEach(kept -> retained.add(Identifiers.decode(kept)));
-        return new Work(fragments, retained);
+        require(work.getChecksCount() <= EncodedWork.MAX_FRAGMENTS, "too many checks");
+        return new Work(
+                fragments,
+                retained,
+                work.getChecksList().stream()
+                        .map(check -> RangeChecks.decode(check, fragments))
+                        .toList());
     }
 
     /**

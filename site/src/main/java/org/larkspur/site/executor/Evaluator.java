@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -29,6 +30,7 @@ import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.moments.MomentService;
+import org.larkspur.site.ranges.RangeConsumer;
 import org.larkspur.site.scan.PlainAggregates;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowCursor;
@@ -79,21 +81,23 @@ public final class Evaluator implements AutoCloseable {
                 .map(fragment -> Inspection.of(request, fragment))
                 .toList();
         Verdict[] verdicts = new Verdict[inspections.size()];
-        return start(request, work.fragments(), inspections, verdicts).handle((_, failure) -> {
-            Set<KeptName> cleared = new HashSet<>();
-            for (int i = 0; i < verdicts.length; i++) {
-                if (verdicts[i] == null) {
-                    verdicts[i] = Declined.verdictOf(failure);
-                } else if (verdicts[i] instanceof Cleared) {
-                    cleared.addAll(inspections.get(i).keeps());
-                }
-            }
-            request.drafts().settle(cleared, work.retained());
-            if (request.cancelled() || closed) {
-                throw new CancellationException();
-            }
-            return List.of(verdicts);
-        });
+        return start(request, work.fragments(), inspections, verdicts)
+                .thenCompose(_ -> checkRanges(request, work, verdicts))
+                .handle((_, failure) -> {
+                    Set<KeptName> cleared = new HashSet<>();
+                    for (int i = 0; i < verdicts.length; i++) {
+                        if (verdicts[i] == null) {
+                            verdicts[i] = Declined.verdictOf(failure);
+                        } else if (verdicts[i] instanceof Cleared) {
+                            cleared.addAll(inspections.get(i).keeps());
+                        }
+                    }
+                    request.drafts().settle(cleared, work.retained());
+                    if (request.cancelled() || closed) {
+                        throw new CancellationException();
+                    }
+                    return List.of(verdicts);
+                });
     }
 
     /** Sends each fragment on its way. The plain aggregates of one cohort go together. */
@@ -127,6 +131,19 @@ public final class Evaluator implements AutoCloseable {
                         verdicts[indices.get(i)] = found.get(i);
                     }
                 })));
+        return CompletableFuture.allOf(running.toArray(CompletableFuture[]::new));
+    }
+
+    /** Only what the gate has cleared is checked, and a check can do nothing but turn that into a refusal. */
+    private CompletableFuture<Void> checkRanges(Request request, Work work, Verdict[] verdicts) {
+        List<CompletableFuture<?>> running = new ArrayList<>();
+        for (RangeCheck check : work.checks()) {
+            int index = work.fragments().indexOf(check.fragment());
+            if (verdicts[index] instanceof Cleared) {
+                running.add(RangeConsumer.objectionTo(passes, request, check)
+                        .thenAccept(found -> found.ifPresent(objection -> verdicts[index] = objection)));
+            }
+        }
         return CompletableFuture.allOf(running.toArray(CompletableFuture[]::new));
     }
 

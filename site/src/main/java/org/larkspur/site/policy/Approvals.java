@@ -7,11 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.disk.JsonFile;
 
@@ -48,12 +50,17 @@ public final class Approvals {
      * @return nothing if the fragment may run
      */
     public Optional<Verdict> objectionTo(Optional<Lineage> subject, Fragment fragment) {
+        return objectionTo(subject, fragment, Set.of());
+    }
+
+    /** @param mustBeOpen steps of the fragment whose broadcast values an approval must leave open */
+    public Optional<Verdict> objectionTo(Optional<Lineage> subject, Fragment fragment, Set<RowExpr> mustBeOpen) {
         if (everything) {
             return Optional.empty();
         }
         ApprovedShapes.Fit best = subject.map(known -> Stream.ofNullable(bySubject.get(known)))
                 .orElseGet(() -> bySubject.values().stream())
-                .map(shapes -> shapes.fit(fragment))
+                .map(shapes -> shapes.fit(fragment, mustBeOpen))
                 .max(Comparator.naturalOrder())
                 .orElse(ApprovedShapes.Fit.NONE);
         return switch (best) {

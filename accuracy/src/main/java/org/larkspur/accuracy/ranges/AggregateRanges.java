@@ -1,0 +1,166 @@
+package org.larkspur.accuracy.ranges;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.ranges.Range;
+import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.kernels.ranges.SolverRanges;
+import org.larkspur.kernels.ranges.SumRanges;
+import org.larkspur.language.Progress;
+import org.larkspur.language.RangeObserver;
+
+/**
+ * Gives one replay its aggregates' ranges, and judges its outputs. No site tells a width, so the full range is measured: it
+ * is as far as the perturbed runs would have gone with errors of {@link SumRanges#MOST_PLACES} last places. That is sound
+ * where the recipe is nearly linear. Where it may not be, the sites are to confirm that no kink in the rows reaches further
+ * than the amplified runs did.
+ */
+public final class AggregateRanges implements RangeObserver {
+    private static final double PLACE = Math.ulp(1.0);
+    private static final double KEPT_AFTER_LOOPS = 0x1p-44;
+    private static final int ALLOWED_PLACES = 1024;
+    private static final int MOST_CELLS_ALLOWED_SINGLY = 4096;
+
+    /** Each costs the sites a slow pass. */
+    private static final int MOST_CHECKS = 128;
+
+    private static final int MOST_CHECKS_OF_A_LOOP = 4;
+    private static final long MOST_CELLS_OF_CHECKS = 1 << 20;
+
+    private static final String HINT = "Compare with a margin, put a threshold between two possible values, and do not "
+            + "divide by, or take the root of, what may be zero. Print a residual that should be zero, and do not write it.";
+
+    /** What the sites have said of a check. */
+    public enum Finding {
+        CONFIRMED,
+        REFUTED,
+        /** They could not be asked, or refused for another reason. */
+        UNKNOWN
+    }
+
+    /** A check, and the line of its aggregate. */
+    public record Wanted(RangeCheck check, int line) {}
+
+    private final AggregateHistory history;
+    private final double tolerance;
+    private final Function<Lineage, Finding> findings;
+    private final BroadcastRanges broadcasts = new BroadcastRanges();
+    private final Map<Lineage, Wanted> wanted = new LinkedHashMap<>();
+    private final Map<AggregateHistory.Kind, Integer> turnsSeen = new HashMap<>();
+    private long cellsOfChecks;
+
+    /** @param findings by the lineage of a check */
+    public AggregateRanges(AggregateHistory history, double tolerance, Function<Lineage, Finding> findings) {
+        this.history = history;
+        this.tolerance = tolerance;
+        this.findings = findings;
+    }
+
+    /** The checks that the replay has relied on. */
+    public List<Wanted> wanted() {
+        return new ArrayList<>(wanted.values());
+    }
+
+    @Override
+    public void broadcasts(RangedMatrix value) {
+        broadcasts.add(value);
+    }
+
+    @Override
+    public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
+        AggregateHistory.Entry entry = history.entryOf(aggregate);
+        boolean late = place.inLoop()
+                && turnsSeen.merge(AggregateHistory.Kind.of(place.line(), aggregate), 1, Integer::sum)
+                        > MOST_CHECKS_OF_A_LOOP;
+        Optional<RangeCheck> check = late ? Optional.empty() : broadcasts.checkOf(aggregate, allowance(entry, answer));
+        if (check.isPresent() && !mayTrust(check.get(), place)) {
+            return RangedMatrix.anything(answer);
+        }
+        boolean rounds = !(aggregate instanceof Fragment.Extremes)
+                || check.map(known -> known.rounded()[known.roots().getFirst()]).orElse(false);
+        RangedMatrix.Builder ranges = new RangedMatrix.Builder(answer);
+        for (int cell = 0; cell < answer.values().length; cell++) {
+            double value = answer.values()[cell];
+            double radius = SumRanges.MOST_PLACES * entry.moved(cell);
+            // The runs of a loop may have drifted apart on their ways to one result.
+            radius = place.restsOnLoop() ? Math.min(radius, KEPT_AFTER_LOOPS * Math.abs(value)) : radius;
+            if (Double.isInfinite(radius) && !place.restsOnLoop()) {
+                ranges.both(cell, Range.ANYTHING);
+            } else if (Double.isFinite(value)) {
+                radius = Math.max(
+                        radius,
+                        rounds && value != Math.rint(value) ? SumRanges.MOST_PLACES * PLACE * Math.abs(value) : 0);
+                ranges.full(
+                        cell,
+                        new Range(
+                                entry.isNeverNegative(cell) ? Math.max(0, value - radius) : value - radius,
+                                entry.isNeverPositive(cell) ? Math.min(0, value + radius) : value + radius));
+            }
+        }
+        return ranges.build();
+    }
+
+    private boolean mayTrust(RangeCheck check, Place place) {
+        Hazard hazard = Hazard.of(check);
+        if (hazard == Hazard.NONE || (hazard == Hazard.CURVE && place.inLoop())) {
+            return true;
+        }
+        Lineage name = check.lineage();
+        if (wanted.size() < MOST_CHECKS && cellsOfChecks < MOST_CELLS_OF_CHECKS && !wanted.containsKey(name)) {
+            wanted.put(name, new Wanted(check, place.line()));
+            cellsOfChecks += check.allowance().values().length
+                    + check.steps().stream()
+                            .mapToLong(step -> step.ends().values().length)
+                            .sum();
+        }
+        return switch (wanted.containsKey(name) ? findings.apply(name) : Finding.UNKNOWN) {
+            case CONFIRMED -> true;
+            case REFUTED -> false;
+            case UNKNOWN -> hazard != Hazard.KINK;
+        };
+    }
+
+    private static Matrix allowance(AggregateHistory.Entry entry, Matrix answer) {
+        Matrix each = Cellwise.tabulate(answer.rows(), answer.cols(), (row, col) -> {
+            double value = answer.get(row, col);
+            return ALLOWED_PLACES
+                    * Math.max(
+                            entry.moved(row * answer.cols() + col),
+                            Double.isFinite(value) ? PLACE * Math.abs(value) : 0);
+        });
+        int cells = each.values().length;
+        return cells <= MOST_CELLS_ALLOWED_SINGLY
+                ? each
+                : Matrix.scalar(SolverRanges.norm(each.values()) / Math.sqrt(cells));
+    }
+
+    @Override
+    public void writes(Progress.Output output, RangedMatrix value) {
+        double size = SolverRanges.norm(value.value().values());
+        double kink = SolverRanges.norm(value.radii(value.kink()).values());
+        double full = SolverRanges.norm(value.radii(value.full()).values());
+        if (!(kink <= tolerance * size && full <= Math.max(Range.BENT, tolerance) * size)) {
+            String what = kink <= tolerance * size
+                    ? "output '%s' may be nothing but rounding"
+                    : "rounding alone decides a jump, a pole or a clamp on the way to output '%s'";
+            throw new LarkspurException(
+                    ErrorCode.NUMERICALLY_UNSTABLE,
+                    String.format(Locale.ROOT, what, output.name()),
+                    HINT,
+                    output.line());
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package org.larkspur.site.ranges;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Verdict;
+import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.RowProgram;
+import org.larkspur.site.scan.Scan;
+import org.larkspur.site.scan.Shardable;
+import org.larkspur.site.scan.Tile;
+
+/** Takes a {@link RangeCheck} through one pass. It always sees every row, so that its time tells nothing of where a kink is. */
+public final class RangeConsumer implements Shardable<KinkWidths> {
+    private static final int ROWS_AT_ONCE = 32;
+
+    private final RangeCheck check;
+    private final RangedRecipe recipe;
+    private final Cohort cohort;
+    private final List<RowExpr> leaves;
+    private final RowProgram program;
+    private KinkWidths total;
+
+    private record Plan(RangeCheck check) implements ShardPlan<KinkWidths> {
+        @Override
+        public RangeConsumer consumer(Request request) {
+            return new RangeConsumer(request, check);
+        }
+    }
+
+    private RangeConsumer(Request request, RangeCheck check) {
+        Fragment fragment = check.fragment();
+        this.check = check;
+        this.recipe = new RangedRecipe(check);
+        List<RowExpr> exactFilters = new ArrayList<>();
+        for (int root = fragment.operands().size(); root < check.roots().size(); root++) {
+            if (!recipe.isRounded(root)) {
+                exactFilters.add(fragment.roots().get(root));
+            }
+        }
+        this.cohort = new Cohort(fragment.cohort().base(), exactFilters);
+        this.leaves = recipe.leaves();
+        this.program = RowProgram.compile(request, cohort, leaves);
+    }
+
+    /** The refusal, if the check fails or cannot be made. The future does not fail. */
+    public static CompletableFuture<Optional<Verdict>> objectionTo(Scan scan, Request request, RangeCheck check) {
+        return CompletableFuture.completedFuture(request.keepingNothing())
+                .thenCompose(own -> {
+                    RangeConsumer consumer = new RangeConsumer(own, check);
+                    return scan.submit(own, consumer.cohort, consumer).thenApply(_ -> consumer.objection());
+                })
+                .exceptionally(failure -> Optional.of(Declined.verdictOf(failure)));
+    }
+
+    private Optional<Verdict> objection() {
+        return total != null && total.exceed(check.allowance())
+                ? Optional.of(new Verdict.Refused(Refusal.ROUNDING_DECIDES))
+                : Optional.empty();
+    }
+
+    private long cells() {
+        return (long) check.fragment().resultRows() * check.fragment().resultCols();
+    }
+
+    @Override
+    public long flopsPerRow() {
+        return program.flopsPerRow() + recipe.flopsPerRow() + 2 * cells();
+    }
+
+    /** The first accumulator to finish becomes the total. */
+    @Override
+    public long bytesPerAccumulator() {
+        return program.bytesPerFrame() + recipe.bytesFor(ROWS_AT_ONCE) + 2L * Double.BYTES * cells();
+    }
+
+    @Override
+    public Accumulator newAccumulator() {
+        RowProgram.Frame frame = program.newFrame();
+        KinkWidths widths = new KinkWidths(check.fragment());
+        return new Visitor() {
+            @Override
+            public void visit(Tile tile) {
+                frame.run(tile);
+                for (int first = 0; first < tile.count(); first += ROWS_AT_ONCE) {
+                    int rows = Math.min(ROWS_AT_ONCE, tile.count() - first);
+                    widths.add(
+                            roots(frame, first, rows),
+                            check.fragment().operands().size(),
+                            rows);
+                }
+            }
+
+            @Override
+            public void finish() {
+                frame.finish();
+                absorb(widths);
+            }
+        };
+    }
+
+    private RangedMatrix[] roots(RowProgram.Frame frame, int first, int rows) {
+        return recipe.roots(rows, leaf -> {
+            int cols = leaves.get(leaf).cols();
+            return new Matrix(rows, cols, Arrays.copyOfRange(frame.values(leaf), first * cols, (first + rows) * cols));
+        });
+    }
+
+    @Override
+    public ShardPlan<KinkWidths> shardPlan() {
+        return new Plan(check);
+    }
+
+    @Override
+    public KinkWidths findings() {
+        return total == null ? new KinkWidths(check.fragment()) : total;
+    }
+
+    @Override
+    public void absorb(KinkWidths found) {
+        if (total == null) {
+            total = found;
+        } else {
+            total.merge(found);
+        }
+    }
+}
