@@ -2,17 +2,22 @@ package org.larkspur.accuracy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.larkspur.accuracy.ranges.AggregateHistory;
-import org.larkspur.accuracy.ranges.AggregateRanges;
-import org.larkspur.accuracy.ranges.AggregateRanges.Finding;
+import org.larkspur.accuracy.ranges.ClaimedRanges;
+import org.larkspur.accuracy.ranges.MeasuredRanges;
+import org.larkspur.accuracy.ranges.MeasuredRanges.Finding;
+import org.larkspur.accuracy.ranges.WantedCheck;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.language.Demand;
@@ -27,9 +32,12 @@ import org.larkspur.planner.Reply;
 
 /**
  * Refuses a result on which the perturbed runs have agreed by luck. It replays the script from its own aggregates, with a
- * range beside every value, and then has the sites check in one round trip the recipes that may have a kink.
+ * range beside every value, and then has the sites check in one round trip the recipes that may have a kink. A
+ * result that the runs have refused by bad luck is returned, if the ranges prove it.
  */
 final class RangeVerification {
+    private static final int TRIES_AT_A_PROOF = 3;
+
     private final Function<Rounding, PlannedRun> start;
     private final ReplySource source;
     private final AggregateHistory history = new AggregateHistory();
@@ -71,77 +79,124 @@ final class RangeVerification {
         return source.answer(round);
     }
 
-    /** The verdict on the runs that were started last, unless the ranges refute it. */
-    AccuracyVerdict confirm(AccuracyVerdict verdict, double tolerance) throws InterruptedException {
+    /** The verdict on the runs that were started last, unless the ranges refute it, or prove the result after all. */
+    AccuracyVerdict review(AccuracyVerdict verdict, double tolerance) throws InterruptedException {
+        AccuracyVerdict reviewed = verdict instanceof AccuracyVerdict.Vouched
+                ? refutation(tolerance).orElse(verdict)
+                : verdict;
+        reviewed =
+                reviewed instanceof AccuracyVerdict.Unstable ? proof(tolerance).orElse(reviewed) : reviewed;
+        MemoryAccount.current().hold(this, 0);
+        return reviewed;
+    }
+
+    private Optional<AccuracyVerdict> refutation(double tolerance) throws InterruptedException {
         try {
-            if (verdict instanceof AccuracyVerdict.Vouched) {
-                Map<Lineage, Finding> findings = ask(replay(tolerance, _ -> Finding.CONFIRMED));
-                if (findings.values().stream().anyMatch(finding -> finding != Finding.CONFIRMED)) {
-                    replay(tolerance, check -> findings.getOrDefault(check, Finding.UNKNOWN));
-                }
+            MeasuredRanges hopeful = new MeasuredRanges(history, tolerance, _ -> Finding.CONFIRMED);
+            List<WantedCheck> wanted = replay(hopeful).isPresent() ? hopeful.wanted() : List.of();
+            Map<Lineage, Reply> replies = ask(wanted);
+            Function<Lineage, Finding> findings = check -> findingOf(replies.get(check));
+            if (wanted.stream().anyMatch(one -> findings.apply(one.check().lineage()) != Finding.CONFIRMED)) {
+                replay(new MeasuredRanges(history, tolerance, findings));
             }
-            return verdict;
+            return Optional.empty();
         } catch (LarkspurException failure) {
-            if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE) {
-                throw failure;
-            }
-            return new AccuracyVerdict.Unstable(failure, own.reordered());
-        } finally {
-            MemoryAccount.current().hold(this, 0);
+            return Optional.of(new AccuracyVerdict.Unstable(ifRounding(failure), own.reordered()));
         }
     }
 
-    /** It gets only as far as the history and a run's limits allow, since ranges take more of both memory and work. */
-    private List<AggregateRanges.Wanted> replay(double tolerance, Function<Lineage, Finding> findings) {
-        AggregateRanges ranges = new AggregateRanges(history, tolerance, findings);
+    private Optional<AccuracyVerdict> proof(double tolerance) throws InterruptedException {
+        Set<Lineage> widened = new HashSet<>();
+        for (int tries = 0; tries < TRIES_AT_A_PROOF; tries++) {
+            ClaimedRanges claims = new ClaimedRanges(history, tolerance, Set.copyOf(widened));
+            Optional<Progress.Finished> result;
+            try {
+                result = replay(claims);
+            } catch (LarkspurException failure) {
+                LarkspurException _ = ifRounding(failure);
+                return Optional.empty();
+            }
+            Map<Lineage, Reply> replies = ask(result.isPresent() ? claims.wanted() : List.of());
+            List<RangeCheck> failed = claims.wanted().stream()
+                    .map(WantedCheck::check)
+                    .filter(check -> !(replies.get(check.lineage()) instanceof Reply.Value(Matrix cells)
+                            && claims.agrees(check, cells)))
+                    .toList();
+            if (failed.isEmpty()) {
+                return result.map(finished -> new AccuracyVerdict.Vouched(finished, claims.errors()));
+            } else if (failed.stream().anyMatch(check -> findingOf(replies.get(check.lineage())) == Finding.UNKNOWN)
+                    || !widened.addAll(failed.stream()
+                            .map(check -> check.fragment().lineage())
+                            .toList())) {
+                break;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static LarkspurException ifRounding(LarkspurException failure) {
+        if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE) {
+            throw failure;
+        }
+        return failure;
+    }
+
+    /** Empty if it does not get to the end, since the history is full, or the ranges take it over a run's limits. */
+    private Optional<Progress.Finished> replay(RangeObserver ranges) {
         Execution execution = start.apply(new Ranged(Optional.of(ranges))).unplanned();
         try {
-            while (execution.advance() instanceof Progress.Waiting(List<Demand> demands)) {
-                if (!demands.stream().allMatch(history::settle)) {
-                    System.err.println("RANGES gave up: missing");
-                    return List.of();
+            while (true) {
+                switch (execution.advance()) {
+                    case Progress.Finished finished -> {
+                        return Optional.of(finished);
+                    }
+                    case Progress.Waiting(List<Demand> demands) -> {
+                        if (!demands.stream().allMatch(history::settle)) {
+                            return Optional.empty();
+                        }
+                    }
                 }
             }
         } catch (LarkspurException failure) {
             if (failure.code() != ErrorCode.LIMIT_EXCEEDED) {
                 throw failure;
             }
-            System.err.println("RANGES gave up: limit");
-            return List.of();
+            return Optional.empty();
         }
-        return ranges.wanted();
     }
 
-    private Map<Lineage, Finding> ask(List<AggregateRanges.Wanted> wanted) throws InterruptedException {
-        Map<Lineage, Finding> findings = new HashMap<>();
+    /** The reply to each check, by its lineage. One that spans groups of sites has none. */
+    private Map<Lineage, Reply> ask(List<WantedCheck> wanted) throws InterruptedException {
         Map<Lineage, Question> questions = new LinkedHashMap<>();
         Map<Lineage, List<Lineage>> asked = new HashMap<>();
-        for (AggregateRanges.Wanted one : wanted) {
-            RangeCheck check = one.check();
-            findings.put(check.lineage(), Finding.UNKNOWN);
-            own.asWritten(one.line(), check.fragment()).ifPresent(plain -> {
-                Question earlier = questions.getOrDefault(plain.lineage(), plain);
-                List<RangeCheck> checks = new ArrayList<>(earlier.checks());
-                checks.add(new RangeCheck(plain.fragment(), check.steps(), check.roots(), check.allowance()));
+        for (WantedCheck one : wanted) {
+            own.asWritten(one.line(), one.check().fragment()).ifPresent(plain -> {
+                List<RangeCheck> checks = new ArrayList<>(
+                        questions.getOrDefault(plain.lineage(), plain).checks());
+                checks.add(one.check().forEachOf(plain.sites().size(), plain.fragment()));
                 questions.put(plain.lineage(), new Question(plain.fragment(), plain.sites(), plain.origin(), checks));
-                asked.computeIfAbsent(plain.lineage(), _ -> new ArrayList<>()).add(check.lineage());
+                asked.computeIfAbsent(plain.lineage(), _ -> new ArrayList<>())
+                        .add(one.check().lineage());
             });
         }
         List<Round.Request> requests = questions.values().stream()
                 .map(question -> new Round.Request(question, Asker.PROBE))
                 .toList();
-        List<Combined> replies = requests.isEmpty() ? List.of() : source.answer(new Round(requests, List::of));
-        for (int i = 0; i < replies.size(); i++) {
-            Finding finding = findingOf(replies.get(i).reply());
-            asked.get(requests.get(i).question().fragment().lineage()).forEach(check -> findings.put(check, finding));
+        List<Combined> answers = requests.isEmpty() ? List.of() : source.answer(new Round(requests, List::of));
+        Map<Lineage, Reply> replies = new HashMap<>();
+        for (int i = 0; i < answers.size(); i++) {
+            Reply reply = answers.get(i).reply();
+            asked.get(requests.get(i).question().fragment().lineage()).forEach(check -> replies.put(check, reply));
         }
-        return findings;
+        return replies;
     }
 
+    /** @param reply null if the check was not asked */
     private static Finding findingOf(Reply reply) {
-        if (!(reply instanceof Reply.Refused(LarkspurException reason))) {
-            return Finding.CONFIRMED;
+        if (reply instanceof Reply.Refused(LarkspurException reason)
+                && reason.code() == Refusal.ROUNDING_DECIDES.code()) {
+            return Finding.REFUTED;
         }
-        return reason.code() == Refusal.ROUNDING_DECIDES.code() ? Finding.REFUTED : Finding.UNKNOWN;
+        return reply instanceof Reply.Value ? Finding.CONFIRMED : Finding.UNKNOWN;
     }
 }

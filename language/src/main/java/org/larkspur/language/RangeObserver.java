@@ -9,6 +9,9 @@ public interface RangeObserver {
     /** Where an aggregate stands towards the script's loops. */
     record Place(int line, boolean inLoop, boolean restsOnLoop) {}
 
+    /** Whether ranges are cut back after each turn of a loop, and decisions in loops are let pass. */
+    boolean cutsLoops();
+
     /** Hears of each value that goes into a recipe for the sites. */
     void broadcasts(RangedMatrix value);
 

@@ -69,6 +69,10 @@ public final class AggregateHistory {
         /** For each cell, bit 0 if some run had it negative, and bit 1 if some had it positive. */
         private byte[] signs;
 
+        Matrix answer() {
+            return answer;
+        }
+
         double moved(int cell) {
             return moved == null ? 0 : moved[cell];
         }

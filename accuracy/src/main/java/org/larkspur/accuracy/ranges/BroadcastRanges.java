@@ -58,7 +58,7 @@ final class BroadcastRanges {
     }
 
     /** Empty if the recipe is too long, as one is that a loop carries on. */
-    Optional<RangeCheck> checkOf(Fragment aggregate, Matrix allowance) {
+    Optional<RangeCheck> checkOf(Fragment aggregate, RangeCheck.Scope scope, Matrix allowance) {
         int[] visits = {0};
         List<RowExpr> nodes = RowExpr.inputsFirst(aggregate.roots(), _ -> ++visits[0] > RangeCheck.MOST_STEPS);
         if (visits[0] > RangeCheck.MOST_STEPS) {
@@ -75,7 +75,11 @@ final class BroadcastRanges {
             }));
         }
         return Optional.of(new RangeCheck(
-                aggregate, steps, aggregate.roots().stream().map(positions::get).toList(), allowance));
+                aggregate,
+                scope,
+                steps,
+                aggregate.roots().stream().map(positions::get).toList(),
+                allowance));
     }
 
     @SuppressWarnings("ReferenceEquality")

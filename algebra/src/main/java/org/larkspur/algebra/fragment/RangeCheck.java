@@ -16,18 +16,24 @@ import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 
 /**
- * Asks a site to refuse a fragment that its gate has cleared, if a jump, a pole or a clamp within rounding of its rows could
- * move a cell too far. The fragment stays as it is. The steps only unfold its recipe, since a literal and a rounded value
+ * Asks a site to refuse a fragment that its gate has cleared, if rounding within its rows could move a cell too far.
+ * The fragment stays as it is. The steps only unfold its recipe, since a literal and a rounded value
  * with the same bits have one lineage, and different ranges.
  *
  * @param steps each after its inputs
  * @param roots the step of each of the fragment's {@link Fragment#roots}
  * @param allowance how far each cell may move, or one number for all of them
  */
-public record RangeCheck(Fragment fragment, List<Step> steps, List<Integer> roots, Matrix allowance) {
+public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<Integer> roots, Matrix allowance) {
     public static final int MOST_STEPS = 1024;
 
-    private static final double ROUNDING = 0x1p-44;
+    /** Which of a cell's ranges must be within the allowance. */
+    public enum Scope {
+        /** What comes through jumps, poles and clamps. */
+        KINK,
+        /** All of it, with the rounding of the sum over the rows. */
+        FULL
+    }
 
     /**
      * @param ends for a broadcast value that was rounded, a row each for its cells' least and greatest values, and perhaps
@@ -49,8 +55,23 @@ public record RangeCheck(Fragment fragment, List<Step> steps, List<Integer> root
         List<RowExpr> _ = nodesOf(fragment, steps, roots);
     }
 
+    /** For one of so many sites, which share the allowance, and may know the fragment under another base. */
+    public RangeCheck forEachOf(int sites, Fragment local) {
+        double[] share =
+                Arrays.stream(allowance.values()).map(cell -> cell / sites).toArray();
+        return new RangeCheck(local, scope, steps, roots, new Matrix(allowance.rows(), allowance.cols(), share));
+    }
+
+    /** Whether terms of this size, and a thousand sums of this size, have so few bits that every order adds them exactly. */
+    public static boolean addsExactly(double size) {
+        return size < 0x1p35 && size * 256 == Math.rint(size * 256);
+    }
+
     public Lineage lineage() {
-        Lineage.Builder hash = Lineage.of("range check").add(fragment.lineage()).add(allowance.lineage());
+        Lineage.Builder hash = Lineage.of("range check")
+                .add(fragment.lineage())
+                .add(scope.name())
+                .add(allowance.lineage());
         roots.forEach(root -> hash.add((long) root));
         for (Step step : steps) {
             step.inputs.forEach(input -> hash.add((long) input));
@@ -64,31 +85,16 @@ public record RangeCheck(Fragment fragment, List<Step> steps, List<Integer> root
         return nodesOf(fragment, steps, roots);
     }
 
-    /**
-     * The parts of the fragment's recipe whose broadcast values the checks give more than a rounding's range. That is as good
-     * as choosing those values.
-     */
-    public static Set<RowExpr> widelyRanged(List<RangeCheck> checks, Fragment fragment) {
-        Set<RowExpr> wide = new HashSet<>();
+    /** The parts of the fragment's recipe to whose broadcast values some check gives a range, which is to choose them. */
+    public static Set<RowExpr> rangedIn(Fragment fragment, List<RangeCheck> checks) {
+        Set<RowExpr> ranged = new HashSet<>();
         for (RangeCheck check : checks) {
             List<RowExpr> nodes = check.fragment.equals(fragment) ? check.nodes() : List.of();
-            for (int at = 0; at < nodes.size(); at++) {
-                double[] ends = check.steps.get(at).ends.values();
-                double[] values = CanonicalText.broadcastOf(nodes.get(at).op())
-                        .orElse(Step.EXACT)
-                        .values();
-                if (IntStream.range(0, ends.length)
-                        .anyMatch(i -> Double.compare(ends[i], values[i % values.length]) != 0
-                                && !isNear(ends[i], values[i % values.length]))) {
-                    wide.add(nodes.get(at));
-                }
-            }
+            IntStream.range(0, nodes.size())
+                    .filter(at -> check.steps.get(at).isRanged())
+                    .forEach(at -> ranged.add(nodes.get(at)));
         }
-        return wide;
-    }
-
-    private static boolean isNear(double end, double value) {
-        return Double.isFinite(value) && Math.abs(end - value) <= ROUNDING * Math.abs(value);
+        return ranged;
     }
 
     /** For each step, whether engines may hold different values there. */

@@ -175,6 +175,7 @@ public final class CellRanges {
 
     /** A result of at most 21 significant bits, such as exp(0), is the same in every library. */
     private static boolean isShort(double value) {
-        return (int) Double.doubleToRawLongBits(value) == 0 || Double.isNaN(value);
+        return ((int) Double.doubleToRawLongBits(value) == 0 || Double.isNaN(value))
+                && !(value != 0 && Math.abs(value) < Double.MIN_NORMAL);
     }
 }

@@ -89,7 +89,11 @@ public record Range(double low, double high) {
     /** Wider by a share of each end. No rounding error changes a sign. */
     public Range widened(double share) {
         return new Range(
-                Double.isFinite(low) ? low - share * Math.abs(low) : low,
-                Double.isFinite(high) ? high + share * Math.abs(high) : high);
+                Double.isFinite(low) ? low - marginOf(low, share) : low,
+                Double.isFinite(high) ? high + marginOf(high, share) : high);
+    }
+
+    private static double marginOf(double end, double share) {
+        return end == 0 || share == 0 ? 0 : Math.max(share * Math.abs(end), Double.MIN_VALUE);
     }
 }

@@ -46,7 +46,14 @@ public final class SumRanges {
         boolean anyOrder = full == 0 && (terms.count <= 2 || terms.size < 0x1p53 * terms.finestBit);
         full += anyOrder || terms.count < 2 ? 0 : rounding(terms.count, terms.size);
         if (!terms.surelyNaN) {
-            set(ranges, at, value, full, kink, terms.unbounded, !terms.negative);
+            set(
+                    ranges,
+                    at,
+                    value,
+                    full,
+                    kink,
+                    terms.unbounded || (terms.isMixed() && terms.count > 2 && Double.isInfinite(terms.size)),
+                    !terms.negative);
         }
     }
 
@@ -126,8 +133,18 @@ public final class SumRanges {
             boolean anyOrder = full[cell] == 0 && (count <= 1 || sizes[cell] < 0x1p53 * x.finestBit * y.finestBit);
             boolean neverNegative = (!x.negative && !y.negative) || (row == col && areSame(left, columns, row));
             double radius = full[cell] + (anyOrder ? 0 : rounding(count, sizes[cell]));
+            // Where terms of both signs overflow, their order decides the result.
+            boolean clash =
+                    Double.isInfinite(sizes[cell]) && count > 1 && !neverNegative && (x.isMixed() || y.isMixed());
             if (!x.surelyNaN && !y.surelyNaN) {
-                set(ranges, cell, result.values()[cell], radius, kink[cell], x.unbounded || y.unbounded, neverNegative);
+                set(
+                        ranges,
+                        cell,
+                        result.values()[cell],
+                        radius,
+                        kink[cell],
+                        x.unbounded || y.unbounded || clash,
+                        neverNegative);
             }
         }
         return ranges.build();
@@ -174,7 +191,9 @@ public final class SumRanges {
     }
 
     private static double rounding(int terms, double size) {
-        return Math.min(terms, MOST_PLACES) * PLACE * Math.min(size, Double.MAX_VALUE);
+        return Math.min(terms, MOST_PLACES)
+                * PLACE
+                * (size == 0 ? 0 : Math.clamp(size, Double.MIN_NORMAL, Double.MAX_VALUE));
     }
 
     private static void set(
@@ -200,13 +219,19 @@ public final class SumRanges {
         double size;
         double finestBit = Double.POSITIVE_INFINITY;
         boolean negative;
+        boolean positive;
         boolean unbounded;
         boolean surelyNaN;
+
+        boolean isMixed() {
+            return negative && positive;
+        }
 
         void add(RangedMatrix matrix, int cell) {
             double term = matrix.value().values()[cell];
             Range range = matrix.full().get(cell);
             negative |= range.low() < 0;
+            positive |= range.high() > 0;
             unbounded |= range.isUnbounded();
             surelyNaN |= range.isNaN();
             count += range.isPossiblyTrue() ? 1 : 0;

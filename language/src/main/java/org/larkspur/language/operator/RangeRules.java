@@ -61,6 +61,12 @@ public final class RangeRules {
 
     static Supplier<Matrix> fold(RowFold function, Axis axis, Supplier<Matrix> recipe) {
         return ruled(List.of(function, axis), recipe, step -> {
+            if (step.input(0).size() == 1
+                    && step.input(0).value().equals(step.result())
+                    && function != RowFold.INDEX_OF_MIN
+                    && function != RowFold.INDEX_OF_MAX) {
+                return step.input(0);
+            }
             RangedMatrix rows = switch (axis) {
                 case ROW -> step.input(0);
                 case COLUMN -> step.input(0).rearranged(Matrix::transpose);

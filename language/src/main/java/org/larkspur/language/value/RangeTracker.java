@@ -73,7 +73,7 @@ public final class RangeTracker {
 
     /** Says where the next instruction is. */
     public void at(boolean insideLoop, boolean endsTurn) {
-        inLoop = insideLoop;
+        inLoop = insideLoop && observer.cutsLoops();
         turn += endsTurn ? 1 : 0;
     }
 

@@ -14,6 +14,7 @@ final class RangeChecks {
     static Wire.RangeCheck.Builder encode(RangeCheck check, List<Fragment> fragments) {
         Wire.RangeCheck.Builder wire = Wire.RangeCheck.newBuilder()
                 .setFragment(fragments.indexOf(check.fragment()))
+                .setFull(check.scope() == RangeCheck.Scope.FULL)
                 .addAllRoots(check.roots())
                 .setAllowance(Matrices.broadcast(check.allowance()));
         for (RangeCheck.Step step : check.steps()) {
@@ -32,6 +33,7 @@ final class RangeChecks {
                 .toList();
         return new RangeCheck(
                 fragments.get(wire.getFragment()),
+                wire.getFull() ? RangeCheck.Scope.FULL : RangeCheck.Scope.KINK,
                 steps,
                 List.copyOf(wire.getRootsList()),
                 Matrices.decode(wire.getAllowance()));

@@ -30,7 +30,6 @@ import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.moments.MomentService;
-import org.larkspur.site.ranges.RangeConsumer;
 import org.larkspur.site.scan.PlainAggregates;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowCursor;

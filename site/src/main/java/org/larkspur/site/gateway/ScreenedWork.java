@@ -23,7 +23,7 @@ record ScreenedWork(Work admitted, List<Optional<Verdict>> objections) {
         List<Fragment> admitted = new ArrayList<>();
         List<Optional<Verdict>> objections = new ArrayList<>();
         for (Fragment fragment : work.fragments()) {
-            objections.add(approvals.objectionTo(subject, fragment, RangeCheck.widelyRanged(work.checks(), fragment)));
+            objections.add(approvals.objectionTo(subject, fragment, RangeCheck.rangedIn(fragment, work.checks())));
             if (objections.getLast().isEmpty()) {
                 admitted.add(fragment);
             }

@@ -1,26 +1,26 @@
-package org.larkspur.site.ranges;
+package org.larkspur.kernels.ranges;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.approval.CanonicalText;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.reference.PlainEvaluator;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.Products;
-import org.larkspur.kernels.ranges.CellRanges;
-import org.larkspur.kernels.ranges.RangedMatrix;
-import org.larkspur.kernels.ranges.SumRanges;
 
 /** The steps of a {@link RangeCheck} that engines may round differently. The others are its leaves, which the scan computes. */
-final class RangedRecipe {
+public final class RangedRecipe {
     /** A value, two ranges, and as much again for what a step makes on its way. */
     private static final int DOUBLES_OF_A_CELL = 10;
 
@@ -30,19 +30,29 @@ final class RangedRecipe {
     private final RangeCheck check;
     private final List<RowExpr> nodes;
     private final boolean[] rounded;
+    private final boolean[] used;
+    private final List<Integer> roots;
     private final RangedMatrix[] broadcasts;
     private final List<Integer> leaves = new ArrayList<>();
     private long cellsPerRow;
     private long factorCells;
 
-    RangedRecipe(RangeCheck check) {
+    public RangedRecipe(RangeCheck check) {
         this.check = check;
         this.nodes = check.nodes();
         this.rounded = check.rounded();
         this.broadcasts = new RangedMatrix[nodes.size()];
-        boolean[] used = new boolean[nodes.size()];
+        this.used = new boolean[nodes.size()];
+        this.roots = new ArrayList<>(check.roots());
+        // An engine may add the cells of a whole matrix in any order, so those that cancel in a row need not meet
+        // first.
+        if (check.scope() == RangeCheck.Scope.FULL
+                && check.fragment() instanceof Fragment.Sums sums
+                && sums.input().op().equals(new RowOp.Fold(RowFold.SUM))) {
+            roots.set(0, check.steps().get(roots.getFirst()).inputs().getFirst());
+        }
         for (int root = 0; root < check.roots().size(); root++) {
-            used[check.roots().get(root)] |= root < check.fragment().operands().size() || isRounded(root);
+            used[roots.get(root)] |= root < check.fragment().operands().size() || isRounded(root);
         }
         for (int at = nodes.size() - 1; at >= 0; at--) {
             RowOp op = nodes.get(at).op();
@@ -73,19 +83,31 @@ final class RangedRecipe {
     }
 
     /** Whether engines may disagree on one of the fragment's roots. */
-    boolean isRounded(int root) {
+    private boolean isRounded(int root) {
         return rounded[check.roots().get(root)];
     }
 
-    List<RowExpr> leaves() {
+    /** The rows to evaluate it on: those that pass the filters on which all engines agree. */
+    public Cohort cohort() {
+        Fragment fragment = check.fragment();
+        List<RowExpr> all = fragment.roots();
+        return new Cohort(
+                fragment.cohort().base(),
+                IntStream.range(fragment.operands().size(), all.size())
+                        .filter(root -> !isRounded(root))
+                        .mapToObj(all::get)
+                        .toList());
+    }
+
+    public List<RowExpr> leaves() {
         return leaves.stream().map(nodes::get).toList();
     }
 
-    long flopsPerRow() {
+    public long flopsPerRow() {
         return FLOPS_OF_A_CELL * cellsPerRow + 2 * PRODUCTS_OF_A_PRODUCT * factorCells;
     }
 
-    long bytesFor(int rows) {
+    public long bytesFor(int rows) {
         return (long) Double.BYTES * DOUBLES_OF_A_CELL * (cellsPerRow * rows + factorCells);
     }
 
@@ -94,7 +116,7 @@ final class RangedRecipe {
      *
      * @param leaf gives the values of each of the {@link #leaves}
      */
-    RangedMatrix[] roots(int rows, IntFunction<Matrix> leaf) {
+    public RangedMatrix[] roots(int rows, IntFunction<Matrix> leaf) {
         RangedMatrix[] values = new RangedMatrix[nodes.size()];
         for (int i = 0; i < leaves.size(); i++) {
             values[leaves.get(i)] = RangedMatrix.exact(leaf.apply(i));
@@ -102,14 +124,14 @@ final class RangedRecipe {
         for (int at = 0; at < values.length; at++) {
             if (nodes.get(at).op() instanceof RowOp.Constant) {
                 values[at] = broadcasts[at];
-            } else if (rounded[at]) {
+            } else if (rounded[at] && used[at]) {
                 RangedMatrix[] inputs = check.steps().get(at).inputs().stream()
                         .map(input -> values[input])
                         .toArray(RangedMatrix[]::new);
                 values[at] = apply(nodes.get(at), inputs, broadcasts[at], rows);
             }
         }
-        return check.roots().stream().map(root -> values[root]).toArray(RangedMatrix[]::new);
+        return roots.stream().map(root -> values[root]).toArray(RangedMatrix[]::new);
     }
 
     private static RangedMatrix apply(RowExpr node, RangedMatrix[] in, RangedMatrix factor, int rows) {
@@ -117,7 +139,9 @@ final class RangedRecipe {
         return switch (node.op()) {
             case RowOp.Unary(UnaryOp function) -> CellRanges.unary(function, in[0], Cellwise.map(function, first));
             case RowOp.Binary(BinaryOp function) ->
-                CellRanges.binary(function, in[0], in[1], Cellwise.zip(function, first, in[1].value()));
+                isBelowMaximum(node)
+                        ? belowMaximum(in[0], in[1])
+                        : CellRanges.binary(function, in[0], in[1], Cellwise.zip(function, first, in[1].value()));
             case RowOp.Choose _ -> {
                 IntFunction<Matrix> whole = at -> Cellwise.repeat(in[at].value(), rows, node.cols());
                 yield CellRanges.choice(
@@ -141,6 +165,35 @@ final class RangedRecipe {
                     RowOp.Keep _,
                     RowOp.Recall _ -> throw new IllegalArgumentException("a step that has no rounded input");
         };
+    }
+
+    private static boolean isBelowMaximum(RowExpr node) {
+        return node.op().equals(new RowOp.Binary(BinaryOp.SUBTRACT))
+                && node.input(1).op().equals(new RowOp.Fold(RowFold.MAX))
+                && node.input(1).input(0).equals(node.input(0));
+    }
+
+    /** The first step of a softmax. A cell that is its row's greatest in every engine is exactly zero. */
+    private static RangedMatrix belowMaximum(RangedMatrix cells, RangedMatrix maxima) {
+        Matrix value = Cellwise.zip(BinaryOp.SUBTRACT, cells.value(), maxima.value());
+        RangedMatrix plain = CellRanges.binary(BinaryOp.SUBTRACT, cells, maxima, value);
+        RangedMatrix.Builder ranges = new RangedMatrix.Builder(value);
+        for (int row = 0; row < value.rows(); row++) {
+            int from = row * value.cols();
+            double least = maxima.full().get(row).low();
+            long rivals = IntStream.range(from, from + value.cols())
+                    .filter(cell -> cells.full().high()[cell] >= least)
+                    .count();
+            for (int cell = from; cell < from + value.cols(); cell++) {
+                if (rivals != 1
+                        || value.values()[cell] != 0
+                        || Double.isInfinite(plain.full().get(cell).width())) {
+                    ranges.full(cell, plain.full().get(cell));
+                    ranges.kink(cell, plain.kink().get(cell));
+                }
+            }
+        }
+        return ranges.build();
     }
 
     private static RangedMatrix sideBySide(RangedMatrix[] parts, int rows, int cols) {

@@ -1,19 +1,27 @@
-package org.larkspur.site.ranges;
+package org.larkspur.kernels.ranges;
 
 import java.util.Arrays;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.kernels.ranges.Range;
-import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.algebra.fragment.RangeCheck;
 
-/** How far the kinks of some rows could move each cell of an aggregate. */
-final class KinkWidths {
+/** How far the ranges of some rows could move each cell of an aggregate. */
+public final class CellWidths {
+    /** A sum of many equal values may be some hundreds of last places off. */
+    private static final double LONG_SUM = 512 * Math.ulp(1.0);
+
     private static final RangedMatrix ONE = RangedMatrix.exact(Matrix.scalar(1));
 
     /** For extremes 1 or -1, by which they all become maxima. Zero for sums. */
     private final int direction;
 
+    private final boolean full;
     private final int cols;
+
+    /** Only for full ranges: the total of the terms' sizes, and whether some term has many bits. */
+    private final double[] sizes;
+
+    private final boolean[] rounds;
 
     /** For sums, the total of the rows' reaches. For maxima, the greatest high end. */
     private final double[] upper;
@@ -27,19 +35,23 @@ final class KinkWidths {
     private final boolean[] lostCols;
     private boolean undecidedFilter;
 
-    KinkWidths(Fragment fragment) {
+    public CellWidths(RangeCheck check) {
+        Fragment fragment = check.fragment();
+        full = check.scope() == RangeCheck.Scope.FULL;
         direction = fragment instanceof Fragment.Extremes extremes ? (extremes.greatest() ? 1 : -1) : 0;
         cols = fragment.resultCols();
         upper = new double[fragment.resultRows() * cols];
         lower = new double[direction == 0 ? 0 : cols];
+        sizes = new double[full ? upper.length : 0];
+        rounds = new boolean[sizes.length];
         lostRows = new boolean[fragment.resultRows()];
         lostCols = new boolean[cols];
         Arrays.fill(upper, direction == 0 ? 0 : Double.NEGATIVE_INFINITY);
         Arrays.fill(lower, Double.NEGATIVE_INFINITY);
     }
 
-    /** @param roots the operands, and then the filters, of which the exact ones are null */
-    void add(RangedMatrix[] roots, int operands, int rows) {
+    /** @param roots the operands, and then the filters, of which the exact ones are null. All the columns of a total go to its one cell. */
+    public void add(RangedMatrix[] roots, int operands, int rows) {
         for (int row = 0; row < rows; row++) {
             boolean member = true;
             boolean undecided = false;
@@ -59,6 +71,10 @@ final class KinkWidths {
         }
     }
 
+    private RangedMatrix.Ends endsOf(RangedMatrix values) {
+        return full ? values.full() : values.kink();
+    }
+
     private static int startOf(RangedMatrix matrix, int row) {
         return matrix.rows() == 1 ? 0 : row * matrix.cols();
     }
@@ -66,46 +82,60 @@ final class KinkWidths {
     private void addTerms(RangedMatrix left, RangedMatrix right, int row) {
         int x = startOf(left, row);
         int y = startOf(right, row);
-        if (!(survey(left, x, lostRows) | survey(right, y, lostCols))) {
+        boolean leftIsOpen = survey(left, x, lostRows);
+        boolean rightIsOpen = survey(right, y, lostCols);
+        if (!leftIsOpen && !rightIsOpen && !full) {
             return;
         }
         for (int i = 0; i < left.cols(); i++) {
             double leftValue = left.value().values()[x + i];
-            double leftReach = left.kink().get(x + i).radiusAbout(leftValue);
-            for (int j = 0; j < cols; j++) {
+            double leftReach = endsOf(left).get(x + i).radiusAbout(leftValue);
+            for (int j = 0; j < right.cols(); j++) {
+                int cell = i * cols + j % cols;
                 double rightValue = right.value().values()[y + j];
-                double rightReach = right.kink().get(y + j).radiusAbout(rightValue);
+                double rightReach = endsOf(right).get(y + j).radiusAbout(rightValue);
                 double reach = (leftReach == 0 ? 0 : leftReach * (Math.abs(rightValue) + rightReach))
                         + (rightReach == 0 ? 0 : rightReach * Math.abs(leftValue));
-                upper[i * cols + j] += Double.isNaN(reach) ? Double.POSITIVE_INFINITY : reach;
+                upper[cell] += Double.isNaN(reach) ? Double.POSITIVE_INFINITY : reach;
+                if (full) {
+                    double size = Math.abs(leftValue * rightValue);
+                    sizes[cell] += size;
+                    rounds[cell] |= reach != 0
+                            || !RangeCheck.addsExactly(size)
+                            || Math.fma(leftValue, rightValue, -(leftValue * rightValue)) != 0;
+                }
             }
         }
     }
 
-    /** Notes the row's NaNs, and tells whether it has a kink. */
-    private static boolean survey(RangedMatrix side, int from, boolean[] lost) {
-        boolean kinked = false;
+    /** Notes the row's NaNs, and tells whether engines may disagree on it. */
+    private boolean survey(RangedMatrix side, int from, boolean[] lost) {
+        boolean open = false;
         for (int col = 0; col < side.cols(); col++) {
-            Range kink = side.kink().get(from + col);
-            lost[col] |= kink.isNaN();
-            kinked |= kink.isOpen();
+            Range range = endsOf(side).get(from + col);
+            lost[col % lost.length] |= range.isNaN();
+            open |= range.isOpen();
         }
-        return kinked;
+        return open;
     }
 
     private void addCandidates(RangedMatrix values, int row) {
         int from = startOf(values, row);
         survey(values, from, lostCols);
         for (int col = 0; col < cols; col++) {
-            Range kink = values.kink().get(from + col);
-            upper[col] = Math.max(upper[col], direction > 0 ? kink.high() : -kink.low());
-            lower[col] = Math.max(lower[col], direction > 0 ? kink.low() : -kink.high());
+            Range range = endsOf(values).get(from + col);
+            upper[col] = Math.max(upper[col], direction > 0 ? range.high() : -range.low());
+            lower[col] = Math.max(lower[col], direction > 0 ? range.low() : -range.high());
         }
     }
 
-    void merge(KinkWidths other) {
+    public void merge(CellWidths other) {
         Arrays.setAll(upper, i -> direction == 0 ? upper[i] + other.upper[i] : Math.max(upper[i], other.upper[i]));
         Arrays.setAll(lower, i -> Math.max(lower[i], other.lower[i]));
+        for (int cell = 0; cell < sizes.length; cell++) {
+            sizes[cell] += other.sizes[cell];
+            rounds[cell] |= other.rounds[cell];
+        }
         for (int row = 0; row < lostRows.length; row++) {
             lostRows[row] |= other.lostRows[row];
         }
@@ -115,14 +145,24 @@ final class KinkWidths {
         undecidedFilter |= other.undecidedFilter;
     }
 
-    boolean exceed(Matrix allowance) {
+    /** Each allowance is rounded down to a power of four, so that asking again and again tells no more of a width than that. */
+    public boolean exceed(Matrix allowance) {
         double[] allowed = allowance.values();
         for (int cell = 0; cell < upper.length; cell++) {
             double width = direction == 0 ? upper[cell] : new Range(lower[cell], upper[cell]).width();
-            if (width > allowed[allowed.length == 1 ? 0 : cell] && !lostRows[cell / cols] && !lostCols[cell % cols]) {
+            if (full && direction == 0 && (rounds[cell] || !RangeCheck.addsExactly(sizes[cell]))) {
+                width += LONG_SUM * Math.max(sizes[cell], Double.MIN_NORMAL);
+            }
+            if (!(width <= coarse(allowed[allowed.length == 1 ? 0 : cell]))
+                    && !lostRows[cell / cols]
+                    && !lostCols[cell % cols]) {
                 return true;
             }
         }
         return undecidedFilter;
+    }
+
+    private static double coarse(double allowance) {
+        return allowance >= Double.MIN_NORMAL ? Math.scalb(1.0, Math.getExponent(allowance) & ~1) : 0;
     }
 }

@@ -1,37 +1,40 @@
-package org.larkspur.site.ranges;
+package org.larkspur.site.executor;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.Verdict;
+import org.larkspur.kernels.ranges.CellWidths;
 import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.kernels.ranges.RangedRecipe;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowProgram;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.Shardable;
 import org.larkspur.site.scan.Tile;
 
-/** Takes a {@link RangeCheck} through one pass. It always sees every row, so that its time tells nothing of where a kink is. */
-public final class RangeConsumer implements Shardable<KinkWidths> {
+/** Takes a {@link RangeCheck} through one pass. It always sees every row, so that its time does not tell where a
+ * kink is. A width may rest on one row, so all that comes of it is whether to refuse. */
+final class RangeConsumer implements Shardable<CellWidths> {
     private static final int ROWS_AT_ONCE = 32;
+    private static final int FLOPS_OF_A_CELL = 4;
+    private static final int BYTES_OF_A_CELL = 17;
 
     private final RangeCheck check;
     private final RangedRecipe recipe;
     private final Cohort cohort;
     private final List<RowExpr> leaves;
     private final RowProgram program;
-    private KinkWidths total;
+    private CellWidths total;
 
-    private record Plan(RangeCheck check) implements ShardPlan<KinkWidths> {
+    private record Plan(RangeCheck check) implements ShardPlan<CellWidths> {
         @Override
         public RangeConsumer consumer(Request request) {
             return new RangeConsumer(request, check);
@@ -39,22 +42,16 @@ public final class RangeConsumer implements Shardable<KinkWidths> {
     }
 
     private RangeConsumer(Request request, RangeCheck check) {
-        Fragment fragment = check.fragment();
+
         this.check = check;
         this.recipe = new RangedRecipe(check);
-        List<RowExpr> exactFilters = new ArrayList<>();
-        for (int root = fragment.operands().size(); root < check.roots().size(); root++) {
-            if (!recipe.isRounded(root)) {
-                exactFilters.add(fragment.roots().get(root));
-            }
-        }
-        this.cohort = new Cohort(fragment.cohort().base(), exactFilters);
+        this.cohort = recipe.cohort();
         this.leaves = recipe.leaves();
         this.program = RowProgram.compile(request, cohort, leaves);
     }
 
     /** The refusal, if the check fails or cannot be made. The future does not fail. */
-    public static CompletableFuture<Optional<Verdict>> objectionTo(Scan scan, Request request, RangeCheck check) {
+    static CompletableFuture<Optional<Verdict>> objectionTo(Scan scan, Request request, RangeCheck check) {
         return CompletableFuture.completedFuture(request.keepingNothing())
                 .thenCompose(own -> {
                     RangeConsumer consumer = new RangeConsumer(own, check);
@@ -75,19 +72,19 @@ public final class RangeConsumer implements Shardable<KinkWidths> {
 
     @Override
     public long flopsPerRow() {
-        return program.flopsPerRow() + recipe.flopsPerRow() + 2 * cells();
+        return program.flopsPerRow() + recipe.flopsPerRow() + FLOPS_OF_A_CELL * cells();
     }
 
-    /** The first accumulator to finish becomes the total. */
+    /** The first accumulator to finish becomes the total, which so needs no memory of its own. */
     @Override
     public long bytesPerAccumulator() {
-        return program.bytesPerFrame() + recipe.bytesFor(ROWS_AT_ONCE) + 2L * Double.BYTES * cells();
+        return program.bytesPerFrame() + recipe.bytesFor(ROWS_AT_ONCE) + BYTES_OF_A_CELL * cells();
     }
 
     @Override
     public Accumulator newAccumulator() {
         RowProgram.Frame frame = program.newFrame();
-        KinkWidths widths = new KinkWidths(check.fragment());
+        CellWidths widths = new CellWidths(check);
         return new Visitor() {
             @Override
             public void visit(Tile tile) {
@@ -117,17 +114,17 @@ public final class RangeConsumer implements Shardable<KinkWidths> {
     }
 
     @Override
-    public ShardPlan<KinkWidths> shardPlan() {
+    public ShardPlan<CellWidths> shardPlan() {
         return new Plan(check);
     }
 
     @Override
-    public KinkWidths findings() {
-        return total == null ? new KinkWidths(check.fragment()) : total;
+    public CellWidths findings() {
+        return total == null ? new CellWidths(check) : total;
     }
 
     @Override
-    public void absorb(KinkWidths found) {
+    public void absorb(CellWidths found) {
         if (total == null) {
             total = found;
         } else {

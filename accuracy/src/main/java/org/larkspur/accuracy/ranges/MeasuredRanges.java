@@ -28,10 +28,10 @@ import org.larkspur.language.RangeObserver;
  * where the recipe is nearly linear. Where it may not be, the sites are to confirm that no kink in the rows reaches further
  * than the amplified runs did.
  */
-public final class AggregateRanges implements RangeObserver {
+public final class MeasuredRanges implements RangeObserver {
     private static final double PLACE = Math.ulp(1.0);
     private static final double KEPT_AFTER_LOOPS = 0x1p-44;
-    private static final int ALLOWED_PLACES = 1024;
+    private static final int ALLOWED_PLACES = 8192;
     private static final int MOST_CELLS_ALLOWED_SINGLY = 4096;
 
     /** Each costs the sites a slow pass. */
@@ -51,27 +51,29 @@ public final class AggregateRanges implements RangeObserver {
         UNKNOWN
     }
 
-    /** A check, and the line of its aggregate. */
-    public record Wanted(RangeCheck check, int line) {}
-
     private final AggregateHistory history;
     private final double tolerance;
     private final Function<Lineage, Finding> findings;
     private final BroadcastRanges broadcasts = new BroadcastRanges();
-    private final Map<Lineage, Wanted> wanted = new LinkedHashMap<>();
+    private final Map<Lineage, WantedCheck> wanted = new LinkedHashMap<>();
     private final Map<AggregateHistory.Kind, Integer> turnsSeen = new HashMap<>();
     private long cellsOfChecks;
 
     /** @param findings by the lineage of a check */
-    public AggregateRanges(AggregateHistory history, double tolerance, Function<Lineage, Finding> findings) {
+    public MeasuredRanges(AggregateHistory history, double tolerance, Function<Lineage, Finding> findings) {
         this.history = history;
         this.tolerance = tolerance;
         this.findings = findings;
     }
 
     /** The checks that the replay has relied on. */
-    public List<Wanted> wanted() {
+    public List<WantedCheck> wanted() {
         return new ArrayList<>(wanted.values());
+    }
+
+    @Override
+    public boolean cutsLoops() {
+        return true;
     }
 
     @Override
@@ -85,7 +87,9 @@ public final class AggregateRanges implements RangeObserver {
         boolean late = place.inLoop()
                 && turnsSeen.merge(AggregateHistory.Kind.of(place.line(), aggregate), 1, Integer::sum)
                         > MOST_CHECKS_OF_A_LOOP;
-        Optional<RangeCheck> check = late ? Optional.empty() : broadcasts.checkOf(aggregate, allowance(entry, answer));
+        Optional<RangeCheck> check = late
+                ? Optional.empty()
+                : broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, allowance(entry, answer));
         if (check.isPresent() && !mayTrust(check.get(), place)) {
             return RangedMatrix.anything(answer);
         }
@@ -120,7 +124,7 @@ public final class AggregateRanges implements RangeObserver {
         }
         Lineage name = check.lineage();
         if (wanted.size() < MOST_CHECKS && cellsOfChecks < MOST_CELLS_OF_CHECKS && !wanted.containsKey(name)) {
-            wanted.put(name, new Wanted(check, place.line()));
+            wanted.put(name, new WantedCheck(check, place.line()));
             cellsOfChecks += check.allowance().values().length
                     + check.steps().stream()
                             .mapToLong(step -> step.ends().values().length)
