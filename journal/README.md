@@ -289,4 +289,6 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0553](0553-iterates-that-were-not-sampled.md) | Iterates that were not sampled got made-up values (R3) |
 | [0554](0554-a-recorded-aggregate-and-the-coefficients-error.md) | The coefficients' error never reached a recorded aggregate (R4) |
 | [0555](0555-a-link-that-rises-and-falls.md) | A link that rises and falls was predicted (R5) |
+| [0556](0556-values-that-no-run-disturbed.md) | Four kinds of value that no perturbed run disturbed (R6) |
+| [0558](0558-chaos-late-in-a-long-loop.md) | Chaos that began after 2,048 turns was not seen (R8) |
 | [0593](0593-a-try-at-prediction-harmed-the-job.md) | A try at prediction failed or stalled a good job (H23) |

@@ -9,6 +9,9 @@ import org.larkspur.algebra.Matrix;
 /**
  * The aggregates, sums and products that one run has computed at the centre, each reduced to a single number. A stretch of
  * one run may match any stretch of another, so it does not matter if an inner loop took a turn more.
+ *
+ * <p>A long loop is watched to its end in bounded memory. When an operation's points fill their room, neighbours are added
+ * together. Runs that were far apart for a few turns then differ in that sum, however long the loop.
  */
 public final class Waypoints {
     /** Of the largest value that the operation had. Two runs of conjugate gradient stay ten times nearer. */
@@ -25,6 +28,10 @@ public final class Waypoints {
 
     private static final int MOST_OF_AN_OPERATION = 2048;
     private static final int MOST_IN_ALL = 1 << 17;
+
+    /** Each is left room for several stretches. */
+    private static final int MOST_OPERATIONS = MOST_IN_ALL / (4 * STRETCH);
+
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
     private record Operation(int line, String operator, int cells) {}
@@ -32,25 +39,70 @@ public final class Waypoints {
     private static final class Series {
         private double[] points = new double[4];
         private int count;
+        private long turnsToAPoint = 1;
+        private long turns;
         private double largest;
         private double lately;
+
+        /** Returns how many points were added. */
+        int add(double projection) {
+            long within = turns++ % turnsToAPoint;
+            if (within != 0) {
+                points[count - 1] += weightOf(within) * projection;
+                return 0;
+            }
+            if (count == points.length) {
+                points = Arrays.copyOf(points, 2 * count);
+            }
+            points[count++] = projection;
+            return 1;
+        }
+
+        /** Returns how many points went. */
+        int halve() {
+            int before = count;
+            points = pointsOf(2 * turnsToAPoint);
+            count = points.length;
+            turnsToAPoint *= 2;
+            return before - count;
+        }
+
+        double[] pointsOf(long turnsToEach) {
+            long joined = turnsToEach / turnsToAPoint;
+            double[] sums = new double[(int) Math.ceilDiv(count, joined)];
+            for (int i = 0; i < count; i++) {
+                sums[(int) (i / joined)] += weightOf(i % joined * turnsToAPoint) * points[i];
+            }
+            return sums;
+        }
+
+        /**
+         * A turn's weight in its point. Equal ones would let z and 1 - z on one line cancel. It has a factor for each bit
+         * of the turn, so that points can be joined again.
+         */
+        private static double weightOf(long turn) {
+            double weight = 1;
+            for (long bits = turn; bits != 0; bits &= bits - 1) {
+                weight *= Long.numberOfTrailingZeros(bits) % 2 == 0 ? 1.5 : 0.875;
+            }
+            return weight;
+        }
     }
 
     private final Map<Operation, Series> series = new HashMap<>();
+    private int roomOfEach = MOST_OF_AN_OPERATION;
     private int noted;
 
     /** Whole numbers are left out, since they are counters as a rule. But a value that settles on one has not died away. */
     public void note(int line, String operator, Matrix value) {
-        if (noted == MOST_IN_ALL) {
+        double[] cells = value.values();
+        Operation operation = new Operation(line, operator, cells.length);
+        if (series.size() == MOST_OPERATIONS && !series.containsKey(operation)) {
             return;
         }
-        double[] cells = value.values();
-        Series its = series.computeIfAbsent(new Operation(line, operator, cells.length), _ -> new Series());
+        Series its = series.computeIfAbsent(operation, _ -> new Series());
         if (cells.length == 1 && Math.abs(cells[0] - Math.rint(cells[0])) <= NEARLY_WHOLE * Math.abs(cells[0])) {
             its.lately = Math.max(its.lately, Math.abs(cells[0]));
-            return;
-        }
-        if (its.count == MOST_OF_AN_OPERATION) {
             return;
         }
         double projection = 0;
@@ -61,13 +113,18 @@ public final class Waypoints {
             projection += Double.isFinite(cell) ? cell * (2 * weight - 1) : 0;
             squares += Double.isFinite(cell) ? cell * cell : 0;
         }
-        if (its.count == its.points.length) {
-            its.points = Arrays.copyOf(its.points, 2 * its.count);
-        }
-        its.points[its.count++] = projection;
+        noted += its.add(projection);
         its.largest = Math.max(its.largest, Math.sqrt(squares));
         its.lately = Math.max(its.lately / 2, Math.sqrt(squares));
-        noted++;
+        if (its.count > roomOfEach) {
+            noted -= its.halve();
+        }
+        while (noted > MOST_IN_ALL) {
+            roomOfEach /= 2;
+            for (Series each : series.values()) {
+                noted -= each.count > roomOfEach ? each.halve() : 0;
+            }
+        }
     }
 
     /** Whether the other run has been far from anywhere that this one was. */
@@ -82,17 +139,21 @@ public final class Waypoints {
         if (own.lately < FAR * own.largest) {
             return false;
         }
-        // The other's last points may be those that this run had no room for.
-        int compared = Math.min(other.count, own.count < MOST_OF_AN_OPERATION ? own.count : own.count / 2);
-        int stretches = own.count - STRETCH + 1;
+        long turnsToAPoint = Math.max(own.turnsToAPoint, other.turnsToAPoint);
+        double[] ours = own.pointsOf(turnsToAPoint);
+        double[] theirs = other.pointsOf(turnsToAPoint);
+        // A last point that is not full is comparable only with one of as many turns.
+        int compared = own.turns == other.turns ? theirs.length : (int) (other.turns / turnsToAPoint);
+        int stretches = ours.length - STRETCH + 1;
+        double far = FAR * own.largest;
         return IntStream.rangeClosed(0, compared - STRETCH)
                 .anyMatch(from -> IntStream.range(0, stretches)
-                        .noneMatch(later -> areNear(own, (from + later) % stretches, other, from)));
+                        .noneMatch(later -> areNear(ours, (from + later) % stretches, theirs, from, far)));
     }
 
-    private static boolean areNear(Series own, int ownFrom, Series other, int otherFrom) {
-        for (int turn = 0; turn < STRETCH; turn++) {
-            if (Math.abs(own.points[ownFrom + turn] - other.points[otherFrom + turn]) > FAR * own.largest) {
+    private static boolean areNear(double[] ours, int ourFrom, double[] theirs, int theirFrom, double far) {
+        for (int point = 0; point < STRETCH; point++) {
+            if (Math.abs(ours[ourFrom + point] - theirs[theirFrom + point]) > far) {
                 return false;
             }
         }

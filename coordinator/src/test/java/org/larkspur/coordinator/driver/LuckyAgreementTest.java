@@ -128,6 +128,29 @@ class LuckyAgreementTest {
                 .isZero();
     }
 
+    /** Each is returned on some tables if the perturbed runs leave one kind of value undisturbed. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "flag = X[, 2] > 0; v = flag / mean(flag); B = mean((v / mean(v) - v) ^ 2)",
+                "B = mean(X %*% solve(t(X) %*% X, t(X) %*% x) - x > 0)",
+                "B = floor(cor(x + 1) * 10)",
+                MANY_PASSES + "B = cor(x + 1); for (i in 1:26) B = B * B; B = B + 0 * sum(b)",
+                "A = t(X * exp(x / 3)) %*% X; B = 2 + sign(A - t(A))"
+            })
+    void noRoundedValueIsLeftUndisturbed(String script) {
+        assertThat(returned(script)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2100, 9000})
+    void chaosLateInALongLoopIsSeen(int calmTurns) {
+        assertThat(returned("""
+                z = 0.3 + mean(x); for (i in 1:(CALM + 200)) z = ifelse(i < CALM, 2 * z - z, 3.99 * z * (1 - z))
+                B = z - 0.4; for (i in 1:60) B = tanh(3 * B)
+                """.replace("CALM", "" + calmTurns))).isZero();
+    }
+
     private static long returned(String script) {
         return IntStream.range(0, TABLES)
                 .filter(seed -> isReturned(on(seed), script))
