@@ -137,7 +137,7 @@ public final class ApiServer implements AutoCloseable {
         return switch (failure) {
             case Rejection rejection -> rejection;
             case LarkspurException refusal -> Rejection.of(refusal);
-            case Overloaded overloaded -> Rejection.overloaded(overloaded.getMessage());
+            case Overloaded overloaded -> Rejection.of(overloaded);
             case RequestIdReused reused -> Rejection.requestIdReused(reused.getMessage());
             case NotLeading _, InterruptedException _ -> Rejection.unavailable("no leader is known just now");
             case HttpResponseException unrouted when unrouted.getStatus() == 404 -> Rejection.notFound("path");

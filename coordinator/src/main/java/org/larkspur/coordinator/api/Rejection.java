@@ -4,6 +4,7 @@ import java.util.Map;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.coordinator.jobs.JobError;
+import org.larkspur.coordinator.jobs.Overloaded;
 
 /** A request that gets an error object instead of its answer. */
 final class Rejection extends RuntimeException {
@@ -39,6 +40,10 @@ final class Rejection extends RuntimeException {
 
     static Rejection overloaded(String message) {
         return new Rejection(429, new JobError(ErrorCode.LIMIT_EXCEEDED, message, "Try again when some have ended."));
+    }
+
+    static Rejection of(Overloaded overloaded) {
+        return new Rejection(429, new JobError(ErrorCode.LIMIT_EXCEEDED, overloaded.getMessage(), overloaded.hint()));
     }
 
     static Rejection unauthorized() {

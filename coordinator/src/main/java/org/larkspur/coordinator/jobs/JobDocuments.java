@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.driver.JobResult;
@@ -32,6 +33,10 @@ public final class JobDocuments {
 
     /** An entry has room for two documents, or pieces of one. */
     private static final int PIECE_BYTES = LeaderTerm.MAX_ATTACHED_BYTES / 2;
+
+    private static final String SHARE_IS_FULL = "your recent jobs fill your share of the space for results";
+    private static final String WAIT_FOR_ROOM =
+            "None is dropped in its first 7 days. Try again when your oldest jobs have reached that age.";
 
     private final Ledger ledger;
 
@@ -61,6 +66,19 @@ public final class JobDocuments {
     Optional<RecoveryLog> recovery(JobId id) {
         return RecoveryLog.resuming(
                 ledger.pieces(id, Document.RECOVERY), index -> ledger.readPiece(id, Document.RECOVERY, index));
+    }
+
+    void checkRoomForJob(AnalystId analyst) {
+        if (ledger.isFullFor(analyst)) {
+            throw new Overloaded(SHARE_IS_FULL, WAIT_FOR_ROOM);
+        }
+    }
+
+    /** A result's size is not known when its job is accepted, and a thousand may be accepted at once. */
+    void checkRoomForResult(AnalystId analyst) {
+        if (ledger.isOverfullFor(analyst)) {
+            throw new LarkspurException(ErrorCode.LIMIT_EXCEEDED, SHARE_IS_FULL, WAIT_FOR_ROOM);
+        }
     }
 
     boolean hasEnded(JobId id) {

@@ -86,6 +86,7 @@ public final class Jobs implements Leadership, AutoCloseable {
             return repeated(earlier.get(), request);
         }
         leading.checkRoomFor(analyst);
+        documents.checkRoomForJob(analyst);
         JobId id = new JobId(UUID.randomUUID().toString());
         JobDocuments.accept(leading.leaderTerm(), id, requestId, request, explain(request));
         Optional<Job> accepted = ledger.job(id);

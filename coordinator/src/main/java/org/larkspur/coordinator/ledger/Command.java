@@ -6,7 +6,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 
-/** A change to the ledger. It carries its own time, so that every replica comes to the same state. */
+/** A change to the ledger. A time in it is the leader's wall clock, and is only for showing. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Command {
     /** Has no effect if the analyst has used the {@code requestId} before. */
@@ -37,6 +37,9 @@ public sealed interface Command {
 
     /** Opens a leader term, whose term is greater than any before it and no less than {@code leastTerm}. */
     record Inaugurate(long leastTerm) implements Command {}
+
+    /** Moves the ledger's clock, by which jobs are kept, by no more than the time for which its writer has led. */
+    record Age(long millis) implements Command {}
 
     /** Changes nothing. That it commits proves that its writer still leads. */
     record Confirm() implements Command {}

@@ -16,8 +16,12 @@ import org.larkspur.coordinator.ledger.Job.Outcome;
 
 /** The replicated state: what the entries of the log add up to. One thread applies them, and any may read. */
 final class JobTable {
-    /** A job and where its documents lie. */
-    record Row(Job job, Map<Document, List<Extent>> documents) {
+    /**
+     * A job and where its documents lie.
+     *
+     * @param endedOnClock the ledger's clock when the job ended
+     */
+    record Row(Job job, Map<Document, List<Extent>> documents, long endedOnClock) {
         Stream<Extent> extents() {
             return documents.values().stream().flatMap(List::stream);
         }
@@ -33,31 +37,33 @@ final class JobTable {
         Row without(Document document) {
             Map<Document, List<Extent>> rest = new HashMap<>(documents);
             rest.remove(document);
-            return new Row(job, rest);
+            return new Row(job, rest, endedOnClock);
         }
     }
 
     /** @param rows the ended jobs in the order that they ended, then the others in the order that they came */
-    record Image(long term, List<Row> rows, Map<String, byte[]> values) {
-        static final Image EMPTY = new Image(0, List.of(), Map.of());
+    record Image(long term, List<Row> rows, Map<String, byte[]> values, long clock) {
+        static final Image EMPTY = new Image(0, List.of(), Map.of(), 0);
     }
 
     private record RequestKey(AnalystId analyst, String requestId) {}
 
-    private final Retention retention;
     private final PackFiles packs;
     private final LinkedHashMap<JobId, Row> unfinished = new LinkedHashMap<>();
-    private final LinkedHashMap<JobId, Row> ended = new LinkedHashMap<>();
+    private final EndedJobs ended;
     private final Map<RequestKey, JobId> requests = new HashMap<>();
     private final Map<String, byte[]> values;
     private long term;
-    private long endedBytes;
+    /** In milliseconds. It is 0 until the first {@link Command.Age}, and owes nothing to any wall clock. */
+    private long clock;
+
     private long droppedBytes;
 
     JobTable(Image image, Retention retention, PackFiles packs) {
-        this.retention = retention;
+        ended = new EndedJobs(retention, job -> requests.remove(new RequestKey(job.analyst(), job.requestId())));
         this.packs = packs;
         term = image.term();
+        clock = image.clock();
         values = new HashMap<>(image.values());
         image.rows().forEach(this::store);
     }
@@ -77,6 +83,10 @@ final class JobTable {
             case Command.Fail(JobId id, long time) -> fail(id, time, entry);
             case Command.Put(String key, byte[] value) -> values.put(key, value);
             case Command.Inaugurate(long leastTerm) -> term = Math.max(term + 1, leastTerm);
+            case Command.Age(long millis) -> {
+                clock += millis;
+                ended.expire(clock);
+            }
             case Command.Confirm() -> {}
         }
         return true;
@@ -94,6 +104,10 @@ final class JobTable {
         return Optional.ofNullable(requests.get(new RequestKey(analyst, requestId)))
                 .flatMap(this::row)
                 .map(Row::job);
+    }
+
+    synchronized boolean isFull(AnalystId analyst, int moreJobs) {
+        return ended.isFull(analyst, moreJobs, clock);
     }
 
     synchronized List<Job> unfinished() {
@@ -120,7 +134,7 @@ final class JobTable {
     }
 
     synchronized Image image() {
-        return new Image(term, rows().toList(), Map.copyOf(values));
+        return new Image(term, rows().toList(), Map.copyOf(values), clock);
     }
 
     private void accept(Command.Accept accept, LedgerEntry entry) throws IOException {
@@ -181,7 +195,7 @@ final class JobTable {
         Row row = current(attempt);
         if (row != null) {
             write(row.job().ended(Outcome.COMPLETED, time), dropRecovery(row).documents(), entry.attachments());
-            forgetOldJobs(time);
+            makeRoom(row.job().analyst(), time);
         }
     }
 
@@ -192,12 +206,12 @@ final class JobTable {
                     row.job().ended(Outcome.FAILED, time),
                     dropRecovery(row).without(Document.OUTPUTS).documents(),
                     entry.attachments());
-            forgetOldJobs(time);
+            makeRoom(row.job().analyst(), time);
         }
     }
 
     private Stream<Row> rows() {
-        return Stream.concat(ended.values().stream(), unfinished.values().stream());
+        return Stream.concat(ended.stream(), unfinished.values().stream());
     }
 
     private Row current(AttemptId attempt) {
@@ -216,7 +230,7 @@ final class JobTable {
                             : packs.append(attachment.getValue()));
             documents.put(attachment.getKey(), List.copyOf(extents));
         }
-        store(new Row(job, Map.copyOf(documents)));
+        store(new Row(job, Map.copyOf(documents), job.hasEnded() ? clock : 0));
     }
 
     private void store(Row row) {
@@ -226,25 +240,17 @@ final class JobTable {
         }
         if (job.hasEnded()) {
             unfinished.remove(job.id());
-            ended.put(job.id(), row);
-            endedBytes += row.bytes();
+            ended.add(row);
         } else {
             unfinished.put(job.id(), row);
         }
     }
 
-    /** Spares the job that has just ended, whatever its size. */
-    private void forgetOldJobs(long now) {
-        while (ended.size() > 1) {
-            Row oldest = ended.firstEntry().getValue();
-            if (ended.size() <= retention.jobs()
-                    && endedBytes <= retention.bytes()
-                    && now - oldest.job().endedAt() <= retention.age().toMillis()) {
-                return;
-            }
-            ended.pollFirstEntry();
-            endedBytes -= oldest.bytes();
-            requests.remove(new RequestKey(oldest.job().analyst(), oldest.job().requestId()));
+    private void makeRoom(AnalystId analyst, long wallTime) {
+        if (clock == 0) {
+            ended.forgetAsOfOld(wallTime);
+        } else {
+            ended.trim(analyst, clock);
         }
     }
 }

@@ -25,6 +25,7 @@ public final class LeaderTerm {
     private volatile boolean over;
     private CompletableFuture<Void> confirming = CompletableFuture.completedFuture(null);
     private boolean nextConfirmationWaits;
+    private long lastTick = System.nanoTime();
 
     LeaderTerm(Replica replica, long term, boolean alone) {
         this.replica = replica;
@@ -72,6 +73,19 @@ public final class LeaderTerm {
         }
         if (!alone) {
             await(nextConfirmation());
+        }
+    }
+
+    /** Before any job can end in this term, so that none ends under the rule of an older release. */
+    void startClock() {
+        var _ = submit(new Command.Age(1));
+    }
+
+    /** One tick at most, however far the monotonic clock has moved: keeping a job too long does no harm. */
+    void keepTime(long nanos) {
+        if (nanos - lastTick >= Retention.TICK.toNanos()) {
+            lastTick = nanos;
+            var _ = submit(new Command.Age(Retention.TICK.toMillis()));
         }
     }
 

@@ -84,6 +84,16 @@ public final class Ledger implements Closeable {
         return table().jobsOf(analyst);
     }
 
+    /** Whether the analyst's share of the {@link Retention} has no room for another job. */
+    public boolean isFullFor(AnalystId analyst) {
+        return table().isFull(analyst, 1);
+    }
+
+    /** Whether the analyst's results take more bytes than their share, and none of them may go. */
+    public boolean isOverfullFor(AnalystId analyst) {
+        return table().isFull(analyst, 0);
+    }
+
     /** What has been {@linkplain Command.Put put} under keys that begin so. */
     public Map<String, byte[]> valuesWithPrefix(String prefix) {
         return table().valuesWithPrefix(prefix);
@@ -200,6 +210,7 @@ public final class Ledger implements Closeable {
         LeaderTerm held = new LeaderTerm(replica, term, config.isAlone());
         LOG.info("leading, in term {}", term);
         try {
+            held.startClock();
             leadership.lead(held);
             leaderTerm = held;
             // Ending the term stops the writes, and Ratis then steps down if it has no majority.
@@ -208,6 +219,7 @@ public final class Ledger implements Closeable {
                     && replica.info().getCurrentTerm() == raftTerm
                     && replica.hearsMajority()) {
                 Thread.sleep(WATCH_PERIOD);
+                held.keepTime(System.nanoTime());
             }
         } finally {
             leaderTerm = null;

@@ -111,7 +111,7 @@ class JobTableTest {
     }
 
     @Test
-    void endedJobsAreForgottenByCountSizeAndAgeButUnfinishedOnesNever() throws IOException {
+    void theEntriesOfOlderReleasesForgetByCountSizeAndAgeAsTheyDid() throws IOException {
         accept(JOB);
         for (String name : List.of("a", "b", "c", "d")) {
             end(name, 1000, "12345");

@@ -125,7 +125,8 @@ class LoneCoordinatorTest {
 
     @Test
     void theDiskHoldsOnlyWhatIsRetained() throws IOException {
-        Retention tenJobs = new Retention(Duration.ofDays(1), 10, Long.MAX_VALUE, 12);
+        // One analyst may fill half of the space.
+        Retention tenJobs = new Retention(Duration.ofDays(1), 20, Long.MAX_VALUE, 12);
         try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, tenJobs)) {
             Node node = cluster.leader();
             List<String> ids = IntStream.range(0, 100)

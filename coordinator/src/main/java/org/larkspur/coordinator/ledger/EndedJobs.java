@@ -1,0 +1,135 @@
+package org.larkspur.coordinator.ledger;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.ledger.JobTable.Row;
+
+/**
+ * The jobs that have ended, in that order, and which of them the {@link Retention} lets go. Not thread-safe.
+ *
+ * <p>An analyst's share is as much as is still free. So one analyst can fill half of the space, and the next a quarter.
+ */
+final class EndedJobs {
+    /** However little is free, each analyst has this part of the whole. */
+    private static final int LEAST_SHARE = 256;
+
+    private static final class Share {
+        final Deque<Row> rows = new ArrayDeque<>();
+        long bytes;
+    }
+
+    private final Retention retention;
+    private final Consumer<Job> forgotten;
+    private final LinkedHashMap<JobId, Row> rows = new LinkedHashMap<>();
+    private final Map<AnalystId, Share> shares = new HashMap<>();
+    private long bytes;
+
+    EndedJobs(Retention retention, Consumer<Job> forgotten) {
+        this.retention = retention;
+        this.forgotten = forgotten;
+    }
+
+    /** Null if there is none. */
+    Row get(JobId id) {
+        return rows.get(id);
+    }
+
+    Stream<Row> stream() {
+        return rows.values().stream();
+    }
+
+    int size() {
+        return rows.size();
+    }
+
+    void add(Row row) {
+        Share share = shares.computeIfAbsent(row.job().analyst(), _ -> new Share());
+        rows.put(row.job().id(), row);
+        share.rows.addLast(row);
+        share.bytes += row.bytes();
+        bytes += row.bytes();
+    }
+
+    void expire(long clock) {
+        while (!rows.isEmpty()
+                && clock - oldest().endedOnClock() > retention.age().toMillis()) {
+            forgetOldestOf(oldest().job().analyst());
+        }
+    }
+
+    /** Spares the analyst's newest job, whatever its size. */
+    void trim(AnalystId analyst, long clock) {
+        Share share = shares.get(analyst);
+        while (share.rows.size() > 1
+                && !isFresh(share.rows.getFirst(), clock)
+                && (exceeds(share.rows.size(), rows.size(), retention.jobs())
+                        || exceeds(share.bytes, bytes, retention.bytes()))) {
+            forgetOldestOf(analyst);
+        }
+    }
+
+    /** Whether so many more jobs would overfill the analyst's share, even if all but the fresh ones went. */
+    boolean isFull(AnalystId analyst, int more, long clock) {
+        Share share = shares.getOrDefault(analyst, new Share());
+        long spareJobs = 0;
+        long spareBytes = 0;
+        var oldestFirst = share.rows.iterator();
+        while ((more > 0
+                        && exceeds(
+                                share.rows.size() + more - spareJobs, rows.size() + more - spareJobs, retention.jobs()))
+                || exceeds(share.bytes - spareBytes, bytes - spareBytes, retention.bytes())) {
+            Row next = oldestFirst.hasNext() ? oldestFirst.next() : null;
+            if (next == null || isFresh(next, clock)) {
+                return next != null;
+            }
+            spareJobs++;
+            spareBytes += next.bytes();
+        }
+        return false;
+    }
+
+    /**
+     * The rule of the releases that had no {@link Command.Age}. Their entries must add up to the state that they gave
+     * then, or a job that reused a forgotten request id would be taken for a repeat, and lost.
+     */
+    void forgetAsOfOld(long wallTime) {
+        while (rows.size() > 1
+                && (rows.size() > retention.jobs()
+                        || bytes > retention.bytes()
+                        || wallTime - oldest().job().endedAt() > retention.age().toMillis())) {
+            forgetOldestOf(oldest().job().analyst());
+        }
+    }
+
+    private static boolean exceeds(long held, long heldByAll, long limit) {
+        return held > Math.max(limit - heldByAll, limit / LEAST_SHARE);
+    }
+
+    private boolean isFresh(Row row, long clock) {
+        return !retention.fresh().isZero()
+                && clock - row.endedOnClock() <= retention.fresh().toMillis();
+    }
+
+    private Row oldest() {
+        return rows.firstEntry().getValue();
+    }
+
+    private void forgetOldestOf(AnalystId analyst) {
+        Share share = shares.get(analyst);
+        Row row = share.rows.removeFirst();
+        rows.remove(row.job().id());
+        share.bytes -= row.bytes();
+        bytes -= row.bytes();
+        if (share.rows.isEmpty()) {
+            shares.remove(analyst);
+        }
+        forgotten.accept(row.job());
+    }
+}
