@@ -2,6 +2,7 @@ package org.larkspur.coordinator;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.larkspur.protocol.FatalErrors;
 
 /** Runs a coordinator until the process is stopped. Its one argument is the {@link CoordinatorConfig} file. */
@@ -17,6 +18,7 @@ public final class CoordinatorMain {
         }
         System.getProperties().putIfAbsent(LOG_SETTINGS, "org/larkspur/coordinator/logback.xml");
         FatalErrors.install();
+        FatalErrors.lingerOnAFullHeap(Duration.ofSeconds(5));
         try { // There is no orderly way out: all that matters is in the ledger, so a stop may as well be a crash.
             CoordinatorNode.serve(CoordinatorConfig.read(Path.of(args[0])));
         } catch (IOException | RuntimeException e) {

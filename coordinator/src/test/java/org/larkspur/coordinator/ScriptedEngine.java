@@ -62,7 +62,7 @@ public final class ScriptedEngine implements Engine {
         if (submission.script().equals("trip")) {
             throw new StackOverflowError("a secret");
         }
-        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil").contains(submission.script())) {
+        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge").contains(submission.script())) {
             throw new LarkspurException(ErrorCode.SCRIPT_ERROR, "unknown word", "Try draw.", 7);
         }
         return new Explanation(
@@ -84,6 +84,7 @@ public final class ScriptedEngine implements Engine {
         switch (submission.script()) {
             case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
             case "crash" -> throw new AssertionError("a secret");
+            case "gorge" -> throw new OutOfMemoryError("Java heap space");
             case "hold", "persist" -> hold(attempt);
             default -> {}
         }

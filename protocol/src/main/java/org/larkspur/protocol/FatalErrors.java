@@ -1,6 +1,9 @@
 package org.larkspur.protocol;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +21,7 @@ public final class FatalErrors {
     private static final Logger LOG = LoggerFactory.getLogger(FatalErrors.class);
 
     private static volatile boolean installed;
+    private static volatile Duration lingering = Duration.ZERO;
 
     private FatalErrors() {}
 
@@ -42,6 +46,46 @@ public final class FatalErrors {
                 .uncaughtExceptionHandler((thread, cause) -> died(thread, cause, true));
     }
 
+    /**
+     * A full heap strikes any thread, and seldom first the one that filled it. This gives that one the time to meet the
+     * error too and to record its job's failure, so that the job is not sent on to kill the next node.
+     */
+    public static void lingerOnAFullHeap(Duration time) {
+        lingering = time;
+    }
+
+    /** Runs the work on this thread, and ends the process if it does not return in time. */
+    public static void unlessDoneWithin(Duration patience, Runnable work) {
+        CountDownLatch done = new CountDownLatch(1);
+        String waiter = Thread.currentThread().getName();
+        Thread.startVirtualThread(() -> {
+            try {
+                // A second at a time, so that a pause of the whole process is not taken for a hang.
+                for (long second = 0; second < patience.toSeconds(); second++) {
+                    if (done.await(1, TimeUnit.SECONDS)) {
+                        return;
+                    }
+                }
+                LOG.error("The thread {} is stuck, and the node cannot go on", waiter);
+                halt();
+            } catch (InterruptedException _) {
+                // Nothing interrupts it.
+            }
+        });
+        try {
+            work.run();
+        } finally {
+            done.countDown();
+        }
+    }
+
+    private static void halt() {
+        if (installed) {
+            // No shutdown hook is run, since it might wait for the dead thread.
+            Runtime.getRuntime().halt(EXIT_STATUS);
+        }
+    }
+
     private static void died(Thread thread, Throwable cause, boolean fatal) {
         try {
             // An exception's message might quote a site's data.
@@ -54,9 +98,16 @@ public final class FatalErrors {
                     fatal ? ", and the node cannot go on without it" : "",
                     List.of(cause.getStackTrace()));
         } finally {
-            if (fatal && installed) {
-                // No shutdown hook is run, since it might wait for the dead thread.
-                Runtime.getRuntime().halt(EXIT_STATUS);
+            try {
+                if (fatal && cause instanceof OutOfMemoryError) {
+                    Thread.sleep(lingering);
+                }
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            } finally {
+                if (fatal) {
+                    halt();
+                }
             }
         }
     }

@@ -3,6 +3,7 @@ package org.larkspur.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.protocol.link.Scheduler;
@@ -13,6 +14,8 @@ class FatalErrorsTest {
         "platform, error, 70",
         "essential, exception, 70",
         "timer, error, 70",
+        "stuck, error, 70",
+        "lingering, error, 70",
         "platform, exception, 0",
         "virtual, error, 0"
     })
@@ -40,6 +43,15 @@ class FatalErrorsTest {
             switch (args[0]) {
                 case "platform" -> Thread.ofPlatform().start(failing).join();
                 case "virtual" -> Thread.ofVirtual().start(failing).join();
+                case "stuck" -> FatalErrors.unlessDoneWithin(Duration.ofSeconds(1), new Semaphore(0)::acquireUninterruptibly);
+                case "lingering" -> {
+                    FatalErrors.lingerOnAFullHeap(Duration.ofMillis(100));
+                    Thread.ofPlatform()
+                            .start(() -> {
+                                throw new OutOfMemoryError();
+                            })
+                            .join();
+                }
                 case "essential" ->
                     FatalErrors.essential("needed").start(failing).join();
                 default -> {

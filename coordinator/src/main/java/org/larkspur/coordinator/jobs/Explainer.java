@@ -77,9 +77,11 @@ final class Explainer implements AutoCloseable {
                     "the script could not be planned in %d seconds".formatted(TIME_LIMIT.toSeconds()),
                     "Split it into smaller scripts.");
         } catch (ExecutionException e) {
-            throw e.getCause() instanceof LarkspurException refusal
-                    ? refusal
-                    : new IllegalStateException("planning failed", e.getCause());
+            throw switch (e.getCause()) {
+                case LarkspurException refusal -> refusal;
+                case OutOfMemoryError _ -> new Overloaded("the coordinator ran out of memory while planning");
+                case null, default -> new IllegalStateException("planning failed", e.getCause());
+            };
         } finally {
             plan.cancel(true);
         }

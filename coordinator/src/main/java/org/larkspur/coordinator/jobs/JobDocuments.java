@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -123,27 +125,48 @@ public final class JobDocuments {
 
     /** A plan is only for reading, so one that is too long is cut to its estimate rather than fail the job. */
     private static byte[] encodePlan(Explanation plan) {
-        byte[] whole = toJson(plan);
-        return whole.length <= PIECE_BYTES
-                ? whole
-                : toJson(new Explanation(
-                        plan.estimate(), List.of(), List.of(), plan.warnings(), "The plan was too long to keep."));
+        String note = "The plan was too long to keep.";
+        return toJson(plan)
+                .or(() -> toJson(new Explanation(plan.estimate(), List.of(), List.of(), plan.warnings(), note)))
+                .orElseGet(() -> encode(new Explanation(plan.estimate(), List.of(), List.of(), List.of(), note), "plan"));
     }
 
-    private static byte[] encode(Object document, String what) {
-        byte[] bytes = toJson(document);
-        if (bytes.length > PIECE_BYTES) {
-            throw new LarkspurException(
-                    ErrorCode.LIMIT_EXCEEDED, "the " + what + " is too long to store", "Shorten it.");
-        }
-        return bytes;
+    static byte[] encode(Object document, String what) {
+        return toJson(document)
+                .orElseThrow(() -> new LarkspurException(
+                        ErrorCode.LIMIT_EXCEEDED, "the " + what + " is too long to store", "Shorten it."));
     }
 
-    private static byte[] toJson(Object document) {
+    /** Empty if it does not fit in a piece. It stops there, since one string that occurs often can make gigabytes. */
+    private static Optional<byte[]> toJson(Object document) {
+        Piece piece = new Piece();
         try {
-            return JSON.writeValueAsBytes(document);
+            JSON.writeValue(piece, document);
+            return Optional.of(piece.bytes.toByteArray());
         } catch (IOException e) {
+            if (piece.overflowed) {
+                return Optional.empty();
+            }
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static final class Piece extends OutputStream {
+        final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        boolean overflowed;
+
+        @Override
+        public void write(int one) throws IOException {
+            write(new byte[] {(byte) one}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] more, int from, int length) throws IOException {
+            if (length > PIECE_BYTES - bytes.size()) {
+                overflowed = true;
+                throw new IOException("the document does not fit in a piece");
+            }
+            bytes.write(more, from, length);
         }
     }
 }

@@ -1,12 +1,14 @@
 package org.larkspur.coordinator.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,25 @@ class JobLimitsTest {
                     .isEqualTo("LIMIT_EXCEEDED");
             assertThat(cluster.engine.started).hasSize(2);
         }
+    }
+
+    @Test
+    void aJobThatFillsTheHeapFailsByNameAtOnce() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+
+            JsonNode job = ada.awaitEnd(ada.submit("{'script': 'gorge'}"));
+
+            assertThat(job.get("error").toString()).contains("LIMIT_EXCEEDED", "ran out of memory");
+            assertThat(cluster.engine.started).hasSize(1);
+        }
+    }
+
+    @Test
+    void aDocumentIsNotSpeltOutBeyondWhatCanBeStored() {
+        List<String> terabyte = Collections.nCopies(1 << 20, "a".repeat(1 << 20));
+
+        assertThatThrownBy(() -> JobDocuments.encode(terabyte, "report")).hasMessageContaining("too long to store");
     }
 
     private Coordinators start(JobLimits limits) throws IOException {

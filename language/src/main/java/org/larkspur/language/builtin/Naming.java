@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.catalog.Column;
@@ -20,20 +21,24 @@ import org.larkspur.language.value.Value;
 
 /** How the names of rows and columns pass from a built-in's operands to its result. */
 public final class Naming {
+    private static final int MOST_NAMES_IN_A_MESSAGE = 100;
+    private static final int CELLS_OF_A_TEXT = 12;
+
     private Naming() {}
 
     static void defineIn(Library library) {
         library.define(
                 "colnames",
                 "X",
-                call -> texts(Labels.of(call.value("X")).cols().stream().map(Column::name)));
+                call -> texts(call, Labels.of(call.value("X")).cols().stream().map(Column::name)));
         library.define(
                 "rownames",
                 "X",
-                call -> texts(Labels.of(call.value("X")).rows().stream().map(Column::name)));
-        library.define("levels", "X", call -> texts(levelsOf(call.value("X")).stream()));
+                call -> texts(call, Labels.of(call.value("X")).rows().stream().map(Column::name)));
+        library.define("levels", "X", call -> texts(call, levelsOf(call.value("X")).stream()));
     }
 
+    @SuppressWarnings("ReferenceEquality") // An operand's own list of names has been charged for already.
     public static Value of(Call call, Value result) {
         List<Value> operands = call.name().endsWith("bind") ? Rearranging.parts(call) : call.all();
         List<Labels> given = operands.stream().map(Labels::of).toList();
@@ -55,18 +60,24 @@ public final class Naming {
             case "solve" ->
                 new Labels(plain(first.cols().isEmpty() ? second.rows() : first.cols()), plain(second.cols()));
             case "diag" -> new Labels(first.rows(), first.rows());
-            case "cbind", "append" -> sideBySide(operands, given, false);
+            case "cbind", "append" -> sideBySide(call, operands, given, false);
             case "rbind" ->
-                sideBySide(operands, given.stream().map(Labels::turned).toList(), true)
+                sideBySide(call, operands, given.stream().map(Labels::turned).toList(), true)
                         .turned();
-            case "table", "ctable" -> new Labels(groups(first, false), groups(second, first.isEmpty()));
-            case "aggregate" -> new Labels(groups(second, false), plain(first.cols()));
+            case "table", "ctable" -> new Labels(groups(call, first, false), groups(call, second, first.isEmpty()));
+            case "aggregate" -> new Labels(groups(call, second, false), plain(first.cols()));
             case "order", "rev", "matrix", "outer", "quantile", "fold", "lower.tri", "upper.tri" -> Labels.NONE;
             case String name when name.startsWith("row") -> new Labels(first.rows(), List.of());
             case String name when name.startsWith("col") -> new Labels(List.of(), plain(first.cols()));
             default -> cellwise(given, result);
         };
-        return labels.on(result);
+        Value named = labels.on(result);
+        for (List<Column> axis : List.of(Labels.of(named).rows(), Labels.of(named).cols())) {
+            if (given.stream().noneMatch(own -> own.rows() == axis || own.cols() == axis)) {
+                call.graph().meter().allocate(Labels.cellsOf(axis));
+            }
+        }
+        return named;
     }
 
     /** The position, from 1, of the row or column of that name. */
@@ -77,7 +88,7 @@ public final class Naming {
                     "there is no %s named '%s'".formatted(what, name),
                     names.isEmpty()
                             ? "This matrix has no names there; use a position."
-                            : "The names are " + names + ".");
+                            : "The names are " + some(names) + ".");
         }
         return Central.integer(names.indexOf(name) + 1);
     }
@@ -100,7 +111,7 @@ public final class Naming {
                                     .toPlainString()));
         } else if (!levels.isEmpty() && code == 0) {
             throw Errors.script(
-                    "column '%s' has no level '%s'".formatted(name, text), "Its levels are " + levels + ".");
+                    "column '%s' has no level '%s'".formatted(name, text), "Its levels are " + some(levels) + ".");
         }
         Value result = column == call.value("x")
                 ? call.apply(function, column, Central.number(code))
@@ -135,7 +146,7 @@ public final class Naming {
             if (levels.size() > 1) {
                 throw Errors.script(
                         "two text columns with different levels are compared or mixed: %s and %s"
-                                .formatted(levels.get(0), levels.get(1)),
+                                .formatted(some(levels.get(0)), some(levels.get(1))),
                         "Compare each with a level, or give both the same levels in the schema.");
             }
         }
@@ -220,26 +231,34 @@ public final class Naming {
         return first;
     }
 
-    private static Labels sideBySide(List<Value> parts, List<Labels> given, boolean turned) {
+    private static Labels sideBySide(Call call, List<Value> parts, List<Labels> given, boolean turned) {
+        if (given.stream().allMatch(labels -> labels.cols().isEmpty())) {
+            return new Labels(agreed(given, Labels::rows), List.of());
+        }
+        int[] widths = parts.stream()
+                .mapToInt(value -> switch (value) {
+                    case Central part -> turned ? part.rows() : part.cols();
+                    case Tall part -> part.width();
+                    default -> 1;
+                })
+                .toArray();
+        call.graph().meter().reserve(Labels.cellsOf(IntStream.of(widths).asLongStream().sum(), 0));
         List<Column> cols = new ArrayList<>();
         for (int i = 0; i < parts.size(); i++) {
-            int width = switch (parts.get(i)) {
-                case Central part -> turned ? part.rows() : part.cols();
-                case Tall part -> part.width();
-                default -> 1;
-            };
             cols.addAll(
                     given.get(i).cols().isEmpty()
-                            ? Collections.nCopies(width, Column.number(""))
+                            ? Collections.nCopies(widths[i], Column.number(""))
                             : given.get(i).cols());
         }
-        return new Labels(
-                agreed(given, Labels::rows),
-                given.stream().allMatch(labels -> labels.cols().isEmpty()) ? List.of() : cols);
+        return new Labels(agreed(given, Labels::rows), cols);
     }
 
     /** @param qualified whether to write "home=rent" for "rent", as one-hot columns need */
-    private static List<Column> groups(Labels codes, boolean qualified) {
+    private static List<Column> groups(Call call, Labels codes, boolean qualified) {
+        codes.only().filter(_ -> qualified).ifPresent(column -> {
+            long levels = column.levels().size();
+            call.graph().meter().reserve(Labels.cellsOf(levels, levels * column.name().length()));
+        });
         return codes.only().stream()
                 .flatMap(column -> column.levels().stream()
                         .map(level -> Column.number(qualified ? column.name() + "=" + level : level)))
@@ -256,7 +275,16 @@ public final class Naming {
         return axis;
     }
 
-    private static Items texts(Stream<String> strings) {
-        return Items.of(strings.map(Text::of).toList());
+    private static Items texts(Call call, Stream<String> strings) {
+        Items texts = Items.of(strings.limit(Items.MAX_TOTAL + 1L).map(Text::of).toList());
+        call.graph().meter().allocate((long) CELLS_OF_A_TEXT * texts.total());
+        return texts;
+    }
+
+    private static String some(List<String> names) {
+        return names.size() <= MOST_NAMES_IN_A_MESSAGE
+                ? names.toString()
+                : "%s and %d more"
+                        .formatted(names.subList(0, MOST_NAMES_IN_A_MESSAGE), names.size() - MOST_NAMES_IN_A_MESSAGE);
     }
 }

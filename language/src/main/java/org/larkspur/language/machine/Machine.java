@@ -142,6 +142,7 @@ final class Machine {
         Value result = Naming.of(call, builtin.body().apply(call));
         if (result instanceof Items list) {
             graph.meter().work(WORK_OF_AN_ITEM * list.values().size());
+            graph.meter().allocate(list.values().size());
         }
         drop(positions.length);
         if (builtin.results() > 1) {

@@ -76,6 +76,7 @@ public record Central(Type type, int rows, int cols, Lazy<Matrix> cells, Labels 
     @Override
     public void visit(Consumer<Lazy<?>> visitor) {
         visitor.accept(cells);
+        labels.visit(visitor);
     }
 
     @Override

@@ -15,6 +15,8 @@ public final class Effects {
     private static final int MAX_LINES = 20_000;
     private static final int MAX_PRINTED_CHARACTERS = 2 << 20;
     private static final int MAX_WRITES = 1000;
+    /** As they are stored, each with its quotes and a comma. */
+    private static final int MAX_CHARACTERS_OF_NAMES = 1_500_000;
 
     private final List<Lazy<?>> nodes = new ArrayList<>();
     private final List<Lazy<String>> printed = new ArrayList<>();
@@ -23,7 +25,7 @@ public final class Effects {
     private int settled;
     private long draws;
 
-    private record Written(String name, Central value, int line) {}
+    private record Written(String name, Central value, int line, long charactersOfNames) {}
 
     /** A moment in the run. */
     public record Mark(int nodes, int printed, int written, long draws) {}
@@ -53,8 +55,29 @@ public final class Effects {
                     "the outputs have %d cells, and a job may write %d".formatted(total, mostOutputCells),
                     "Write less, or split the script.");
         }
-        written.add(new Written(name, value, line));
+        Written output = new Written(name, value, line, charactersOf(value.labels()));
+        requireRoomForNames(output);
+        written.add(output);
         check(value.cells());
+    }
+
+    private static long charactersOf(Labels labels) {
+        return Labels.charactersOf(labels.rows())
+                + Labels.charactersOf(labels.cols())
+                + 3L * (labels.rows().size() + labels.cols().size());
+    }
+
+    private void requireRoomForNames(Written next) {
+        Map<String, Long> characters = new HashMap<>();
+        written.forEach(earlier -> characters.put(earlier.name, earlier.charactersOfNames));
+        characters.put(next.name, next.charactersOfNames);
+        if (mostOutputCells != Long.MAX_VALUE
+                && characters.values().stream().mapToLong(Long::longValue).sum() > MAX_CHARACTERS_OF_NAMES) {
+            throw Errors.limit(
+                    "the names of the outputs' rows and columns have more than %d characters"
+                            .formatted(MAX_CHARACTERS_OF_NAMES),
+                    "Use shorter names, or fewer.");
+        }
     }
 
     /** The run does not finish until the node is known, and fails if the node does. */

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -25,6 +26,7 @@ public final class Footprint implements Consumer<Lazy<?>> {
     private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Map<RowExpr, Integer> rows = new LinkedHashMap<>();
     private final List<RowExpr> asked = new ArrayList<>();
+    private final Set<List<Column>> axes = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Deque<Lazy<?>> open = new ArrayDeque<>();
     private long cells;
 
@@ -64,6 +66,7 @@ public final class Footprint implements Consumer<Lazy<?>> {
             case RowExpr expr -> rows.putIfAbsent(expr, line);
             case Optional<?> wanted
             when wanted.orElse(null) instanceof Fragment fragment -> asked.addAll(fragment.roots());
+            case Labels labels -> axes.addAll(List.of(labels.rows(), labels.cols()));
             case Matrix matrix -> cells += seen.add(matrix.values()) ? of(matrix) : 0;
             default -> cells += seen.add(result) ? of(result) : 0;
         }
@@ -78,6 +81,7 @@ public final class Footprint implements Consumer<Lazy<?>> {
         List<RowExpr> roots =
                 Stream.concat(rows.keySet().stream(), asked.stream()).toList();
         return cells
+                + axes.stream().mapToLong(Labels::cellsOf).sum()
                 + RowExpr.inputsFirst(roots).stream().mapToLong(Footprint::of).sum();
     }
 }

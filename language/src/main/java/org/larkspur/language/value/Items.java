@@ -10,8 +10,9 @@ import java.util.function.Consumer;
  * @param names empty for an item that has none
  */
 public record Items(List<Value> values, List<String> names, int depth, int total) implements Value {
+    public static final int MAX_TOTAL = 10_000;
+
     private static final int MAX_DEPTH = 32;
-    private static final int MAX_TOTAL = 10_000;
 
     public static Items of(List<? extends Value> values) {
         return of(values, Collections.nCopies(values.size(), ""));

@@ -2,11 +2,14 @@ package org.larkspur.language.value;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.larkspur.algebra.catalog.Column;
 
 /** What a matrix's rows and columns are called, as in R. An axis without names has an empty list. */
 public record Labels(List<Column> rows, List<Column> cols) {
     public static final Labels NONE = new Labels(List.of(), List.of());
+
+    private static final int CELLS_OF_A_NAME = 4;
 
     public static Labels of(Value value) {
         return switch (value) {
@@ -14,6 +17,30 @@ public record Labels(List<Column> rows, List<Column> cols) {
             case Rows rows -> rows.labels();
             case null, default -> NONE;
         };
+    }
+
+    /** The memory of one axis, in doubles. Levels are the catalog's, and a name counts each time that it occurs. */
+    public static long cellsOf(List<Column> axis) {
+        return cellsOf(axis.size(), charactersOf(axis));
+    }
+
+    public static long cellsOf(long names, long characters) {
+        return CELLS_OF_A_NAME * names + characters / 4;
+    }
+
+    static long charactersOf(List<Column> axis) {
+        long characters = 0;
+        for (Column column : axis) {
+            characters += column.name().length();
+        }
+        return characters;
+    }
+
+    /** As a node of its own, so that a {@link Footprint} counts the names with the cells. */
+    void visit(Consumer<Lazy<?>> visitor) {
+        if (!isEmpty()) {
+            visitor.accept(Lazy.known(this));
+        }
     }
 
     public boolean isEmpty() {

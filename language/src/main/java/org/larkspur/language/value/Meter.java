@@ -91,17 +91,28 @@ public final class Meter {
         }
     }
 
+    /** Called before anything is made that no other limit keeps small. */
+    public void reserve(long cells) {
+        requireRoomFor(cells);
+        expect(cells);
+        allocate(cells);
+    }
+
+    private void requireRoomFor(long cells) {
+        if (cells > limits.liveCells()) {
+            throw Errors.limit(
+                    "the script holds more than " + (limits.liveCells() >> 17) + " MiB at the coordinator",
+                    "Use smaller matrices, or fewer at a time.");
+        }
+    }
+
     private void count(long expected) {
         allocated = 0;
         if (limits.liveCells() == Long.MAX_VALUE) {
             return;
         }
         long live = liveCells.getAsLong();
-        if (live > limits.liveCells()) {
-            throw Errors.limit(
-                    "the script holds more than " + (limits.liveCells() >> 17) + " MiB at the coordinator",
-                    "Use smaller matrices, or fewer at a time.");
-        }
+        requireRoomFor(live);
         uncounted = expected + Math.max(LEAST_CELLS_BETWEEN_COUNTS, live / 4);
         hold(live + live / 4 + expected);
     }

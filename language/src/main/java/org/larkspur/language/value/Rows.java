@@ -27,5 +27,6 @@ public record Rows(RowSet set, Columns columns, boolean transposed, Labels label
     public void visit(Consumer<Lazy<?>> visitor) {
         set.filters().forEach(visitor);
         columns.visit(visitor);
+        labels.visit(visitor);
     }
 }
