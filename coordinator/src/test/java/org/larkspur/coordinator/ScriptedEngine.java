@@ -62,7 +62,8 @@ public final class ScriptedEngine implements Engine {
         if (submission.script().equals("trip")) {
             throw new StackOverflowError("a secret");
         }
-        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge").contains(submission.script())) {
+        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge")
+                .contains(submission.script())) {
             throw new LarkspurException(ErrorCode.SCRIPT_ERROR, "unknown word", "Try draw.", 7);
         }
         return new Explanation(

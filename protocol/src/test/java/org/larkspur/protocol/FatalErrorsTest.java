@@ -43,7 +43,8 @@ class FatalErrorsTest {
             switch (args[0]) {
                 case "platform" -> Thread.ofPlatform().start(failing).join();
                 case "virtual" -> Thread.ofVirtual().start(failing).join();
-                case "stuck" -> FatalErrors.unlessDoneWithin(Duration.ofSeconds(1), new Semaphore(0)::acquireUninterruptibly);
+                case "stuck" ->
+                    FatalErrors.unlessDoneWithin(Duration.ofSeconds(1), new Semaphore(0)::acquireUninterruptibly);
                 case "lingering" -> {
                     FatalErrors.lingerOnAFullHeap(Duration.ofMillis(100));
                     Thread.ofPlatform()

@@ -82,6 +82,10 @@ public enum Refusal implements Answer {
             ErrorCode.LIMIT_EXCEEDED,
             "the aggregate needs more memory or arithmetic than the site allows",
             "Use fewer columns, or split the aggregate."),
+    LARGE_CATALOG(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the names of the site's columns and levels are more than the coordinators keep",
+            "Ask the site's owner to publish this dataset with fewer levels, or shorter names."),
     MALFORMED(ErrorCode.INTERNAL, "the site could not run the fragment", "Report this to the consortium's operator.");
 
     private final ErrorCode code;

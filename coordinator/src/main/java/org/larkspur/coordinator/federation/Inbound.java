@@ -39,7 +39,7 @@ final class Inbound implements Link.Listener {
         Wire.FromSite message = Messages.parse(Wire.FromSite.getDefaultInstance(), bytes);
         switch (message.getKindCase()) {
             case ANNOUNCEMENT -> {
-                lastAnnounced = Optional.of(Announcement.decode(member.site(), message.getAnnouncement()));
+                lastAnnounced = Optional.of(decode(message.getAnnouncement()));
                 if (member.announced(link, lastAnnounced.get())) {
                     hub.reconnected(member.site());
                 }
@@ -59,6 +59,11 @@ final class Inbound implements Link.Listener {
         member.disconnect(kind, link);
     }
 
+    /** A site refuses to publish more than can be kept, but an older release did not, and a site is not trusted to. */
+    private Announcement decode(Wire.Announcement announcement) {
+        return Announcement.decode(member.site(), announcement).bounded();
+    }
+
     private SiteReply.Outcome outcomeOf(Wire.Reply reply) {
         return switch (reply.getOutcomeCase()) {
             case OPENED -> opened(reply);
@@ -73,8 +78,7 @@ final class Inbound implements Link.Listener {
 
     private SiteReply.Opened opened(Wire.Reply reply) {
         Optional<Announcement> pinned = reply.getOpened().hasPinned()
-                ? Optional.of(
-                        Announcement.decode(member.site(), reply.getOpened().getPinned()))
+                ? Optional.of(decode(reply.getOpened().getPinned()))
                 : lastAnnounced;
         return pinned.filter(known -> known.version().name().equals(reply.getVersion()))
                 .map(known -> new SiteReply.Opened(known, reply.getOpened().getNextStep()))

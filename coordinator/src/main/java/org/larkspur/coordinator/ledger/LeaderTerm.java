@@ -15,6 +15,9 @@ public final class LeaderTerm {
     /** The most that one command may attach. */
     public static final int MAX_ATTACHED_BYTES = 3 << 20;
 
+    /** The most that one command may put. In base64 that is just under the 4 MiB that Ratis allows an entry. */
+    public static final int MAX_PUT_BYTES = 47 << 16;
+
     private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
 
     private final Replica replica;
@@ -38,8 +41,15 @@ public final class LeaderTerm {
         return term;
     }
 
-    /** Commands that one thread submits are applied in that order. The future fails with {@link NotLeading}. */
+    /**
+     * Commands that one thread submits are applied in that order. The future fails with {@link NotLeading}, or else, for a
+     * value that is too large, with an {@link IllegalArgumentException} that leaves the term as it is.
+     */
     public CompletableFuture<Void> submit(Command command) {
+        if (command instanceof Command.Put(String key, byte[] value) && value.length > MAX_PUT_BYTES) {
+            return CompletableFuture.failedFuture(
+                    new IllegalArgumentException(value.length + " bytes for " + key + " do not fit in one entry"));
+        }
         return submit(new LedgerEntry(term, command, Map.of()));
     }
 

@@ -72,7 +72,8 @@ public final class Naming {
             default -> cellwise(given, result);
         };
         Value named = labels.on(result);
-        for (List<Column> axis : List.of(Labels.of(named).rows(), Labels.of(named).cols())) {
+        for (List<Column> axis :
+                List.of(Labels.of(named).rows(), Labels.of(named).cols())) {
             if (given.stream().noneMatch(own -> own.rows() == axis || own.cols() == axis)) {
                 call.graph().meter().allocate(Labels.cellsOf(axis));
             }
@@ -242,7 +243,9 @@ public final class Naming {
                     default -> 1;
                 })
                 .toArray();
-        call.graph().meter().reserve(Labels.cellsOf(IntStream.of(widths).asLongStream().sum(), 0));
+        call.graph()
+                .meter()
+                .reserve(Labels.cellsOf(IntStream.of(widths).asLongStream().sum(), 0));
         List<Column> cols = new ArrayList<>();
         for (int i = 0; i < parts.size(); i++) {
             cols.addAll(
@@ -257,7 +260,9 @@ public final class Naming {
     private static List<Column> groups(Call call, Labels codes, boolean qualified) {
         codes.only().filter(_ -> qualified).ifPresent(column -> {
             long levels = column.levels().size();
-            call.graph().meter().reserve(Labels.cellsOf(levels, levels * column.name().length()));
+            call.graph()
+                    .meter()
+                    .reserve(Labels.cellsOf(levels, levels * column.name().length()));
         });
         return codes.only().stream()
                 .flatMap(column -> column.levels().stream()

@@ -41,6 +41,12 @@ public record Announcement(
         long logSeq,
         Optional<MaskedTerms> masked,
         boolean needsApprovals) {
+    /** The most that a coordinator keeps of one, encoded. It fits in one entry of the ledger. */
+    public static final int MAX_BYTES = 46 << 16;
+
+    /** The most that a site may publish, by {@link #bytesOf}. It leaves room for the rest of an announcement. */
+    public static final int MAX_BYTES_OF_HOLDINGS = 44 << 16;
+
     public Announcement {
         holdings = List.copyOf(holdings);
         withheld = List.copyOf(withheld);
@@ -83,16 +89,7 @@ public record Announcement(
                 .setVersion(version.name())
                 .setLogSeq(logSeq)
                 .setNeedsApprovals(needsApprovals);
-        for (Holding holding : holdings) {
-            announcement.addHoldings(Wire.Holding.newBuilder()
-                    .setDataset(holding.dataset().name())
-                    .addAllColumns(holding.schema().names())
-                    .putAllTypes(typesOf(holding.schema()))
-                    .setRows(holding.rows())
-                    .setMeanKey(holding.meanKey())
-                    .setKeysHigh(holding.keys().high())
-                    .setKeysLow(holding.keys().low()));
-        }
+        holdings.forEach(holding -> announcement.addHoldings(encode(holding)));
         withheld.forEach(part -> announcement.addWithheld(Wire.Withheld.newBuilder()
                 .setDataset(part.dataset().name())
                 .setReason(part.reason().name())));
@@ -101,6 +98,45 @@ public record Announcement(
                 .setListens(terms.listens())
                 .setThreshold(terms.threshold())));
         return announcement.build();
+    }
+
+    /** What one dataset adds to an encoded announcement. */
+    public static int bytesOf(Holding holding) {
+        return Wire.Announcement.newBuilder()
+                .addHoldings(encode(holding))
+                .build()
+                .getSerializedSize();
+    }
+
+    /**
+     * The same within {@link #MAX_BYTES}, with its largest datasets withheld if need be. Their names stay, so that no job
+     * runs on the other sites' parts of them alone.
+     *
+     * @throws IllegalArgumentException if the names alone are too many
+     */
+    public Announcement bounded() {
+        if (encode().getSerializedSize() <= MAX_BYTES) {
+            return this;
+        }
+        List<Map.Entry<Holding, Integer>> smallestFirst = holdings.stream()
+                .map(holding -> Map.entry(holding, bytesOf(holding)))
+                .sorted(Map.Entry.comparingByValue())
+                .toList();
+        List<Holding> kept = new ArrayList<>();
+        List<Withheld> named = new ArrayList<>(withheld);
+        long bytes = 0;
+        for (Map.Entry<Holding, Integer> sized : smallestFirst) {
+            Holding holding = sized.getKey();
+            bytes += sized.getValue();
+            if (bytes <= MAX_BYTES_OF_HOLDINGS) {
+                kept.add(holding);
+            } else {
+                named.add(new Withheld(holding.site(), holding.dataset(), Refusal.LARGE_CATALOG));
+            }
+        }
+        Announcement less = new Announcement(version, kept, named, logSeq, masked, needsApprovals);
+        require(less.encode().getSerializedSize() <= MAX_BYTES, "an announcement that is too large to keep");
+        return less;
     }
 
     /** What some sites' announcements say of the wanted datasets. */
@@ -138,6 +174,17 @@ public record Announcement(
     private static Stream<DatasetName> namesOf(List<Holding> holdings, List<Withheld> withheld) {
         return Stream.concat(
                 holdings.stream().map(Holding::dataset), withheld.stream().map(Withheld::dataset));
+    }
+
+    private static Wire.Holding.Builder encode(Holding holding) {
+        return Wire.Holding.newBuilder()
+                .setDataset(holding.dataset().name())
+                .addAllColumns(holding.schema().names())
+                .putAllTypes(typesOf(holding.schema()))
+                .setRows(holding.rows())
+                .setMeanKey(holding.meanKey())
+                .setKeysHigh(holding.keys().high())
+                .setKeysLow(holding.keys().low());
     }
 
     private static Schema schemaOf(Wire.Holding holding) {

@@ -179,6 +179,7 @@ public final class SiteStore implements AutoCloseable {
             if (last.isPresent()) {
                 requireNoFewChanges(last.get(), next);
             }
+            new CatalogLimit(settings.site(), directory).check(last, next);
             commit(next, Duration.ZERO);
             listeners.forEach(Runnable::run);
             return next.version();
