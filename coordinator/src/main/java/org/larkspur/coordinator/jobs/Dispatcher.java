@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.id.AnalystId;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Runs the unfinished jobs for the length of one leader term. All that the next leader needs is in the ledger. */
 final class Dispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+    private static final Duration BETWEEN_TRIES_TO_START = Duration.ofSeconds(1);
 
     private static final class Tracked {
         final Job job;
@@ -45,10 +47,15 @@ final class Dispatcher {
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("job-deadlines").daemon().factory());
     private final Scheduler.Repetition checkpointing;
+    private final ThreadFactory threads;
     private boolean stopped;
+    private boolean lacksThreads;
 
-    Dispatcher(LeaderTerm leaderTerm, JobDocuments documents, Engine engine, JobLimits limits) {
+    Dispatcher(LeaderTerm leaderTerm, JobDocuments documents, Engine engine, JobLimits limits, ThreadFactory threads) {
         this.leaderTerm = leaderTerm;
+        this.threads = threads;
+        // Now, since there may be no thread to be had when it is needed.
+        deadlines.prestartCoreThread();
         // The rest of the heap is for one job's overdraft, for planning, for copies of tables, and for the collector.
         JobMemory memory = new JobMemory(Runtime.getRuntime().maxMemory() / 8 * 3);
         Checkpointer checkpointer = new Checkpointer(leaderTerm);
@@ -57,6 +64,8 @@ final class Dispatcher {
         this.limits = limits;
         queue = new FairQueue(limits);
         deadlines.setRemoveOnCancelPolicy(true);
+        long rest = BETWEEN_TRIES_TO_START.toMillis();
+        var _ = deadlines.scheduleWithFixedDelay(this::startWhatFits, rest, rest, TimeUnit.MILLISECONDS);
     }
 
     LeaderTerm leaderTerm() {
@@ -113,7 +122,9 @@ final class Dispatcher {
         return attempt(job.id())
                 .filter(Attempt::waitsForMemory)
                 .map(_ -> "memory at the coordinator, which other jobs hold")
-                .or(() -> queue.reasonToWait(job.analyst(), job.id()));
+                .or(() -> queue.reasonToWait(job.analyst(), job.id())
+                        .map(turn ->
+                                lacksThreads ? "a thread, which the coordinator's system refuses just now" : turn));
     }
 
     synchronized int running() {
@@ -144,17 +155,28 @@ final class Dispatcher {
         return find(id).map(job -> job.attempt);
     }
 
-    private void startWhatFits() {
+    private synchronized void startWhatFits() {
         while (!stopped) {
             Optional<JobId> next = queue.next();
             if (next.isEmpty()) {
                 return;
             }
             Tracked job = tracked.get(next.get());
-            job.attempt = new Attempt(context, job.job);
+            try {
+                Attempt attempt = new Attempt(context, job.job);
+                attempt.start(threads, () -> release(job));
+                job.attempt = attempt;
+                lacksThreads = false;
+            } catch (RuntimeException | OutOfMemoryError e) {
+                queue.putBack(job.job.analyst(), job.job.id());
+                if (!lacksThreads) {
+                    lacksThreads = true;
+                    LOG.warn("job {}: cannot start yet, and will be tried again: {}", job.job.id(), e.toString());
+                }
+                return;
+            }
             job.deadline = deadlines.schedule(
                     () -> fail(job.job.id(), outOfTime()), limits.runTime().toMillis(), TimeUnit.MILLISECONDS);
-            job.attempt.start(() -> release(job));
         }
     }
 

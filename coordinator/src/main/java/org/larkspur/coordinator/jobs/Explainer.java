@@ -56,13 +56,21 @@ final class Explainer implements AutoCloseable {
         workers.shutdownNow();
     }
 
+    private Future<Explanation> begin(JobRequest request) {
+        try {
+            return workers.submit(() -> {
+                try (JobMemory.Account account = memory.open()) {
+                    return ScopedValue.where(MemoryAccount.OF_JOB, account)
+                            .call(() -> engine.explain(request.submission(), request.options()));
+                }
+            });
+        } catch (OutOfMemoryError _) {
+            throw new Overloaded("the coordinator can start no more threads just now");
+        }
+    }
+
     private Explanation run(JobRequest request) throws InterruptedException {
-        Future<Explanation> plan = workers.submit(() -> {
-            try (JobMemory.Account account = memory.open()) {
-                return ScopedValue.where(MemoryAccount.OF_JOB, account)
-                        .call(() -> engine.explain(request.submission(), request.options()));
-            }
-        });
+        Future<Explanation> plan = begin(request);
         try {
             // A second at a time, so that a pause of the whole process is not held against the script.
             for (long second = 0; second < TIME_LIMIT.toSeconds(); second++) {

@@ -44,6 +44,15 @@ final class FairQueue {
                 .map(this::start);
     }
 
+    /** For a job that could not start after all. It keeps its turn. */
+    void putBack(AnalystId analyst, JobId job) {
+        Share share = shares.get(analyst);
+        share.running.remove(job);
+        share.waiting.addFirst(job);
+        running--;
+        waiting++;
+    }
+
     /** Whether it was waiting or running. */
     void remove(AnalystId analyst, JobId job) {
         Share share = shares.get(analyst);

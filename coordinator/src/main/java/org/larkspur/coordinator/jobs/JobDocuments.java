@@ -128,7 +128,8 @@ public final class JobDocuments {
         String note = "The plan was too long to keep.";
         return toJson(plan)
                 .or(() -> toJson(new Explanation(plan.estimate(), List.of(), List.of(), plan.warnings(), note)))
-                .orElseGet(() -> encode(new Explanation(plan.estimate(), List.of(), List.of(), List.of(), note), "plan"));
+                .orElseGet(
+                        () -> encode(new Explanation(plan.estimate(), List.of(), List.of(), List.of(), note), "plan"));
     }
 
     static byte[] encode(Object document, String what) {

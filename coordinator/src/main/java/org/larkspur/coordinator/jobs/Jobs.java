@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -39,10 +40,21 @@ public final class Jobs implements Leadership, AutoCloseable {
     private final Function<AttemptId, Optional<String>> waitReasons;
     private final JobDocuments documents;
     private final Explainer explainer;
+    private final ThreadFactory threads;
     private volatile Dispatcher dispatcher;
 
     /** @param waitReasons says what a running attempt is waiting for, if anything */
     public Jobs(Ledger ledger, Engine engine, JobLimits limits, Function<AttemptId, Optional<String>> waitReasons) {
+        this(ledger, engine, limits, waitReasons, Attempt.DEEP_THREADS);
+    }
+
+    Jobs(
+            Ledger ledger,
+            Engine engine,
+            JobLimits limits,
+            Function<AttemptId, Optional<String>> waitReasons,
+            ThreadFactory threads) {
+        this.threads = threads;
         this.ledger = ledger;
         this.engine = engine;
         this.limits = limits;
@@ -53,7 +65,7 @@ public final class Jobs implements Leadership, AutoCloseable {
 
     @Override
     public void lead(LeaderTerm leaderTerm) {
-        Dispatcher next = new Dispatcher(leaderTerm, documents, engine, limits);
+        Dispatcher next = new Dispatcher(leaderTerm, documents, engine, limits, threads);
         try {
             next.enqueue(ledger.unfinished());
         } finally {

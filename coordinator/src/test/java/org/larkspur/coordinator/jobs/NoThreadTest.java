@@ -1,0 +1,70 @@
+package org.larkspur.coordinator.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.Coordinators;
+import org.larkspur.coordinator.ScriptedEngine;
+import org.larkspur.coordinator.driver.RunOptions;
+import org.larkspur.coordinator.ledger.Job;
+import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.coordinator.ledger.LedgerConfig;
+import org.larkspur.coordinator.ledger.ReplicaStatus;
+import org.larkspur.coordinator.ledger.Retention;
+
+class NoThreadTest {
+    private static final AnalystId ADA = new AnalystId("ada");
+    private static final JobRequest DRAW =
+            new JobRequest(new Submission(ADA, "draw", new TreeMap<>()), new RunOptions(1e-9, Map.of()));
+
+    @Test
+    void aJobForWhichThereIsNoThreadWaitsForOneAndCanBeCancelled(@TempDir Path folder) throws Exception {
+        AtomicBoolean refused = new AtomicBoolean(true);
+        ThreadFactory threads = work -> {
+            if (refused.get()) {
+                throw new OutOfMemoryError("unable to create native thread");
+            }
+            return Attempt.DEEP_THREADS.newThread(work);
+        };
+        LedgerConfig config = new LedgerConfig(
+                Coordinators.AUTHORITY.issueToCoordinator("coordinator-1", List.of("127.0.0.1")),
+                folder.resolve("state"),
+                folder.resolve("mark"),
+                Coordinators.freeAddress(),
+                Map.of(),
+                Retention.STANDARD);
+        try (Ledger ledger = new Ledger(config);
+                Jobs jobs =
+                        new Jobs(ledger, new ScriptedEngine(), JobLimits.STANDARD, _ -> Optional.empty(), threads)) {
+            ledger.start(jobs);
+            await().atMost(Coordinators.PATIENCE).until(() -> ledger.status().role() == ReplicaStatus.Role.LEADER);
+            JobId cancelled = jobs.submit(DRAW, null);
+            JobId patient = jobs.submit(DRAW, null);
+
+            assertThat(jobs.status(ADA, patient, Duration.ZERO).orElseThrow().waitingFor())
+                    .hasValueSatisfying(reason -> assertThat(reason).contains("a thread"));
+            assertThat(jobs.cancel(ADA, cancelled).orElseThrow().job().outcome())
+                    .isEqualTo(Job.Outcome.FAILED);
+            refused.set(false);
+
+            assertThat(jobs.status(ADA, patient, Coordinators.PATIENCE)
+                            .orElseThrow()
+                            .job()
+                            .outcome())
+                    .isEqualTo(Job.Outcome.COMPLETED);
+        }
+    }
+}
