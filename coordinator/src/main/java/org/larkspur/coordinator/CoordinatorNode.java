@@ -124,7 +124,12 @@ public final class CoordinatorNode implements AutoCloseable {
         // The leader term ends before any part goes, so that no job is failed for what stopping does to it.
         ledger.start(new LeadershipListener(ledger, register, hub, jobs));
         parts.push(ledger);
-        own(new ApiServer(config.api(credentials), ledger, jobs, new Sites(hub::catalog, hub::health), meters));
+        own(new ApiServer(
+                config.api(credentials),
+                ledger,
+                jobs,
+                new Sites(hub::catalog, hub::health, hub::unheardFounders),
+                meters));
         measure(meters, ledger, jobs, hub);
         own(new CoordinatorWarmUp(
                 config.api(credentials), () -> !ledger.unfinished().isEmpty()));

@@ -203,7 +203,10 @@ public final class Coordinators implements AutoCloseable {
                     new ApiConfig(apiAddress, credentials.sslContext(), folder.resolve("tokens"), apis),
                     ledger,
                     jobs,
-                    new Sites(() -> new Catalog(List.of(LOANS)), () -> List.of(lenderHealth)),
+                    new Sites(
+                            () -> new Catalog(List.of(LOANS)),
+                            () -> List.of(lenderHealth),
+                            () -> lenderHealth.version().isEmpty() ? List.of(LENDER) : List.of()),
                     new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
             ledger.start(this);
         }

@@ -58,7 +58,7 @@ final class Simulation implements AutoCloseable {
     private final Map<String, ManualScheduler> clocks = new LinkedHashMap<>();
     private final Set<String> cutOff = new HashSet<>();
     private final Set<TestSite> running = new LinkedHashSet<>();
-    private final SiteRegister register = new MemoryRegister();
+    SiteRegister register = new MemoryRegister();
     private final Map<Thread, Future<?>> jobs = new HashMap<>();
     private volatile Duration elapsed = Duration.ZERO;
 
@@ -93,8 +93,12 @@ final class Simulation implements AutoCloseable {
     }
 
     void restart(String coordinator) {
+        restart(coordinator, List.of(lender1.id, lender2.id, partner.id));
+    }
+
+    void restart(String coordinator, List<SiteId> listed) {
         kill(coordinator);
-        hubs.put(coordinator, new Hub(List.of(lender1.id, lender2.id, partner.id), register, clockOf(coordinator)));
+        hubs.put(coordinator, new Hub(listed, register, clockOf(coordinator)));
     }
 
     void kill(TestSite site) throws IOException {

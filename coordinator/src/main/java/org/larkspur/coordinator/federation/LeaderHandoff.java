@@ -26,6 +26,7 @@ final class LeaderHandoff {
     private static final String PREFIX = "federation/";
     private static final String ROLL = PREFIX + "roll";
     private static final String ANNOUNCEMENT = PREFIX + "announcement/";
+    private static final String FOUNDED = PREFIX + "founded";
     private static final Duration ROLL_PERIOD = Duration.ofSeconds(4);
 
     private final SiteRegister register;
@@ -34,6 +35,8 @@ final class LeaderHandoff {
     private final Map<SiteId, DataVersion> recorded = new HashMap<>();
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
     private long rollIsDue;
+    private volatile boolean founded;
+    private boolean foundingRecorded;
 
     LeaderHandoff(SiteRegister register, Collection<Member> members, Scheduler scheduler) {
         this.register = register;
@@ -64,8 +67,19 @@ final class LeaderHandoff {
                 }
             }
         }
+        foundingRecorded = entries.containsKey(FOUNDED);
+        // Older releases left no mark, but their roll lists the sites that they had.
+        founded = foundingRecorded
+                || (roll.getSitesCount() > 0
+                        && roll.getSitesMap().keySet().stream()
+                                .allMatch(site -> entries.containsKey(ANNOUNCEMENT + site)));
         writing = CompletableFuture.completedFuture(null);
         rollIsDue = scheduler.nanos();
+    }
+
+    /** Whether the register has an announcement of every site that the consortium had at some time. */
+    boolean isFounded() {
+        return founded;
     }
 
     /** Writes what has changed, unless the last writes are still under way. No job ever waits for this. */
@@ -76,8 +90,15 @@ final class LeaderHandoff {
         if (writing.isCompletedExceptionally()) {
             LOG.debug("The sites' register was not written, and will be again");
             recorded.clear();
+            foundingRecorded = false;
         }
         List<CompletableFuture<Void>> puts = new ArrayList<>();
+        // All that is in `recorded` is durable by now. The mark goes before the roll, which may list a new site.
+        founded |= recorded.size() == members.size();
+        if (founded && !foundingRecorded) {
+            foundingRecorded = true;
+            puts.add(register.put(FOUNDED, new byte[0]));
+        }
         for (Member member : members) {
             member.announcement().ifPresent(news -> {
                 if (!news.version().equals(recorded.put(member.site(), news.version()))) {

@@ -155,7 +155,7 @@ final class MaskedBuild {
             dealtFor = stamp;
         }
         return Wire.Step.newBuilder()
-                .setTerm(trips.term())
+                .setTerm(trips.termAt(party.site()))
                 .setStamp(stamp)
                 .setAnalyst(analyst.name())
                 .setVersion(party.version().name())

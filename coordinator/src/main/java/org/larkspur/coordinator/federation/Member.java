@@ -43,6 +43,9 @@ final class Member {
     private Optional<DictionaryMirror> session = Optional.empty();
 
     private long lastEcho = Long.MIN_VALUE;
+    private volatile long termOffset;
+    private long lastTermFollowed;
+    private long foreignFence;
     private volatile Optional<Announcement> announcement = Optional.empty();
     private volatile Optional<Anchor> anchor = Optional.empty();
 
@@ -92,7 +95,7 @@ final class Member {
     /** A site dials again only when it has given up on the old link. */
     synchronized void connect(LinkKind kind, Link link, long term) {
         Optional.ofNullable(links.put(kind, link)).ifPresent(Link::close);
-        Wire.Beat.Builder greeting = Wire.Beat.newBuilder().setTerm(term);
+        Wire.Beat.Builder greeting = Wire.Beat.newBuilder().setTerm(termHere(term));
         if (kind == LinkKind.MAIN) {
             session = Optional.empty();
             anchor.ifPresent(line -> greeting.setAnchor(line.encode()));
@@ -141,10 +144,29 @@ final class Member {
             lastEcho = heartbeat.getEcho();
             measurements.record(heartbeat, clock.nanos() - lastEcho);
         }
-        if (term == Hub.FOLLOWING || heartbeat.getFence() <= term) {
+        if (heartbeat.getFence() == termHere(term)) {
+            lastTermFollowed = term;
+        }
+        foreignFence = term == Hub.FOLLOWING || term == lastTermFollowed ? 0 : heartbeat.getFence();
+        if (term == Hub.FOLLOWING || heartbeat.getFence() <= termHere(term)) {
             silence.heard();
         }
         settle(inquiry -> inquiry.askedAt() <= heartbeat.getEcho());
+    }
+
+    /** What this site is told in place of a leader's term. {@link TermOffsets} says why. */
+    long termHere(long term) {
+        return term == Hub.FOLLOWING ? term : term + termOffset;
+    }
+
+    synchronized void offsetTermsBy(long offset) {
+        termOffset = offset;
+        foreignFence = 0;
+    }
+
+    /** Its fence, unless it has followed this leader: one that it raises after that is a successor's. Otherwise 0. */
+    synchronized long foreignFence() {
+        return foreignFence;
     }
 
     void received(int bytes) {
@@ -158,7 +180,7 @@ final class Member {
         }
         Inquiry inquiry = new Inquiry(clock.nanos(), new CompletableFuture<>());
         inquiries.addLast(inquiry);
-        beat(LinkKind.MAIN, Wire.Beat.newBuilder().setTerm(term));
+        beat(LinkKind.MAIN, Wire.Beat.newBuilder().setTerm(termHere(term)));
         return inquiry.settled();
     }
 
@@ -170,7 +192,10 @@ final class Member {
         if (session.isPresent()) {
             beat(
                     LinkKind.MAIN,
-                    Wire.Beat.newBuilder().setTerm(term).addAllLeases(leases).setNamesAll(true));
+                    Wire.Beat.newBuilder()
+                            .setTerm(termHere(term))
+                            .addAllLeases(leases)
+                            .setNamesAll(true));
         }
         beat(LinkKind.BULK, Wire.Beat.newBuilder());
     }

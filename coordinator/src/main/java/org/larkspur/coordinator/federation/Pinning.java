@@ -29,10 +29,8 @@ final class Pinning {
         this.hub = hub;
         this.trips = trips;
         this.datasets = datasets;
-        Wire.Open.Builder open = Wire.Open.newBuilder()
-                .setTerm(trips.term())
-                .setAnalyst(submission.analyst().name())
-                .setScript(submission.script());
+        Wire.Open.Builder open =
+                Wire.Open.newBuilder().setAnalyst(submission.analyst().name()).setScript(submission.script());
         datasets.stream().sorted().forEach(dataset -> open.addDatasets(dataset.name()));
         submission.args().forEach((name, value) -> open.putArgs(name, argument(value)));
         this.request = open.build();
@@ -95,7 +93,7 @@ final class Pinning {
             throws InterruptedException {
         SortedMap<SiteId, Announcement> pinned = new TreeMap<>();
         if (!sites.isEmpty()) {
-            trips.make(sites, (site, stamp, _, _) -> message(stamp, resumed.get(site)))
+            trips.make(sites, (site, stamp, _, _) -> message(site, stamp, resumed.get(site)))
                     .outcomes()
                     .forEach((site, outcome) -> {
                         switch (outcome) {
@@ -115,9 +113,12 @@ final class Pinning {
     }
 
     /** @param resumed null unless the attempt has a version at the site already */
-    private ByteString message(Wire.Stamp stamp, DataVersion resumed) {
+    private ByteString message(SiteId site, Wire.Stamp stamp, DataVersion resumed) {
         return Wire.ToSite.newBuilder()
-                .setOpen(request.toBuilder().setStamp(stamp).setResumedVersion(resumed == null ? "" : resumed.name()))
+                .setOpen(request.toBuilder()
+                        .setTerm(trips.termAt(site))
+                        .setStamp(stamp)
+                        .setResumedVersion(resumed == null ? "" : resumed.name()))
                 .build()
                 .toByteString();
     }

@@ -58,6 +58,10 @@ final class RoundTrips {
         return term;
     }
 
+    long termAt(SiteId site) {
+        return hub.member(site).termHere(term);
+    }
+
     int resumption() {
         return resumption;
     }
@@ -169,11 +173,13 @@ final class RoundTrips {
 
     void close() {
         hub.forget(this);
-        ByteString close = Wire.ToSite.newBuilder()
-                .setClose(Wire.Close.newBuilder().setTerm(term).setAttempt(Identifiers.encode(attempt)))
-                .build()
-                .toByteString();
-        asked.forEach(site -> hub.member(site).send(_ -> close));
+        for (SiteId site : asked) {
+            ByteString close = Wire.ToSite.newBuilder()
+                    .setClose(Wire.Close.newBuilder().setTerm(termAt(site)).setAttempt(Identifiers.encode(attempt)))
+                    .build()
+                    .toByteString();
+            hub.member(site).send(_ -> close);
+        }
         asked.clear();
     }
 

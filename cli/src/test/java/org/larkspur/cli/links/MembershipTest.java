@@ -1,0 +1,187 @@
+package org.larkspur.cli.links;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.larkspur.cli.links.Questions.BUREAU;
+import static org.larkspur.cli.links.Questions.LOANS;
+import static org.larkspur.cli.links.Questions.scoreOf;
+import static org.larkspur.cli.links.Simulation.FIRST;
+import static org.larkspur.cli.links.Simulation.SECOND;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.SiteRegister;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Announcement;
+
+/** What one site says, or has not yet said, stops no job that does not need it. */
+@Timeout(120)
+class MembershipTest {
+    private static final long FAR_AHEAD = 1L << 50;
+
+    private Simulation world;
+
+    @BeforeEach
+    void build(@TempDir Path root) throws IOException {
+        world = new Simulation(root);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        world.close();
+    }
+
+    @Test
+    void aSiteThatIsAddedLaterIsNeededOnlyOnceItHasAnnounced() throws Exception {
+        List<SiteId> founders = List.of(world.lender1.id, world.partner.id);
+        world.restart(FIRST, founders);
+        world.hub().lead(1);
+        world.restart(world.lender1);
+        world.advance(1);
+        assertThat(world.hub().unheardFounders()).containsExactly(world.partner.id);
+        world.restart(world.partner);
+        world.advance(2);
+
+        for (int term = 2; term <= 3; term++) {
+            leadAnew(term);
+            assertThat(world.hub().unheardFounders()).isEmpty();
+            assertThat(opened("early-" + term).versions()).containsOnlyKeys(world.lender1.id);
+        }
+
+        world.restart(world.lender2);
+        world.advance(2);
+        assertThat(opened("later").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
+
+        world.kill(world.lender2);
+        leadAnew(4);
+        Future<Federation> needsIt = world.opening(FIRST, "last", LOANS);
+        world.advance(20);
+        assertThat(needsIt).isNotDone();
+    }
+
+    @Test
+    void aLedgerOfAnOlderReleaseCountsAsFoundedByTheSitesOfItsRoll() throws Exception {
+        world.started().advance(1);
+        SiteRegister old = new MemoryRegister();
+        world.register.withPrefix("federation/").forEach((key, value) -> {
+            if (key.equals("federation/roll") || key.startsWith("federation/announcement/")) {
+                old.put(key, value).join();
+            }
+        });
+        world.register = old;
+
+        world.restart(FIRST, List.of(world.lender1.id, world.lender2.id, world.partner.id, new SiteId("newcomer")));
+        world.hub().lead(2);
+
+        assertThat(world.hub().unheardFounders()).isEmpty();
+    }
+
+    @Test
+    void aLostLedgerRunsNoJobOnSomeOfADatasetsHolders() throws Exception {
+        world.started().advance(1);
+        world.kill(world.lender2);
+        world.register = new MemoryRegister();
+
+        for (int term = 2; term <= 3; term++) {
+            leadAnew(term);
+            Future<Federation> job = world.opening(FIRST, "job-" + term, LOANS);
+            world.advance(20);
+            assertThat(job).isNotDone();
+            assertThat(world.hub().unheardFounders()).containsExactly(world.lender2.id);
+        }
+    }
+
+    @Test
+    void ofACatalogThatIsTooLargeTheLargestDatasetIsWithheldByName() throws Exception {
+        Wire.Holding.ColumnType postcodes = Wire.Holding.ColumnType.newBuilder()
+                .setKind("TEXT")
+                .addAllLevels(
+                        IntStream.range(0, 4000).mapToObj("%01000d"::formatted).toList())
+                .build();
+        world.tamper = (site, message) -> {
+            Wire.FromSite.Builder sent = message.toBuilder();
+            if (site.equals(world.partner.id) && message.hasAnnouncement()) {
+                sent.getAnnouncementBuilder()
+                        .addHoldings(Wire.Holding.newBuilder()
+                                .setDataset(LOANS.name())
+                                .addColumns("postcode")
+                                .putTypes(0, postcodes));
+            }
+            return List.of(sent.build());
+        };
+        world.started().advance(1);
+
+        assertThat(world.register.withPrefix("").values()).allMatch(value -> value.length <= Announcement.MAX_BYTES);
+        assertThat(world.ask(world.open("job", BUREAU), scoreOf(BUREAU))).hasSize(1);
+        assertThatThrownBy(() -> world.open("next", LOANS).catalog().map(LOANS))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
+                .hasMessageContaining(world.partner.id.name());
+    }
+
+    @Test
+    void aLeaderAndItsSuccessorGetPastTheFenceOfALeaderWhoseLedgerIsLost() throws Exception {
+        world.hub().lead(FAR_AHEAD);
+        world.started().advance(3);
+        world.register = new MemoryRegister();
+        world.restart(SECOND);
+        leadAnew(1);
+
+        Federation first = opened("job");
+        assertThat(world.ask(first, scoreOf(LOANS))).hasSize(2);
+
+        world.hub(SECOND).lead(2);
+        Federation second = world.finish(world.opening(SECOND, "next", LOANS));
+        Future<?> deposed = world.asking(first, scoreOf(LOANS));
+        world.advance(10);
+        assertThat(deposed).isNotDone();
+        assertThat(world.ask(second, scoreOf(LOANS))).hasSize(2);
+    }
+
+    @Test
+    void aLeaderThatCannotCommitStaysFenced() throws Exception {
+        world.hub().lead(FAR_AHEAD);
+        world.started().advance(3);
+        world.register = new SiteRegister() {
+            @Override
+            public Map<String, byte[]> withPrefix(String prefix) {
+                return Map.of();
+            }
+
+            @Override
+            public CompletableFuture<Void> put(String key, byte[] value) {
+                return CompletableFuture.failedFuture(new IllegalStateException("deposed"));
+            }
+        };
+        leadAnew(1);
+
+        Future<Federation> job = world.opening(FIRST, "job", LOANS);
+        world.advance(20);
+
+        assertThat(job).isNotDone();
+    }
+
+    private void leadAnew(long term) {
+        world.restart(FIRST);
+        world.hub().lead(term);
+    }
+
+    private Federation opened(String job) throws Exception {
+        Future<Federation> opening = world.opening(FIRST, job, LOANS);
+        world.advance(15);
+        assertThat(opening).isDone();
+        return world.finish(opening);
+    }
+}
