@@ -11,6 +11,6 @@ write ends the term, and the next leader made the same write.
   a job that reads one fails by name, and never runs on the other holders alone. If the names alone are too many, the link is closed.
 - A value that cannot fit in an entry fails its writer, and leaves the term as it is.
 
-**Test.** `CatalogLimitTest`, `MembershipTest` and `LeaderTermTest`.
+**Test.** `CatalogLimitTest`, `AnnouncementTest`, `MembershipTest` and `LeaderTermTest`.
 
 **Cost.** A new limit, which is a little below the 3 MiB at which the ledger failed, and a new refusal, `LARGE_CATALOG`.

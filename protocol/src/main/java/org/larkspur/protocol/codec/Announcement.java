@@ -2,6 +2,7 @@ package org.larkspur.protocol.codec;
 
 import static org.larkspur.protocol.codec.Messages.require;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -115,9 +116,15 @@ public record Announcement(
      * @throws IllegalArgumentException if the names alone are too many
      */
     public Announcement bounded() {
-        if (encode().getSerializedSize() <= MAX_BYTES) {
-            return this;
-        }
+        Announcement kept = encode().getSerializedSize() <= MAX_BYTES ? this : withholdingTheLargest();
+        ByteString stored = kept.encode().toByteString();
+        require(stored.size() <= MAX_BYTES, "an announcement that is too large to keep");
+        // Every later leader must read it, and it may have more fields as it is stored than it had as it was sent.
+        var _ = Messages.parse(Wire.Announcement.getDefaultInstance(), stored);
+        return kept;
+    }
+
+    private Announcement withholdingTheLargest() {
         List<Map.Entry<Holding, Integer>> smallestFirst = holdings.stream()
                 .map(holding -> Map.entry(holding, bytesOf(holding)))
                 .sorted(Map.Entry.comparingByValue())
@@ -134,9 +141,7 @@ public record Announcement(
                 named.add(new Withheld(holding.site(), holding.dataset(), Refusal.LARGE_CATALOG));
             }
         }
-        Announcement less = new Announcement(version, kept, named, logSeq, masked, needsApprovals);
-        require(less.encode().getSerializedSize() <= MAX_BYTES, "an announcement that is too large to keep");
-        return less;
+        return new Announcement(version, kept, named, logSeq, masked, needsApprovals);
     }
 
     /** What some sites' announcements say of the wanted datasets. */
