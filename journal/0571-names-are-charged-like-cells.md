@@ -6,7 +6,8 @@
 size was checked. And a job that had filled one leader's heap was carried on by the next, up to 20 times.
 
 **Fix.** `Footprint` counts names, and those that can outgrow their operands are reserved before they are made. The outputs'
-names have a limit, checked at each `write`. Documents are written to a stream that stops at its limit.
+names have a limit, checked at each `write`. Documents are written to a stream that stops at its limit. No job may be charged more than
+five eighths of the heap: on a small heap, a job within its own limits could overdraw until the heap was full.
 
 For whatever may still be uncounted: a job whose thread meets a full heap fails as `LIMIT_EXCEEDED`. If that cannot be
 recorded within a minute, the ledger is stuck and the node exits. If the error kills another thread first, the coordinator

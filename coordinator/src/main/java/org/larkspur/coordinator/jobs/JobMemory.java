@@ -4,6 +4,8 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.value.MemoryAccount;
 
 /**
@@ -16,12 +18,19 @@ final class JobMemory {
     private static final int SMALL_JOBS_THAT_FIT = 64;
 
     private final long limit;
+    private final long mostForOneJob;
     private final SequencedSet<Account> waiting = new LinkedHashSet<>();
     private long used;
     private Account overdrawn;
 
     JobMemory(long limitBytes) {
+        this(limitBytes, Runtime.getRuntime().maxMemory() / 8 * 5);
+    }
+
+    /** @param mostForOneJob no waiting could make room for more, and an overdraft beyond it would fill the heap */
+    JobMemory(long limitBytes, long mostForOneJob) {
         this.limit = limitBytes;
+        this.mostForOneJob = mostForOneJob;
     }
 
     /** What one job holds. */
@@ -33,6 +42,13 @@ final class JobMemory {
         @Override
         public void hold(Object part, long cells) throws InterruptedException {
             long more = cells * Double.BYTES - parts.getOrDefault(part, 0L);
+            if (more > 0 && held + more > mostForOneJob) {
+                throw new LarkspurException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the job needs more than the %d MiB that the coordinator's heap has for one job"
+                                .formatted(mostForOneJob >> 20),
+                        "Use smaller matrices, or fewer at a time, or ask the operator for a larger heap.");
+            }
             if (more != 0) {
                 change(this, more);
                 parts.put(part, cells * Double.BYTES);

@@ -116,6 +116,15 @@ class JobLimitsTest {
         assertThatThrownBy(() -> JobDocuments.encode(terabyte, "report")).hasMessageContaining("too long to store");
     }
 
+    @Test
+    void noJobMayOverdrawBeyondWhatTheHeapHolds() throws InterruptedException {
+        try (JobMemory.Account account = new JobMemory(80, 800).open()) {
+            account.hold("matrices", 100);
+
+            assertThatThrownBy(() -> account.hold("answers", 1)).hasMessageContaining("has for one job");
+        }
+    }
+
     private Coordinators start(JobLimits limits) throws IOException {
         return new Coordinators(folder, 1, limits, Retention.STANDARD);
     }
