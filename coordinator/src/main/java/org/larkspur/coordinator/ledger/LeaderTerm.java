@@ -15,6 +15,9 @@ public final class LeaderTerm {
     /** The most that one command may attach. */
     public static final int MAX_ATTACHED_BYTES = 3 << 20;
 
+    /** The most that one command may put. In base64 that is just under the 4 MiB that Ratis allows an entry. */
+    public static final int MAX_PUT_BYTES = 47 << 16;
+
     private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
 
     private final Replica replica;
@@ -25,6 +28,7 @@ public final class LeaderTerm {
     private volatile boolean over;
     private CompletableFuture<Void> confirming = CompletableFuture.completedFuture(null);
     private boolean nextConfirmationWaits;
+    private long lastTick = System.nanoTime();
 
     LeaderTerm(Replica replica, long term, boolean alone) {
         this.replica = replica;
@@ -37,8 +41,15 @@ public final class LeaderTerm {
         return term;
     }
 
-    /** Commands that one thread submits are applied in that order. The future fails with {@link NotLeading}. */
+    /**
+     * Commands that one thread submits are applied in that order. The future fails with {@link NotLeading}, or else, for a
+     * value that is too large, with an {@link IllegalArgumentException} that leaves the term as it is.
+     */
     public CompletableFuture<Void> submit(Command command) {
+        if (command instanceof Command.Put(String key, byte[] value) && value.length > MAX_PUT_BYTES) {
+            return CompletableFuture.failedFuture(
+                    new IllegalArgumentException(value.length + " bytes for " + key + " do not fit in one entry"));
+        }
         return submit(new LedgerEntry(term, command, Map.of()));
     }
 
@@ -72,6 +83,19 @@ public final class LeaderTerm {
         }
         if (!alone) {
             await(nextConfirmation());
+        }
+    }
+
+    /** Before any job can end in this term, so that none ends under the rule of an older release. */
+    void startClock() {
+        var _ = submit(new Command.Age(1));
+    }
+
+    /** One tick at most, however far the monotonic clock has moved: keeping a job too long does no harm. */
+    void keepTime(long nanos) {
+        if (nanos - lastTick >= Retention.TICK.toNanos()) {
+            lastTick = nanos;
+            var _ = submit(new Command.Age(Retention.TICK.toMillis()));
         }
     }
 
