@@ -70,7 +70,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 while (node.ledger.status().role() != ReplicaStatus.Role.STOPPED) {
                     Thread.sleep(DISK_WATCH_PERIOD);
                 }
-                LOG.error("the ledger could not write to its disk; the coordinator will start again once it can");
+                LOG.error(
+                        "the ledger has stopped, most likely since it cannot write to its disk; the coordinator will start again once it can");
             }
         }
     }

@@ -226,6 +226,14 @@ public final class Coordinators implements AutoCloseable {
             });
         }
 
+        /** Starts this node, and returns once the link from the other has carried that many bytes and gone silent. */
+        public void startUntilCut(Node from, long bytes) throws IOException {
+            Cable cable = cables.get(List.of(from, this));
+            cable.cutAfter(bytes);
+            start();
+            await().atMost(PATIENCE).until(cable::isCut);
+        }
+
         public void awaitRole(ReplicaStatus.Role role) {
             await().atMost(PATIENCE).until(() -> ledger.status().role() == role);
         }

@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.larkspur.algebra.Checksum;
@@ -25,7 +24,7 @@ final class HighWaterMark implements Closeable {
     private long revision;
 
     HighWaterMark(Path folder) throws IOException {
-        Files.createDirectories(folder);
+        Durable.createFolder(folder);
         file = new RandomAccessFile(folder.resolve("ledger.mark").toFile(), "rw");
         Durable.sync(folder);
         if (file.length() == BYTES + Integer.BYTES) {

@@ -50,7 +50,7 @@ public final class Ledger implements Closeable {
         Optional<String> leader = Optional.ofNullable(raft.getLeaderId())
                 .map(RaftPeerId::toString)
                 .filter(config.peers()::containsKey);
-        if (!raft.isAlive() || replica.machine().hasLogFailed()) {
+        if (replica.hasStopped()) {
             return new ReplicaStatus(ReplicaStatus.Role.STOPPED, Optional.empty());
         }
         if (!replica.hasCaughtUp()) {

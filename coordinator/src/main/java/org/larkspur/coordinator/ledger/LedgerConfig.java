@@ -2,7 +2,9 @@ package org.larkspur.coordinator.ledger;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.larkspur.protocol.identity.Credentials;
 
 /**
@@ -23,6 +25,13 @@ public record LedgerConfig(
 
     String name() {
         return credentials.identity().name();
+    }
+
+    /** All the coordinators, in the order of their names. */
+    List<String> members() {
+        return Stream.concat(Stream.of(name()), peers.keySet().stream())
+                .sorted()
+                .toList();
     }
 
     boolean isAlone() {

@@ -2,7 +2,10 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -10,6 +13,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -23,6 +27,17 @@ final class LedgerMachine extends BaseStateMachine {
     private static final long LEAST_BYTES_TO_RECLAIM = 32 << 20;
     /** A snapshot writes out every job's row, so the more jobs there are the more it must free. */
     private static final long BYTES_TO_RECLAIM_PER_JOB = 4 << 10;
+
+    /** A follower that has taken nothing for this long no longer holds the snapshot. */
+    private static final Duration LONGEST_HOLD_WITHOUT_PROGRESS = Duration.ofSeconds(60);
+
+    private static final long MOST_ENTRIES_HELD = 1 << 20;
+    private static final long LEAST_ROOM_TO_HOLD = 256 << 20;
+
+    /** When each sender's follower last made progress. */
+    private final Map<Replicator, Long> holds = new ConcurrentHashMap<>();
+
+    private volatile long wantedInSnapshot = RaftLog.INVALID_LOG_INDEX;
 
     private final Retention retention;
     private final RecoveryGuard recoveryGuard;
@@ -107,8 +122,51 @@ final class LedgerMachine extends BaseStateMachine {
         logFailed = true;
     }
 
+    /** Puts off the next snapshot, which would delete this one's files and the entries that the follower needs after it. */
+    synchronized SnapshotInfo holdSnapshotFor(Replicator sender) {
+        renewHold(sender);
+        return getLatestSnapshot();
+    }
+
+    void renewHold(Replicator sender) {
+        holds.put(sender, System.nanoTime());
+    }
+
+    void release(Replicator sender) {
+        holds.remove(sender);
+    }
+
+    /** Asks for a snapshot that reaches the entry, to be sent in place of something that cannot be read. */
+    void wantSnapshotOf(long index) {
+        wantedInSnapshot = index;
+    }
+
+    synchronized boolean wantsSnapshot() {
+        return isSnapshotNeeded() || (hasMuchToReclaim() && !isSnapshotHeld());
+    }
+
+    private boolean isSnapshotNeeded() {
+        return snapshotIndex() < wantedInSnapshot
+                && wantedInSnapshot <= getLastAppliedTermIndex().getIndex();
+    }
+
+    private boolean isSnapshotHeld() {
+        long now = System.nanoTime();
+        holds.entrySet()
+                .removeIf(hold ->
+                        !hold.getKey().isRunning() || now - hold.getValue() > LONGEST_HOLD_WITHOUT_PROGRESS.toNanos());
+        return !holds.isEmpty()
+                && getLastAppliedTermIndex().getIndex() - snapshotIndex() < MOST_ENTRIES_HELD
+                && snapshots.folder().toFile().getUsableSpace() >= LEAST_ROOM_TO_HOLD;
+    }
+
+    private long snapshotIndex() {
+        SnapshotInfo latest = getLatestSnapshot();
+        return latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex();
+    }
+
     /** Whether the log and the packs hold enough of ended attempts' recovery logs for a snapshot to be worth it. */
-    synchronized boolean hasMuchToReclaim() {
+    private boolean hasMuchToReclaim() {
         return table.droppedBytes() - droppedAtSnapshot
                 >= Math.max(LEAST_BYTES_TO_RECLAIM, BYTES_TO_RECLAIM_PER_JOB * table.size());
     }
@@ -119,7 +177,7 @@ final class LedgerMachine extends BaseStateMachine {
 
     @Override
     public synchronized long takeSnapshot() throws IOException {
-        if (receivingSnapshot) {
+        if (receivingSnapshot || (isSnapshotHeld() && !isSnapshotNeeded())) {
             return RaftLog.INVALID_LOG_INDEX;
         }
         TermIndex lastEntry = getLastAppliedTermIndex();

@@ -13,9 +13,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import org.larkspur.protocol.ProtocolVersion;
 
@@ -23,12 +25,16 @@ import org.larkspur.protocol.ProtocolVersion;
 final class PeerClient implements Closeable {
     private static final Duration DEADLINE = Duration.ofSeconds(5);
 
+    /** A large call gets the time that this rate needs, for as long as the peer answers other calls. */
+    private static final int LEAST_BYTES_PER_MILLI = 100;
+
     private final String peer;
     private final InetSocketAddress address;
     private final SSLContext tls;
     private final ProtocolVersion protocol;
     private final Queue<PeerSocket> idle = new ConcurrentLinkedQueue<>();
     private final ExecutorService callers;
+    private final AtomicLong answers = new AtomicLong();
 
     PeerClient(String peer, InetSocketAddress address, SSLContext tls, ProtocolVersion protocol) {
         this.protocol = protocol;
@@ -43,12 +49,14 @@ final class PeerClient implements Closeable {
         PeerSocket reused = idle.poll();
         Socket plain = reused == null ? new Socket() : reused.plain();
         try {
-            PeerSocket socket = reused != null ? reused : within(() -> dial(plain));
-            byte[] reply = within(() -> {
+            PeerSocket socket = reused != null ? reused : within(0, () -> dial(plain));
+            int bytes = call == PeerCall.PIECE ? LeaderTerm.MAX_ATTACHED_BYTES : request.length;
+            byte[] reply = within(bytes, () -> {
                 socket.out().writeByte(call.ordinal());
                 PeerCall.writeFrame(socket.out(), request);
                 return PeerCall.readFrame(socket.in());
             });
+            answers.incrementAndGet();
             idle.add(socket);
             return reply;
         } catch (IOException e) {
@@ -69,9 +77,19 @@ final class PeerClient implements Closeable {
         return PeerSocket.secure(plain, tls, true, Set.of(peer), protocol);
     }
 
-    private <T> T within(Callable<T> blocking) throws IOException {
+    private <T> T within(int bytes, Callable<T> blocking) throws IOException {
         try {
-            return callers.submit(blocking).get(DEADLINE.toMillis(), TimeUnit.MILLISECONDS);
+            Future<T> result = callers.submit(blocking);
+            for (long spare = bytes / LEAST_BYTES_PER_MILLI / DEADLINE.toMillis(); ; spare--) {
+                long answered = answers.get();
+                try {
+                    return result.get(DEADLINE.toMillis(), TimeUnit.MILLISECONDS);
+                } catch (TimeoutException e) {
+                    if (spare == 0 || answers.get() == answered) {
+                        throw e;
+                    }
+                }
+            }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("the call to " + peer + " was abandoned");

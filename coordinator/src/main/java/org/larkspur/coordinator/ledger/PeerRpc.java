@@ -7,6 +7,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -25,27 +29,54 @@ import org.apache.ratis.server.RaftServerRpc;
 
 /** Carries Ratis's messages between coordinators, and submits each, coming or going, to the {@link RecoveryGuard}. */
 final class PeerRpc implements RaftServerRpc {
+    /** Less than a caller waits, so that calls which have been given up do not pile up. */
+    private static final long TURN_PATIENCE_SECONDS = 4;
+
+    private interface Step {
+        byte[] run() throws IOException, InterruptedException;
+    }
+
     private final RaftServer server;
     private final Map<String, PeerClient> clients;
     private final Map<String, PeerHighWaterMark> peerMarks;
     private final RecoveryGuard recoveryGuard;
     private final LedgerMachine machine;
+    private final SnapshotReceiver snapshots;
+    private final Lock turn = new ReentrantLock(true);
+    private final AtomicLong votesAsked = new AtomicLong();
+    private final AtomicLong deliveries = new AtomicLong();
 
     PeerRpc(
             RaftServer server,
             Map<String, PeerClient> clients,
             Map<String, PeerHighWaterMark> peerMarks,
             RecoveryGuard recoveryGuard,
-            LedgerMachine machine) {
+            LedgerMachine machine,
+            LedgerFolder folder) {
         this.server = server;
         this.clients = clients;
         this.peerMarks = peerMarks;
         this.recoveryGuard = recoveryGuard;
         this.machine = machine;
+        snapshots = new SnapshotReceiver(server, machine, folder);
+    }
+
+    long votesAsked() {
+        return votesAsked.get();
+    }
+
+    /** How many batches of entries and chunks of snapshots followers have taken. */
+    long deliveries() {
+        return deliveries.get();
+    }
+
+    void delivered() {
+        deliveries.incrementAndGet();
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        votesAsked.incrementAndGet();
         return recoveryGuard.mayVote(request)
                 ? RequestVoteReplyProto.parseFrom(
                         send(request.getServerRequest(), PeerCall.VOTE, request.toByteArray()))
@@ -77,11 +108,15 @@ final class PeerRpc implements RaftServerRpc {
 
     byte[] respond(PeerCall call, byte[] request) throws IOException, InterruptedException {
         byte[] reply = switch (call) {
-            case VOTE -> vote(RequestVoteRequestProto.parseFrom(request)).toByteArray();
-            case APPEND, KEEP_ALIVE ->
+            case VOTE ->
+                inTurn(() -> vote(RequestVoteRequestProto.parseFrom(request)).toByteArray());
+            case APPEND ->
+                inTurn(() -> store(AppendEntriesRequestProto.parseFrom(request)).toByteArray());
+            case KEEP_ALIVE ->
                 append(AppendEntriesRequestProto.parseFrom(request)).toByteArray();
             case SNAPSHOT ->
-                install(InstallSnapshotRequestProto.parseFrom(request)).toByteArray();
+                inTurn(() ->
+                        install(InstallSnapshotRequestProto.parseFrom(request)).toByteArray());
             case REPORT ->
                 reportFor(new String(request, StandardCharsets.UTF_8)).encode();
             case PIECE -> Scrubber.readForPeer(machine, request);
@@ -92,7 +127,22 @@ final class PeerRpc implements RaftServerRpc {
         return reply;
     }
 
-    private PeerReport reportFor(String asker) {
+    /**
+     * Raft's rules are for one message at a time. Ratis checks an append before it has stored the one before, and while it
+     * installs a snapshot it would vote as if it held neither that nor its log.
+     */
+    private byte[] inTurn(Step step) throws IOException, InterruptedException {
+        if (!turn.tryLock(TURN_PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+            throw new IOException("an earlier call is still being answered");
+        }
+        try {
+            return step.run();
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    private PeerReport reportFor(String asker) throws IOException {
         return recoveryGuard.report(Optional.ofNullable(peerMarks.get(asker))
                 .map(PeerHighWaterMark::revision)
                 .orElse(0L));
@@ -118,6 +168,14 @@ final class PeerRpc implements RaftServerRpc {
                 .build();
     }
 
+    private AppendEntriesReplyProto store(AppendEntriesRequestProto request) throws IOException {
+        AppendEntriesReplyProto reply = append(request);
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            snapshots.abandon();
+        }
+        return reply;
+    }
+
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
         if (request.getLeaderTerm() >= recoveryGuard.leastRaftTerm()) {
             return server.appendEntries(request);
@@ -134,16 +192,7 @@ final class PeerRpc implements RaftServerRpc {
         if (request.getLeaderTerm() < recoveryGuard.leastRaftTerm()) {
             throw new IOException("the snapshot comes from a deposed leader");
         }
-        // Ratis swaps the snapshot's folder without a thought for entries that are being applied in it.
-        if (machine.getLastAppliedTermIndex().getIndex()
-                < server.getDivision(machine.getGroupId()).getRaftLog().getLastCommittedIndex()) {
-            throw new IOException("committed entries are still being applied");
-        }
-        InstallSnapshotReplyProto reply = server.installSnapshot(request);
-        if (request.getSnapshotChunk().getDone() && reply.getServerReply().getSuccess()) {
-            machine.awaitSnapshot();
-        }
-        return reply;
+        return snapshots.receive(request);
     }
 
     private static RaftRpcReplyProto denial(RaftRpcRequestProto request) {

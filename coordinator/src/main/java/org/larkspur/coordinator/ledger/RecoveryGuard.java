@@ -2,7 +2,6 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,8 +20,13 @@ import org.slf4j.LoggerFactory;
 final class RecoveryGuard {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryGuard.class);
 
+    interface Disk {
+        /** How far the log has come that would outlast a loss of power. */
+        Position get() throws IOException;
+    }
+
     private final HighWaterMark mark;
-    private Supplier<Position> disk;
+    private Disk disk;
     private volatile Position floor;
     private volatile boolean over;
     private boolean warned;
@@ -31,7 +35,7 @@ final class RecoveryGuard {
         this.mark = mark;
     }
 
-    synchronized void watch(Supplier<Position> diskPosition) {
+    synchronized void watch(Disk diskPosition) {
         disk = diskPosition;
     }
 
@@ -73,7 +77,7 @@ final class RecoveryGuard {
         advanceMark();
     }
 
-    synchronized PeerReport report(long askersRevision) {
+    synchronized PeerReport report(long askersRevision) throws IOException {
         return new PeerReport(
                 disk.get().orLater(mark.position().orElse(Position.START)), mark.revision(), askersRevision);
     }

@@ -2,19 +2,14 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -28,19 +23,18 @@ import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.larkspur.protocol.PeriodicTask;
 import org.larkspur.protocol.ProtocolVersion;
+import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** This coordinator's Ratis server, with its high-water mark and its connections to the other coordinators. */
 final class Replica implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-    private static final RaftGroupId GROUP =
-            RaftGroupId.valueOf(UUID.nameUUIDFromBytes("larkspur".getBytes(StandardCharsets.UTF_8)));
-
-    private static final long LEAST_ROOM_BYTES = 64 << 20;
+    private static final RaftGroupId GROUP = RaftGroupId.valueOf(LedgerFolder.GROUP);
 
     /** Twice the longest election timeout, after which a majority that could not hear this leader has chosen another. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(7);
@@ -48,7 +42,14 @@ final class Replica implements Closeable {
     private static final Duration BETWEEN_RECLAIMS = Duration.ofSeconds(5);
     private static final long SNAPSHOT_PATIENCE_MILLIS = 60_000;
 
+    /** A candidate asks for votes at least once in each election timeout. */
+    private static final int CHECKS_FOR_A_CANDIDATE = 10;
+
+    private static final int CHECKS_FOR_A_LEADER = 30;
+
     private final LedgerConfig config;
+    private final LedgerFolder folder;
+    private final ProgressWatch progress = new ProgressWatch();
     private final Deque<Closeable> opened = new ArrayDeque<>();
     private final Map<String, PeerClient> clients = new HashMap<>();
     private final Map<String, PeerHighWaterMark> peerMarks = new HashMap<>();
@@ -63,7 +64,8 @@ final class Replica implements Closeable {
 
     Replica(LedgerConfig config) throws IOException {
         this.config = config;
-        requireRoom(config.stateDir());
+        folder = LedgerFolder.in(config.stateDir());
+        StartupCheck.requireRoom(config.stateDir());
         mark = own(new HighWaterMark(config.markDir()));
         recoveryGuard = new RecoveryGuard(mark);
         try {
@@ -75,6 +77,7 @@ final class Replica implements Closeable {
             scrubber = new Scrubber(machine, clients.values());
             own(new PeriodicTask("ledger-scrub", Scrubber.BETWEEN_ROUNDS, scrubber::scrub));
             own(new PeriodicTask("ledger-reclaim", BETWEEN_RECLAIMS, this::reclaim));
+            watchProgress();
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -111,6 +114,10 @@ final class Replica implements Closeable {
 
     HighWaterMark mark() {
         return mark;
+    }
+
+    boolean hasStopped() {
+        return !info().isAlive() || machine.hasLogFailed() || progress.hasStalled();
     }
 
     boolean hasCaughtUp() {
@@ -154,16 +161,35 @@ final class Replica implements Closeable {
         }
     }
 
-    /** Opening the log writes to it, so on a full disk a sound log would be taken for a damaged one and set aside. */
-    private static void requireRoom(Path folder) throws IOException {
-        if (Files.getFileStore(Files.createDirectories(folder)).getUsableSpace() < LEAST_ROOM_BYTES) {
-            throw new IOException("the disk of " + folder + " is full");
+    /**
+     * Ratis's election thread ends if it cannot store its vote, and leaves a candidate that never asks again. A leader's
+     * heartbeats go on whether or not it gets anything done, and keep the others from replacing it.
+     */
+    private void watchProgress() {
+        RaftLog log = raft.getRaftLog();
+        progress.expect("ask for votes", CHECKS_FOR_A_CANDIDATE, () -> info().isCandidate(), rpc()::votesAsked);
+        if (!config.isAlone()) {
+            progress.expect(
+                    "apply what it has committed",
+                    CHECKS_FOR_A_LEADER,
+                    () -> info().isLeader() && info().getLastAppliedIndex() < log.getLastCommittedIndex(),
+                    () -> info().getLastAppliedIndex());
+            progress.expect(
+                    "commit or replicate anything",
+                    CHECKS_FOR_A_LEADER,
+                    () -> info().isLeader() && log.getLastCommittedIndex() < log.getNextIndex() - 1,
+                    () -> log.getLastCommittedIndex() + rpc().deliveries());
         }
+        own(new PeriodicTask("ledger-progress", ProgressWatch.BETWEEN_CHECKS, () -> {
+            if (!hasStopped()) {
+                progress.check();
+            }
+        }));
     }
 
     private void reclaim() {
         try {
-            if (machine.hasMuchToReclaim()) {
+            if (machine.wantsSnapshot()) {
                 server.snapshotManagement(SnapshotManagementRequest.newCreate(
                         client, server.getId(), GROUP, CallId.getAndIncrement(), SNAPSHOT_PATIENCE_MILLIS, 1));
             }
@@ -179,18 +205,8 @@ final class Replica implements Closeable {
         return Long.parseLong(reply.getMessage().getContent().toStringUtf8());
     }
 
-    /** With nobody to catch up from, waiting would never end; so it says what is lost and carries on. */
     private void startAlone() throws IOException {
         startRatis();
-        Position disk = Position.of(raft);
-        mark.position()
-                .filter(promised -> !disk.hasLogAsLateAs(promised))
-                .ifPresent(promised -> LOG.error(
-                        "{} ends at entry {}, but once reached {}. The jobs in between are lost, since no other"
-                                + " coordinator holds a copy.",
-                        config.stateDir(),
-                        disk.lastEntry().getIndex(),
-                        promised.lastEntry().getIndex()));
         recoveryGuard.trustPeers(Position.START);
     }
 
@@ -201,14 +217,7 @@ final class Replica implements Closeable {
         config.peers().forEach((name, address) -> clients.put(name, own(new PeerClient(name, address, tls, protocol))));
         clients.forEach((name, client) -> peerMarks.put(
                 name, new PeerHighWaterMark(config.markDir().resolve(name + ".witnessed"), client, config.name())));
-        try {
-            startRatis();
-        } catch (IOException | CompletionException e) {
-            Path damaged = config.stateDir().resolve("damaged-" + System.currentTimeMillis());
-            LOG.error("the log cannot be read; moving it to {}, to catch up from the others", damaged, e);
-            Files.move(folder(), damaged);
-            startRatis();
-        }
+        startRatis();
         port.serve(rpc()::respond);
         peerMarks
                 .values()
@@ -217,8 +226,8 @@ final class Replica implements Closeable {
     }
 
     private void startRatis() throws IOException {
-        List<RaftPeer> members = Stream.concat(Stream.of(config.name()), config.peers().keySet().stream())
-                .sorted()
+        new StartupCheck(config, mark.position()).run();
+        List<RaftPeer> members = config.members().stream()
                 .map(name -> RaftPeer.newBuilder().setId(name).build())
                 .toList();
         machine = new LedgerMachine(config.retention(), recoveryGuard);
@@ -226,19 +235,16 @@ final class Replica implements Closeable {
                 .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroup(RaftGroup.valueOf(GROUP, members))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.of(config, folder()))
-                .setParameters(
-                        PeerRpcType.parameters(built -> new PeerRpc(built, clients, peerMarks, recoveryGuard, machine)))
+                .setProperties(RatisSettings.of(config, folder.root()))
+                .setParameters(PeerRpcType.parameters(
+                        built -> new PeerRpc(built, clients, peerMarks, recoveryGuard, machine, folder)))
                 .setStateMachine(machine)
                 .build();
         own(server);
         raft = server.getDivision(GROUP);
-        recoveryGuard.watch(() -> Position.of(raft));
+        LogFolderSync names = new LogFolderSync(folder.log(), Durable::sync);
+        recoveryGuard.watch(() -> names.cover(Position.of(raft)));
         server.start();
-    }
-
-    private Path folder() {
-        return config.stateDir().toAbsolutePath().resolve("ledger");
     }
 
     private PeerRpc rpc() {

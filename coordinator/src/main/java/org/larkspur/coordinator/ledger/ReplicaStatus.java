@@ -13,7 +13,7 @@ public record ReplicaStatus(Role role, Optional<String> leader) {
         FOLLOWER,
         /** Its disk lacks something that it once held, or it cannot yet tell. */
         CATCHING_UP,
-        /** Its Raft server has stopped, most likely because the disk failed. */
+        /** Its Raft server has stopped or makes no progress, most likely because the disk failed. */
         STOPPED
     }
 }

@@ -2,20 +2,26 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,12 +40,21 @@ final class Replicator extends LogAppenderBase {
     /** A leader that can replicate nothing for this long had better be replaced. */
     private static final Duration LONGEST_STALL = Duration.ofSeconds(30);
 
+    private static final int BATCH_BYTES = 4 << 20;
+
+    private final LedgerMachine machine;
     private boolean reachable = true;
+    /** From the start of a snapshot's transfer until the follower has all that was committed meanwhile. */
+    private boolean catchingUp;
+    /** An entry that the follower needs, and that this disk could not give. */
+    private long unreadable = RaftLog.INVALID_LOG_INDEX;
+
     private volatile boolean sending;
     private volatile long lastProgress = System.nanoTime();
 
     Replicator(RaftServer.Division raft, LeaderState leader, FollowerInfo follower) {
         super(raft, leader, follower);
+        machine = (LedgerMachine) raft.getStateMachine();
     }
 
     @Override
@@ -55,10 +70,11 @@ final class Replicator extends LogAppenderBase {
             }
             sending = true;
             try {
-                if (canAppend()) {
-                    append();
+                Optional<TermIndex> previous = previous();
+                if (previous.isPresent()) {
+                    append(previous.get());
                 } else {
-                    sendSnapshot(getServer().getStateMachine().getLatestSnapshot());
+                    sendSnapshot();
                 }
                 reachable = true;
                 lastProgress = System.nanoTime();
@@ -115,20 +131,62 @@ final class Replicator extends LogAppenderBase {
         getFollower().updateLastRpcResponseTime();
     }
 
-    /** Whether the log still holds the follower's next entry, and the term of the one before it. */
-    private boolean canAppend() {
-        long previous = getFollower().getNextIndex() - 1;
-        SnapshotInfo snapshot = getServer().getStateMachine().getLatestSnapshot();
-        return snapshot == null
-                || previous >= snapshot.getIndex()
-                || getRaftLog().getTermIndex(Math.max(previous, 0)) != null;
+    /** The entry before the follower's next, or nothing if the follower can only be helped by the snapshot. */
+    private Optional<TermIndex> previous() {
+        long index = getFollower().getNextIndex() - 1;
+        SnapshotInfo latest = machine.getLatestSnapshot();
+        TermIndex snapshot = latest == null ? TermIndex.INITIAL_VALUE : latest.getTermIndex();
+        if (index == snapshot.getIndex()) {
+            return Optional.of(snapshot);
+        }
+        if (index < unreadable && unreadable <= snapshot.getIndex()) {
+            return Optional.empty();
+        }
+        return index < 0
+                ? Optional.ofNullable(getRaftLog().getTermIndex(0)).map(_ -> TermIndex.INITIAL_VALUE)
+                : Optional.ofNullable(getRaftLog().getTermIndex(index));
     }
 
-    private void append() throws IOException {
-        AppendEntriesRequestProto request = newAppendEntriesRequest(CallId.getAndIncrement(), false);
-        if (request == null) {
+    private List<LogEntryProto> entriesAfter(TermIndex previous) throws IOException {
+        List<LogEntryProto> batch = new ArrayList<>();
+        long bytes = 0;
+        for (long index = previous.getIndex() + 1, end = getRaftLog().getNextIndex(); index < end; index++) {
+            LogEntryProto entry = entryAt(index);
+            bytes += entry.getSerializedSize();
+            if (bytes > BATCH_BYTES && !batch.isEmpty()) {
+                break;
+            }
+            batch.add(entry);
+        }
+        return batch;
+    }
+
+    private LogEntryProto entryAt(long index) throws IOException {
+        try {
+            return Optional.ofNullable(getRaftLog().get(index))
+                    .orElseThrow(() -> new IOException("a snapshot has just cut entry " + index));
+        } catch (RaftLogIOException e) {
+            // The table still has the entry's effect.
+            unreadable = index;
+            machine.wantSnapshotOf(index);
+            keepAlive();
+            throw e;
+        }
+    }
+
+    private void append(TermIndex previous) throws IOException {
+        List<LogEntryProto> entries = entriesAfter(previous);
+        // A leader that has been deposed meanwhile may have read its successor's entries.
+        if (!isRunning()) {
             return;
         }
+        AppendEntriesRequestProto built = getLeaderState()
+                .newAppendEntriesRequestProto(
+                        getFollower(), entries, previous.getIndex() < 0 ? null : previous, CallId.getAndIncrement());
+        // At the start of the log, Ratis's follower would commit one entry more than it has been shown to share.
+        AppendEntriesRequestProto request = built.toBuilder()
+                .setLeaderCommit(Math.min(built.getLeaderCommit(), previous.getIndex() + entries.size()))
+                .build();
         FollowerInfo follower = getFollower();
         resetHeartbeatTrigger();
         follower.updateLastRpcSendTime(request.getEntriesCount() == 0);
@@ -140,6 +198,10 @@ final class Replicator extends LogAppenderBase {
                 if (request.getEntriesCount() > 0) {
                     acknowledged(request.getEntriesList().getLast().getIndex());
                 }
+                if (catchingUp && follower.getNextIndex() > built.getLeaderCommit()) {
+                    catchingUp = false;
+                    machine.release(this);
+                }
             }
             case INCONSISTENCY ->
                 follower.setNextIndex(
@@ -149,28 +211,66 @@ final class Replicator extends LogAppenderBase {
         }
     }
 
-    private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
+    private void sendSnapshot() throws IOException, InterruptedException {
         // No file is opened for a follower that is down.
         keepAlive();
+        catchingUp = true;
+        SnapshotInfo snapshot = machine.holdSnapshotFor(this);
         LOG.info("sending {} the snapshot at {}", getFollowerId(), snapshot.getTermIndex());
-        for (InstallSnapshotRequestProto chunk :
-                newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
-            getFollower().updateLastRpcSendTime(false);
-            InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(chunk);
-            getFollower().updateLastRpcResponseTime();
-            switch (reply.getResult()) {
-                case SUCCESS, ALREADY_INSTALLED -> {}
-                case NOT_LEADER -> deposed(reply.getTerm());
-                default -> throw new IOException("it turned the snapshot down: " + reply.getResult());
+        try {
+            for (InstallSnapshotRequestProto chunk :
+                    newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+                InstallSnapshotReplyProto reply = deliver(chunk);
+                if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+                    break;
+                }
+                switch (reply.getResult()) {
+                    case SUCCESS -> progressed();
+                    case NOT_LEADER -> deposed(reply.getTerm());
+                    default -> throw new IOException("it turned the snapshot down: " + reply.getResult());
+                }
             }
+        } catch (IllegalStateException e) {
+            // A new snapshot names only files that are there.
+            machine.release(this);
+            machine.wantSnapshotOf(snapshot.getIndex() + 1);
+            throw new IOException("the snapshot cannot be read", e);
         }
         getFollower().setSnapshotIndex(snapshot.getIndex());
+    }
+
+    /** A link that breaks costs one chunk, and not all that came before it. */
+    private InstallSnapshotReplyProto deliver(InstallSnapshotRequestProto chunk)
+            throws IOException, InterruptedException {
+        long began = System.nanoTime();
+        while (true) {
+            try {
+                getFollower().updateLastRpcSendTime(false);
+                InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(chunk);
+                getFollower().updateLastRpcResponseTime();
+                return reply;
+            } catch (IOException e) {
+                if (!isRunning() || System.nanoTime() - began > LONGEST_STALL.toNanos()) {
+                    throw e;
+                }
+                Thread.sleep(RETRY_PAUSE);
+            }
+        }
     }
 
     private void acknowledged(long index) {
         getFollower().updateMatchIndex(index);
         getFollower().setNextIndex(index + 1);
         getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        progressed();
+    }
+
+    private void progressed() {
+        lastProgress = System.nanoTime();
+        ((PeerRpc) getServerRpc()).delivered();
+        if (catchingUp) {
+            machine.renewHold(this);
+        }
     }
 
     private void deposed(long raftTerm) throws IOException {

@@ -49,7 +49,36 @@ final class Scrubber {
 
     /** Answers a peer from this disk alone, with no bytes if it has no sound copy. */
     static byte[] readForPeer(LedgerMachine machine, byte[] request) throws IOException {
-        Piece piece = LedgerEntry.JSON.readValue(request, Piece.class);
+        return readOwn(machine, LedgerEntry.JSON.readValue(request, Piece.class));
+    }
+
+    /** A snapshot is about to replace this disk's packs. Where its copy of a piece is damaged, it gets this disk's. */
+    static void keepSoundPieces(LedgerMachine machine, JobTable.Image image, PackFiles received) throws IOException {
+        for (JobTable.Row row : image.rows()) {
+            if (machine.table().row(row.job().id()).isEmpty()) {
+                continue;
+            }
+            for (Document document : row.without(Document.RECOVERY).documents().keySet()) {
+                List<Extent> extents = row.documents().get(document);
+                for (int i = 0; i < extents.size(); i++) {
+                    try {
+                        received.read(extents.get(i));
+                    } catch (IOException _) {
+                        byte[] own = readOwn(machine, new Piece(row.job().id(), document, i));
+                        if (isCopyOf(extents.get(i), own)) {
+                            received.overwrite(extents.get(i), own);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean isCopyOf(Extent extent, byte[] bytes) {
+        return bytes.length == extent.length() && Checksum.of(bytes) == extent.checksum();
+    }
+
+    private static byte[] readOwn(LedgerMachine machine, Piece piece) {
         List<Extent> extents = machine.table()
                 .row(piece.job())
                 .map(row -> row.documents().get(piece.document()))
@@ -89,7 +118,7 @@ final class Scrubber {
         for (PeerClient peer : peers) {
             try {
                 byte[] copy = peer.call(PeerCall.PIECE, LedgerEntry.JSON.writeValueAsBytes(piece));
-                if (copy.length == extent.length() && Checksum.of(copy) == extent.checksum()) {
+                if (isCopyOf(extent, copy)) {
                     return Optional.of(copy);
                 }
             } catch (IOException e) {

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -160,8 +162,15 @@ class LoneCoordinatorTest {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Node node = cluster.leader();
             String whole = node.ada().complete(1, 1);
+            // A crash tears an entry before the mark has reached it.
+            Path mark = node.markDir.resolve("ledger.mark");
+            byte[] markBefore;
+            synchronized (node.ledger.mark()) {
+                markBefore = Files.readAllBytes(mark);
+            }
             String torn = node.ada().complete(2, 1000);
             node.stop();
+            Files.write(mark, markBefore);
 
             Folders.flipByte(Folders.named(node.stateDir, "log_inprogress").getFirst(), 400_000);
             restart(cluster);
@@ -170,6 +179,74 @@ class LoneCoordinatorTest {
             assertThat(node.ada().awaitEnd(torn).get("attempt").asInt()).isEqualTo(2);
             restart(cluster);
             node.ada().assertDrawn(torn, 2, 1000);
+        }
+    }
+
+    @Test
+    void aDamagedEntryStopsTheStartAndThenCostsOnlyItsOwnJobARun() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String before = node.ada().complete(1, 1);
+            String hit = node.ada().complete(2, 5000);
+            String after = node.ada().complete(3, 1);
+            JsonNode asAcknowledged = node.ada().job(after);
+            node.stop();
+            Path log = Folders.named(node.stateDir, "log_inprogress").getFirst();
+            Folders.flipByte(log, 400_000);
+            byte[] damaged = Files.readAllBytes(log);
+
+            assertThatThrownBy(node::start).hasMessageContaining("accept-loss");
+            assertThat(log).hasBinaryContent(damaged);
+
+            Files.createFile(node.stateDir.resolve("accept-loss"));
+            restart(cluster);
+            assertThat(node.ada().job(after)).isEqualTo(asAcknowledged);
+            assertThat(node.ada().awaitEnd(hit).get("attempt").asInt()).isEqualTo(2);
+            restart(cluster);
+            node.ada().assertDrawn(before, 1, 1);
+            node.ada().assertDrawn(hit, 2, 5000);
+            node.ada().assertDrawn(after, 3, 1);
+            assertThat(node.stateDir.resolve("accept-loss")).doesNotExist();
+            assertThat(Folders.named(node.stateDir.resolve("damaged-1"), "log_inprogress")
+                            .getFirst())
+                    .hasBinaryContent(damaged);
+        }
+    }
+
+    @Test
+    void anOldDiskIsNotServedAsIfItWereAll() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String early = node.ada().complete(1, 1);
+            Folders.copy(node.stateDir, folder.resolve("backup"));
+            node.ada().complete(2, 1);
+            node.stop();
+            Folders.copy(folder.resolve("backup"), node.stateDir);
+
+            assertThatThrownBy(node::start).hasMessageContaining("out of date");
+
+            Files.createFile(node.stateDir.resolve("accept-loss"));
+            restart(cluster);
+            node.ada().assertDrawn(early, 1, 1);
+        }
+    }
+
+    @Test
+    void aPackThatHasLostItsEndCostsOnlyWhatWasThere() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String whole = node.ada().complete(1, 10);
+            String hit = node.ada().complete(2, 1000);
+            node.ledger.replica().machine().takeSnapshot();
+            node.stop();
+            Path pack = Folders.named(node.stateDir, "pack-").getFirst();
+            Files.write(pack, Arrays.copyOf(Files.readAllBytes(pack), 400_000));
+
+            restart(cluster);
+
+            node.ada().assertDrawn(whole, 1, 10);
+            assertThat(node.ada().get("/v1/jobs/" + hit + "/outputs/drawn").status())
+                    .isEqualTo(503);
         }
     }
 

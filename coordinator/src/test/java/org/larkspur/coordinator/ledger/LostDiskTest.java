@@ -214,7 +214,7 @@ class LostDiskTest {
     }
 
     /** On the way the node may redirect or be unavailable, but it must never deny the job. */
-    private static void awaitServed(Node node, String id) {
+    static void awaitServed(Node node, String id) {
         await().atMost(Coordinators.PATIENCE).until(() -> {
             int status = node.ada().get("/v1/jobs/" + id).status();
             assertThat(status).isIn(200, 307, 503);

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -15,8 +16,40 @@ final class ModelReplica {
     /** An entry is the term that wrote it and a number that no other has. */
     record Logged(long term, int number) {}
 
-    record Disk(long term, int votedFor, List<Logged> log) {
-        static final Disk EMPTY = new Disk(0, -1, List.of());
+    /** @param snapshot how many of the entries a snapshot has taken the place of */
+    record Disk(long term, int votedFor, List<Logged> log, int snapshot) {
+        static final Disk EMPTY = new Disk(0, -1, List.of(), 0);
+
+        /** The log's files: a new one for each term and after every few entries, less those that the snapshot has cut. */
+        List<LogSegment> segments() {
+            List<LogSegment> segments = new ArrayList<>();
+            for (int index = 0; index < log.size(); index++) {
+                long entryTerm = log.get(index).term();
+                boolean opensTerm = index == 0 || log.get(index - 1).term() != entryTerm;
+                if (opensTerm || index % 4 == 0) {
+                    segments.add(new LogSegment(Path.of("log_" + index), index, new ArrayList<>(), true));
+                }
+                segments.getLast().entries().add(LedgerFiles.entry(entryTerm, index, opensTerm));
+            }
+            segments.removeIf(segment -> segment.last().getIndex() < snapshot);
+            return segments;
+        }
+
+        /** What the real check at the start makes of a snapshot beside some of this log's files. */
+        Disk reopened(List<Logged> inSnapshot, List<LogSegment> files) {
+            try {
+                List<Logged> history = new ArrayList<>(inSnapshot);
+                TermIndex last =
+                        new Disk(term, votedFor, inSnapshot, 0).position().lastEntry();
+                LogSegment.continuing(last, files).stream()
+                        .flatMap(segment -> segment.entries().stream())
+                        .filter(entry -> entry.getIndex() > last.getIndex())
+                        .forEach(entry -> history.add(log.get((int) entry.getIndex())));
+                return new Disk(term, votedFor, history, inSnapshot.size());
+            } catch (DamagedLedger _) {
+                return EMPTY;
+            }
+        }
 
         Position position() {
             return new Position(
@@ -69,7 +102,7 @@ final class ModelReplica {
             learn(termToTell());
             return false;
         }
-        write(new Disk(disk.term() + 1, id, disk.log()));
+        write(new Disk(disk.term() + 1, id, disk.log(), disk.snapshot()));
         status = true;
         return true;
     }
@@ -83,7 +116,7 @@ final class ModelReplica {
                 && (disk.votedFor() < 0 || disk.votedFor() == candidate)
                 && of.hasLogAsLateAs(disk.position());
         if (grants) {
-            write(new Disk(disk.term(), candidate, disk.log()));
+            write(new Disk(disk.term(), candidate, disk.log(), disk.snapshot()));
         }
         return grants;
     }
@@ -97,9 +130,17 @@ final class ModelReplica {
         status = false;
         if (entries.size() > disk.log().size()
                 || !disk.log().subList(0, entries.size()).equals(entries)) {
-            write(new Disk(term, disk.votedFor(), entries));
+            write(new Disk(term, disk.votedFor(), entries, disk.snapshot()));
         }
         return true;
+    }
+
+    /** A crash comes just after the snapshot has been put in place, and leaves the old log beside it. */
+    void installAndCrash(long term, List<Logged> snapshot) throws IOException {
+        if (append(term, List.of()) && snapshot.size() > disk.snapshot()) {
+            crash();
+            disk = disk.reopened(snapshot, disk.segments());
+        }
     }
 
     void propose(int number) throws IOException {
@@ -107,14 +148,15 @@ final class ModelReplica {
                 disk.term(),
                 disk.votedFor(),
                 Stream.concat(disk.log().stream(), Stream.of(new Logged(disk.term(), number)))
-                        .toList()));
+                        .toList(),
+                disk.snapshot()));
     }
 
     void learn(long term) throws IOException {
         if (term > disk.term()) {
             status = false;
             leading = false;
-            write(new Disk(term, -1, disk.log()));
+            write(new Disk(term, -1, disk.log(), disk.snapshot()));
         }
     }
 

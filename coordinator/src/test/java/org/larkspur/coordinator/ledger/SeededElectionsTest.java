@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +44,7 @@ class SeededElectionsTest {
     private Random random;
 
     private int proposals;
+    private boolean withSnapshots;
 
     static IntStream seeds() {
         String[] ends = System.getProperty("seeds", "1-12").split("-", -1);
@@ -73,7 +75,26 @@ class SeededElectionsTest {
         }
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void norWithSnapshotsAndDamagedLogs(int seed, @TempDir Path folder) throws IOException {
+        withSnapshots = true;
+        noLeaderLacksWhatWasAcknowledged(seed, folder);
+    }
+
     private void happen(ModelReplica node, boolean withFaults) throws IOException {
+        if (withSnapshots && withFaults && node.isUp() && random.nextInt(12) == 0) {
+            switch (random.nextInt(8)) {
+                case 0 -> damage(node);
+                case 1 ->
+                    node.disk = new Disk(
+                            node.disk.term(),
+                            node.disk.votedFor(),
+                            node.disk.log(),
+                            committed(node).size());
+                default -> sendSnapshot(node);
+            }
+        }
         int draw = random.nextInt(100);
         if (draw < 50) {
             deliver(withFaults);
@@ -196,6 +217,51 @@ class SeededElectionsTest {
         } else if (harm == 5 && peersOf(node).stream().allMatch(peer -> peer.witnessed[node.id] > backup.revision())) {
             Files.write(mark, backup.mark());
         }
+    }
+
+    /** As much of its log as the node can know to be committed. */
+    private List<Logged> committed(ModelReplica node) {
+        return node.disk.log().stream()
+                .takeWhile(entry -> acknowledged.getOrDefault(entry, Long.MAX_VALUE) <= node.disk.term())
+                .toList();
+    }
+
+    private void sendSnapshot(ModelReplica node) {
+        if (!node.leading) {
+            return;
+        }
+        long term = node.disk.term();
+        List<Logged> committed = committed(node);
+        List<Logged> snapshot = committed.subList(0, Math.max(0, committed.size() - random.nextInt(3)));
+        ModelReplica peer = peersOf(node).get(random.nextInt(2));
+        send(peer, () -> {
+            List<Logged> before = peer.disk.log();
+            peer.installAndCrash(term, snapshot);
+            if (!peer.isUp()) {
+                boolean joins = Collections.indexOfSubList(before, snapshot) == 0;
+                assertThat(peer.disk.log()).as("the log after a snapshot").isEqualTo(joins ? before : snapshot);
+            }
+        });
+    }
+
+    /** It loses its snapshot's image, one file of its log, or the end of one. */
+    private void damage(ModelReplica node) throws IOException {
+        List<LogSegment> files = node.disk.segments();
+        if (files.isEmpty() || !isMended()) {
+            return;
+        }
+        node.crash();
+        behind.add(node);
+        Disk before = node.disk;
+        boolean losesImage = random.nextInt(4) == 0;
+        if (!losesImage) {
+            List<?> entries = files.get(random.nextInt(files.size())).entries();
+            entries.subList(random.nextInt(entries.size()), entries.size()).clear();
+        }
+        node.disk = before.reopened(before.log().subList(0, losesImage ? 0 : before.snapshot()), files);
+        assertThat(Collections.indexOfSubList(before.log(), node.disk.log()))
+                .as("where what is left of the log lay in it")
+                .isZero();
     }
 
     private boolean isMended() {

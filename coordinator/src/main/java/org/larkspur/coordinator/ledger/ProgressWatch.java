@@ -1,0 +1,49 @@
+package org.larkspur.coordinator.ledger;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notices when Ratis looks alive but has stopped doing its work. It counts its own checks and reads no clock, so a pause
+ * of the whole process is no stall.
+ */
+final class ProgressWatch {
+    static final Duration BETWEEN_CHECKS = Duration.ofSeconds(1);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ProgressWatch.class);
+
+    private final List<Runnable> duties = new ArrayList<>();
+    private volatile boolean stalled;
+
+    /** While the work is due, its measure must change within that many checks. To be called before the first check. */
+    void expect(String work, int checks, BooleanSupplier due, LongSupplier measure) {
+        duties.add(new Runnable() {
+            private long last;
+            private int idle;
+
+            @Override
+            public void run() {
+                long now = measure.getAsLong();
+                idle = due.getAsBoolean() && now == last ? idle + 1 : 0;
+                last = now;
+                if (idle == checks) {
+                    LOG.error("the ledger has failed to {} for {} s", work, checks * BETWEEN_CHECKS.toSeconds());
+                    stalled = true;
+                }
+            }
+        });
+    }
+
+    void check() {
+        duties.forEach(Runnable::run);
+    }
+
+    boolean hasStalled() {
+        return stalled;
+    }
+}

@@ -1,0 +1,267 @@
+package org.larkspur.coordinator.ledger;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.apache.ratis.util.FileUtils;
+import org.larkspur.protocol.disk.Durable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the ledger's folder into a state that Ratis can be trusted to open: a sound snapshot, and a log that carries on
+ * from it. Only {@linkplain DamagedLedger proven damage} sets a ledger aside. Any other failure is thrown, to be tried again.
+ */
+final class StartupCheck {
+    /** The file in {@code state_dir} by which an operator lets a lone coordinator go on without what it has lost. */
+    static final String ACCEPT_LOSS = "accept-loss";
+
+    private static final Logger LOG = LoggerFactory.getLogger(StartupCheck.class);
+    private static final String ASIDE = "damaged-";
+    private static final String SALVAGED = "salvaged";
+    private static final long LEAST_ROOM_BYTES = 64 << 20;
+
+    private final LedgerConfig config;
+    private final LedgerFolder folder;
+    private final Optional<Position> promised;
+
+    StartupCheck(LedgerConfig config, Optional<Position> promised) {
+        this.config = config;
+        this.promised = promised;
+        folder = LedgerFolder.in(config.stateDir());
+    }
+
+    /** A quota, or a lack of inodes, shows only when something is written. */
+    static void requireRoom(Path stateDir) throws IOException {
+        if (Files.getFileStore(Durable.createFolder(stateDir)).getUsableSpace() < LEAST_ROOM_BYTES) {
+            throw new IOException("the disk of " + stateDir + " is full");
+        }
+        Path probe = stateDir.resolve("probe");
+        Durable.write(probe, new byte[1 << 12]);
+        Files.deleteIfExists(probe);
+    }
+
+    void run() throws IOException {
+        // The lock that Ratis takes, so that nothing is changed under another process.
+        try (FileChannel lock =
+                FileChannel.open(Durable.createFolder(folder.group()).resolve("in_use.lock"), CREATE, WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new IOException(folder.root() + " is in use by another process");
+            }
+            undoHalfAnInstallation();
+            StoredLedger stored = config.isAlone() ? readAlone() : readAmongPeers();
+            requireSameMembers(stored);
+            trim(stored);
+            restoreTerm(stored);
+            Files.deleteIfExists(config.stateDir().resolve(ACCEPT_LOSS));
+        }
+    }
+
+    /** Until the new snapshot is in place, the log still carries on from the old one. */
+    private void undoHalfAnInstallation() throws IOException {
+        List<Path> replaced = folder.replacedSnapshots();
+        if (!replaced.isEmpty() && LedgerFolder.list(folder.snapshot(), "").isEmpty()) {
+            Durable.move(replaced.getLast(), folder.snapshot());
+        }
+    }
+
+    private StoredLedger readAmongPeers() throws IOException {
+        StoredLedger stored;
+        try {
+            stored = StoredLedger.read(folder, true);
+        } catch (DamagedLedger damage) {
+            LOG.error(
+                    "the ledger is damaged: {}. It is now in {}, and this coordinator will catch up from the others",
+                    damage.getMessage(),
+                    setAside());
+            return StoredLedger.read(folder, true);
+        }
+        if (isBehind(stored) && takeBackASoundLedger()) {
+            return StoredLedger.read(folder, true);
+        }
+        if (mayHaveLostEntries(stored) && !stored.broken().isEmpty()) {
+            Path aside = Durable.createFolder(nextAside());
+            LOG.error("the end of the log cannot be read; a copy is kept in {}", aside);
+            for (LogSegment segment : stored.broken()) {
+                Durable.copy(segment.file(), aside.resolve(segment.file().getFileName()));
+            }
+        }
+        return stored;
+    }
+
+    /** Earlier releases set a ledger aside whenever it failed to open, as under a quota. */
+    private boolean takeBackASoundLedger() throws IOException {
+        for (Path aside : LedgerFolder.list(config.stateDir(), ASIDE)) {
+            if (isSoundAndLateEnough(aside)) {
+                LOG.warn("{} is sound, and takes the place of the ledger that is now in {}", aside, replaceWith(aside));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isSoundAndLateEnough(Path aside) {
+        try {
+            StoredLedger stored = StoredLedger.read(new LedgerFolder(aside), true);
+            return !stored.isEmpty() && !isBehind(stored);
+        } catch (IOException e) {
+            LOG.debug("{} cannot be taken back", aside, e);
+            return false;
+        }
+    }
+
+    /** There is nobody to catch up from, so only the operator can say that what is missing is gone for good. */
+    private StoredLedger readAlone() throws IOException {
+        finishSalvage();
+        try {
+            StoredLedger stored = StoredLedger.read(folder, false);
+            if (stored.isEmpty() && stored.segments().isEmpty()) {
+                if (isBehind(stored)) {
+                    LOG.error("{} is empty. The jobs that it held are lost", config.stateDir());
+                }
+            } else if (mayHaveLostEntries(stored)) {
+                throw new DamagedLedger("its log cannot be read beyond entry %d, though more was written"
+                        .formatted(stored.lastEntry().getIndex()));
+            }
+            return stored;
+        } catch (DamagedLedger damage) {
+            Path consent = config.stateDir().resolve(ACCEPT_LOSS);
+            if (!Files.exists(consent)) {
+                throw new IOException(("the ledger in %s is damaged or out of date: %s. Nothing has been changed. Put"
+                                + " back a sound copy, or create the file %s to go on with the jobs that are whole")
+                        .formatted(folder.root(), damage.getMessage(), consent));
+            }
+            LOG.error("going on with the jobs that are whole, although {}", damage.getMessage());
+            Path draft = config.stateDir().resolve(SALVAGED + ".draft");
+            FileUtils.deleteFully(draft);
+            Salvage.write(folder, new LedgerFolder(draft), config.retention());
+            Durable.move(draft, config.stateDir().resolve(SALVAGED));
+            finishSalvage();
+            return StoredLedger.read(folder, false);
+        }
+    }
+
+    private void finishSalvage() throws IOException {
+        Path salvaged = config.stateDir().resolve(SALVAGED);
+        if (Files.exists(salvaged)) {
+            LOG.warn("the damaged ledger is kept in {}", replaceWith(salvaged));
+        }
+    }
+
+    private Path replaceWith(Path ledger) throws IOException {
+        Path aside = nextAside();
+        Durable.move(folder.root(), aside);
+        Durable.move(ledger, folder.root());
+        return aside;
+    }
+
+    private boolean isBehind(StoredLedger stored) {
+        return promised.isPresent() && !stored.reaches(promised.get());
+    }
+
+    /** An entry beyond the mark was never acknowledged. Without a mark, a torn entry cannot be told from a damaged one. */
+    private boolean mayHaveLostEntries(StoredLedger stored) {
+        return promised.isPresent() ? isBehind(stored) : !stored.broken().isEmpty();
+    }
+
+    private Path setAside() throws IOException {
+        Path aside = nextAside();
+        Durable.move(folder.root(), aside);
+        return aside;
+    }
+
+    private Path nextAside() {
+        for (int number = 1; ; number++) {
+            Path aside = config.stateDir().toAbsolutePath().resolve(ASIDE + number);
+            if (!Files.exists(aside)) {
+                return aside;
+            }
+        }
+    }
+
+    /** Ratis would keep to the members that it has stored, whatever the settings say. */
+    private void requireSameMembers(StoredLedger stored) throws IOException {
+        Path file = folder.log().resolve("raft-meta.conf");
+        LogEntryProto inFile;
+        try {
+            inFile = LogEntryProto.parseFrom(Files.readAllBytes(file));
+        } catch (NoSuchFileException | InvalidProtocolBufferException _) {
+            inFile = LogEntryProto.getDefaultInstance();
+        }
+        LogEntryProto latest = stored.membership().orElse(inFile);
+        List<String> members = membersIn(latest);
+        if (!members.isEmpty() && !members.equals(config.members())) {
+            throw new IOException(
+                    ("the ledger in %s belongs to the coordinators %s, but the settings list %s. A ledger's"
+                                    + " coordinators cannot be changed: list those again, or begin a new ledger in an empty"
+                                    + " state_dir and mark_dir")
+                            .formatted(folder.root(), members, config.members()));
+        }
+        if (!inFile.getConfigurationEntry().equals(latest.getConfigurationEntry()) || members.isEmpty()) {
+            // It has no checksum, and the settings say all that it did.
+            Files.deleteIfExists(file);
+        }
+    }
+
+    private static List<String> membersIn(LogEntryProto entry) {
+        return entry.getConfigurationEntry().getPeersList().stream()
+                .map(peer -> peer.getId().toStringUtf8())
+                .sorted()
+                .toList();
+    }
+
+    /** Deletes what the snapshot has made needless, newest first, so that a crash leaves the proof of that in place. */
+    private void trim(StoredLedger stored) throws IOException {
+        Snapshots.sync(Durable.createFolder(folder.snapshot()));
+        Durable.createFolder(folder.log());
+        for (LogSegment segment : stored.segments().reversed()) {
+            if (stored.continuing().stream().noneMatch(kept -> kept.file().equals(segment.file()))) {
+                Files.delete(segment.file());
+                Durable.sync(folder.log());
+            }
+        }
+        // Ratis finds a segment by its name, which a crash may have left untrue.
+        for (LogSegment segment : stored.continuing()) {
+            boolean isLast = segment == stored.continuing().getLast();
+            Path named = folder.log().resolve(isLast ? segment.openName() : segment.closedName());
+            if (!named.equals(segment.file()) && !(isLast && segment.whole())) {
+                Durable.move(segment.file(), named);
+            }
+        }
+        for (Path replaced : folder.replacedSnapshots()) {
+            FileUtils.deleteFully(replaced);
+        }
+        FileUtils.deleteFully(folder.transfers());
+    }
+
+    /**
+     * Without this file Ratis would refuse the log, or delete the snapshot. The vote in it can be done without, as on an
+     * old disk: the {@link RecoveryGuard} allows no second vote in a term.
+     */
+    private void restoreTerm(StoredLedger stored) throws IOException {
+        Path file = folder.log().resolve("raft-meta");
+        long term = stored.lastEntry().getTerm();
+        Properties meta = new Properties();
+        try {
+            meta.load(new ByteArrayInputStream(Files.readAllBytes(file)));
+            if (meta.containsKey("votedFor") && Long.parseLong(meta.getProperty("term")) >= term) {
+                return;
+            }
+        } catch (NoSuchFileException | IllegalArgumentException e) {
+            LOG.debug("{} is written anew", file, e);
+        }
+        Durable.write(file, "term=%d\nvotedFor=\n".formatted(term).getBytes(StandardCharsets.US_ASCII));
+    }
+}

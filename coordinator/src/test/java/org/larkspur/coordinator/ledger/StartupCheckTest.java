@@ -1,0 +1,179 @@
+package org.larkspur.coordinator.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.zip.GZIPOutputStream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.coordinator.Coordinators;
+import org.larkspur.protocol.identity.Credentials;
+
+class StartupCheckTest {
+    private static final Credentials CREDENTIALS =
+            Coordinators.AUTHORITY.issueToCoordinator("coordinator-1", List.of("127.0.0.1"));
+    private static final InetSocketAddress NOWHERE = InetSocketAddress.createUnresolved("nowhere", 1);
+
+    @TempDir
+    Path state;
+
+    private LedgerFolder folder;
+    private LedgerFiles files;
+    private Map<String, InetSocketAddress> peers = Map.of("coordinator-2", NOWHERE, "coordinator-3", NOWHERE);
+
+    @BeforeEach
+    void takeASnapshot() throws IOException {
+        folder = LedgerFolder.in(state);
+        files = new LedgerFiles(folder);
+        files.snapshot(2, 10);
+    }
+
+    @Test
+    void aLogThatHoldsTheSnapshotsEntryIsKept() throws IOException {
+        files.segment(2, 5, 12, true);
+        files.segment(3, 13, 14, true);
+
+        assertThat(check(3, 14)).containsExactly("log_5-12", "log_13-14");
+        assertThat(aside()).isEmpty();
+    }
+
+    @Test
+    void aDeposedLeadersEntriesUnderTheSnapshotGoAndTheTrueOnesAfterItStay() throws IOException {
+        files.segment(1, 0, 10, true);
+        files.segment(2, 11, 14, false);
+
+        assertThat(check(2, 14)).containsExactly("log_11-14");
+    }
+
+    @Test
+    void aLogThatContradictsTheSnapshotIsDiscardedWhole() throws IOException {
+        files.segment(1, 0, 12, true);
+        files.segment(1, 13, 20, false);
+
+        assertThat(check(2, 10)).isEmpty();
+        assertThat(aside()).isEmpty();
+    }
+
+    @Test
+    void anOpenSegmentThatEndsBeforeTheSnapshotIsDiscarded() throws IOException {
+        Files.move(files.segment(1, 0, 4, true), folder.log().resolve("log_inprogress_0"));
+
+        assertThat(check(1, 4)).isEmpty();
+    }
+
+    @Test
+    void aLogThatWasFedADeposedLeadersEntriesIsSetAside() throws IOException {
+        files.segment(2, 5, 12, true);
+        files.segment(3, 13, 14, false);
+
+        assertSetAside();
+    }
+
+    @Test
+    void aGapAfterTheSnapshotIsDamage() throws IOException {
+        Folders.flipByte(files.segment(2, 5, 12, true), 12);
+        files.segment(2, 13, 14, false);
+
+        assertSetAside();
+    }
+
+    @Test
+    void aMissingImageIsDamageAndItsPacksAreKept() throws IOException {
+        files.segment(2, 5, 12, true);
+        Files.move(Folders.named(state, "image-").getFirst(), folder.snapshot().resolve("pack-1"));
+
+        assertSetAside();
+        assertThat(Folders.named(aside().getFirst(), "pack-")).hasSize(1);
+    }
+
+    @Test
+    void damageUnderTheSnapshotCostsNothing() throws IOException {
+        Folders.flipByte(files.segment(2, 5, 10, true), 12);
+        files.segment(2, 11, 14, false);
+
+        assertThat(check(2, 14)).containsExactly("log_11-14");
+        assertThat(aside()).isEmpty();
+    }
+
+    @Test
+    void acknowledgedEntriesBehindADamagedOneAreCopiedBeforeTheyAreCut() throws IOException {
+        Path segment = files.segment(2, 11, 20, false);
+        Folders.flipByte(segment, Files.size(segment) / 2);
+        byte[] damaged = Files.readAllBytes(segment);
+
+        assertThat(check(2, 20)).containsExactly("log_inprogress_11");
+        assertThat(aside().getFirst().resolve("log_11-20")).hasBinaryContent(damaged);
+    }
+
+    @Test
+    void aCrashBetweenTheRenamesOfAnInstallationBringsTheOldSnapshotBack() throws IOException {
+        files.segment(2, 11, 14, false);
+        Files.move(folder.snapshot(), folder.group().resolve("sm.tmp2027"));
+        Files.createDirectories(folder.transfers().resolve("snapshot-1"));
+
+        assertThat(check(2, 14)).containsExactly("log_11-14");
+        assertThat(Snapshots.newestIn(folder.snapshot())).contains(TermIndex.valueOf(2, 10));
+        assertThat(folder.transfers()).doesNotExist();
+    }
+
+    @Test
+    void aSoundImageThatIsNotUnderstoodIsNoProofOfDamage() throws IOException {
+        try (OutputStream out = new GZIPOutputStream(
+                Files.newOutputStream(Folders.named(state, "image-").getFirst()))) {
+            out.write(new byte[] {'[', ']'});
+        }
+
+        assertThatThrownBy(() -> check(2, 10)).isInstanceOf(IOException.class);
+        assertThat(aside()).isEmpty();
+    }
+
+    @Test
+    void aSoundLedgerThatAnEarlierReleaseSetAsideIsTakenBack() throws IOException {
+        files.segment(2, 11, 14, false);
+        Files.move(folder.root(), state.resolve("damaged-1790000000000"));
+        Files.createDirectories(state.resolve("damaged-1780000000000"));
+
+        assertThat(check(2, 14)).containsExactly("log_11-14");
+    }
+
+    @Test
+    void aLedgerOfOtherCoordinatorsIsRefusedByName() throws IOException {
+        files.segment(3, 11, 14, true);
+        peers = Map.of();
+
+        assertThatThrownBy(() -> check(3, 14))
+                .hasMessageContaining("[coordinator-1, coordinator-2, coordinator-3]")
+                .hasMessageContaining("the settings list [coordinator-1]");
+    }
+
+    private void assertSetAside() throws IOException {
+        assertThat(check(3, 14)).isEmpty();
+        assertThat(Snapshots.newestIn(folder.snapshot())).isEmpty();
+        assertThat(aside()).hasSize(1);
+    }
+
+    private List<Path> aside() throws IOException {
+        return LedgerFolder.list(state, "damaged-");
+    }
+
+    /** The names of the segments that are left, given the mark. */
+    private List<String> check(long term, long index) throws IOException {
+        new StartupCheck(
+                        new LedgerConfig(CREDENTIALS, state, state, NOWHERE, peers, Retention.STANDARD),
+                        Optional.of(new Position(term, TermIndex.valueOf(term, index))))
+                .run();
+        return LogSegment.readAll(folder.log()).stream()
+                .map(segment -> segment.file().getFileName().toString())
+                .toList();
+    }
+}
