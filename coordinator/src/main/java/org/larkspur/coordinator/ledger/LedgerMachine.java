@@ -2,16 +2,14 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
@@ -28,24 +26,16 @@ final class LedgerMachine extends BaseStateMachine {
     /** A snapshot writes out every job's row, so the more jobs there are the more it must free. */
     private static final long BYTES_TO_RECLAIM_PER_JOB = 4 << 10;
 
-    /** A follower that has taken nothing for this long no longer holds the snapshot. */
-    private static final Duration LONGEST_HOLD_WITHOUT_PROGRESS = Duration.ofSeconds(60);
-
-    private static final long MOST_ENTRIES_HELD = 1 << 20;
-    private static final long LEAST_ROOM_TO_HOLD = 256 << 20;
-
-    /** When each sender's follower last made progress. */
-    private final Map<Replicator, Long> holds = new ConcurrentHashMap<>();
-
-    private volatile long wantedInSnapshot = RaftLog.INVALID_LOG_INDEX;
-
     private final Retention retention;
     private final RecoveryGuard recoveryGuard;
     private final Snapshots snapshots = new Snapshots();
+    private final SnapshotHolds holds = new SnapshotHolds();
     private volatile PackFiles packs;
     private volatile JobTable table;
     private boolean receivingSnapshot;
     private long droppedAtSnapshot;
+    private long bytesSinceSnapshot;
+    private volatile long wantedInSnapshot = RaftLog.INVALID_LOG_INDEX;
     private volatile boolean logFailed;
 
     LedgerMachine(Retention retention, RecoveryGuard recoveryGuard) {
@@ -74,6 +64,7 @@ final class LedgerMachine extends BaseStateMachine {
         packs.close();
         table = new JobTable(snapshots.load(), retention, packs);
         droppedAtSnapshot = 0;
+        bytesSinceSnapshot = 0;
         if (getLatestSnapshot() != null) {
             setLastAppliedTermIndex(getLatestSnapshot().getTermIndex());
         }
@@ -109,6 +100,7 @@ final class LedgerMachine extends BaseStateMachine {
             recoveryGuard.advanceMark();
             boolean valid = table.apply(
                     LedgerEntry.decode(logged.getStateMachineLogEntry().getLogData()));
+            bytesSinceSnapshot += logged.getSerializedSize();
             updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
             return CompletableFuture.completedFuture(valid ? Message.valueOf(Long.toString(table.term())) : VOID);
         } catch (IOException e) {
@@ -122,18 +114,17 @@ final class LedgerMachine extends BaseStateMachine {
         logFailed = true;
     }
 
-    /** Puts off the next snapshot, which would delete this one's files and the entries that the follower needs after it. */
+    /** The latest snapshot, whose files will stay while the sender holds it. */
     synchronized SnapshotInfo holdSnapshotFor(Replicator sender) {
-        renewHold(sender);
-        return getLatestSnapshot();
+        SnapshotInfo latest = getLatestSnapshot();
+        holds.hold(
+                sender,
+                latest.getFiles().stream().mapToLong(FileInfo::getFileSize).sum());
+        return latest;
     }
 
-    void renewHold(Replicator sender) {
-        holds.put(sender, System.nanoTime());
-    }
-
-    void release(Replicator sender) {
-        holds.remove(sender);
+    SnapshotHolds holds() {
+        return holds;
     }
 
     /** Asks for a snapshot that reaches the entry, to be sent in place of something that cannot be read. */
@@ -151,13 +142,10 @@ final class LedgerMachine extends BaseStateMachine {
     }
 
     private boolean isSnapshotHeld() {
-        long now = System.nanoTime();
-        holds.entrySet()
-                .removeIf(hold ->
-                        !hold.getKey().isRunning() || now - hold.getValue() > LONGEST_HOLD_WITHOUT_PROGRESS.toNanos());
-        return !holds.isEmpty()
-                && getLastAppliedTermIndex().getIndex() - snapshotIndex() < MOST_ENTRIES_HELD
-                && snapshots.folder().toFile().getUsableSpace() >= LEAST_ROOM_TO_HOLD;
+        return holds.putOffSnapshot(
+                getLastAppliedTermIndex().getIndex() - snapshotIndex(),
+                bytesSinceSnapshot,
+                snapshots.folder().toFile()::getUsableSpace);
     }
 
     private long snapshotIndex() {
@@ -177,13 +165,21 @@ final class LedgerMachine extends BaseStateMachine {
 
     @Override
     public synchronized long takeSnapshot() throws IOException {
-        if (receivingSnapshot || (isSnapshotHeld() && !isSnapshotNeeded())) {
+        if (receivingSnapshot || logFailed || (isSnapshotHeld() && !isSnapshotNeeded())) {
             return RaftLog.INVALID_LOG_INDEX;
         }
         TermIndex lastEntry = getLastAppliedTermIndex();
-        packs.seal();
+        try {
+            packs.seal();
+        } catch (IOException e) {
+            // A second sync could succeed although the bytes are gone. The log still has them, and a restart replays
+            // it.
+            logFailed = true;
+            throw e;
+        }
         snapshots.save(lastEntry, table.image());
         droppedAtSnapshot = table.droppedBytes();
+        bytesSinceSnapshot = 0;
         return lastEntry.getIndex();
     }
 

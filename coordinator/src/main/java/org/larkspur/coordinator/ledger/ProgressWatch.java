@@ -17,33 +17,50 @@ final class ProgressWatch {
 
     private static final Logger LOG = LoggerFactory.getLogger(ProgressWatch.class);
 
-    private final List<Runnable> duties = new ArrayList<>();
+    private final List<Duty> duties = new ArrayList<>();
     private volatile boolean stalled;
 
     /** While the work is due, its measure must change within that many checks. To be called before the first check. */
     void expect(String work, int checks, BooleanSupplier due, LongSupplier measure) {
-        duties.add(new Runnable() {
-            private long last;
-            private int idle;
-
-            @Override
-            public void run() {
-                long now = measure.getAsLong();
-                idle = due.getAsBoolean() && now == last ? idle + 1 : 0;
-                last = now;
-                if (idle == checks) {
-                    LOG.error("the ledger has failed to {} for {} s", work, checks * BETWEEN_CHECKS.toSeconds());
-                    stalled = true;
-                }
-            }
-        });
+        duties.add(new Duty(work, checks, due, measure));
     }
 
     void check() {
-        duties.forEach(Runnable::run);
+        boolean any = false;
+        for (Duty duty : duties) {
+            any |= duty.check();
+        }
+        stalled = any;
     }
 
     boolean hasStalled() {
         return stalled;
+    }
+
+    private static final class Duty {
+        private final String work;
+        private final int checks;
+        private final BooleanSupplier due;
+        private final LongSupplier measure;
+        private long last;
+        private int idle;
+
+        Duty(String work, int checks, BooleanSupplier due, LongSupplier measure) {
+            this.work = work;
+            this.checks = checks;
+            this.due = due;
+            this.measure = measure;
+        }
+
+        /** Returns whether it is overdue. */
+        boolean check() {
+            long now = measure.getAsLong();
+            idle = due.getAsBoolean() && now == last ? idle + 1 : 0;
+            last = now;
+            if (idle == checks) {
+                LOG.error("the ledger has failed to {} for {} s", work, checks * BETWEEN_CHECKS.toSeconds());
+            }
+            return idle >= checks;
+        }
     }
 }

@@ -170,6 +170,11 @@ final class Replica implements Closeable {
         progress.expect("ask for votes", CHECKS_FOR_A_CANDIDATE, () -> info().isCandidate(), rpc()::votesAsked);
         if (!config.isAlone()) {
             progress.expect(
+                    "store its own entries",
+                    CHECKS_FOR_A_LEADER,
+                    () -> info().isLeader() && log.getFlushIndex() < log.getNextIndex() - 1,
+                    log::getFlushIndex);
+            progress.expect(
                     "apply what it has committed",
                     CHECKS_FOR_A_LEADER,
                     () -> info().isLeader() && info().getLastAppliedIndex() < log.getLastCommittedIndex(),
@@ -181,7 +186,7 @@ final class Replica implements Closeable {
                     () -> log.getLastCommittedIndex() + rpc().deliveries());
         }
         own(new PeriodicTask("ledger-progress", ProgressWatch.BETWEEN_CHECKS, () -> {
-            if (!hasStopped()) {
+            if (info().isAlive() && !machine.hasLogFailed()) {
                 progress.check();
             }
         }));

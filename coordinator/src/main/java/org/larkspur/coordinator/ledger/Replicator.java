@@ -200,7 +200,7 @@ final class Replicator extends LogAppenderBase {
                 }
                 if (catchingUp && follower.getNextIndex() > built.getLeaderCommit()) {
                     catchingUp = false;
-                    machine.release(this);
+                    machine.holds().release(this);
                 }
             }
             case INCONSISTENCY ->
@@ -232,7 +232,7 @@ final class Replicator extends LogAppenderBase {
             }
         } catch (IllegalStateException e) {
             // A new snapshot names only files that are there.
-            machine.release(this);
+            machine.holds().release(this);
             machine.wantSnapshotOf(snapshot.getIndex() + 1);
             throw new IOException("the snapshot cannot be read", e);
         }
@@ -269,7 +269,7 @@ final class Replicator extends LogAppenderBase {
         lastProgress = System.nanoTime();
         ((PeerRpc) getServerRpc()).delivered();
         if (catchingUp) {
-            machine.renewHold(this);
+            machine.holds().renew(this);
         }
     }
 

@@ -3,7 +3,10 @@ package org.larkspur.coordinator.ledger;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.id.JobId;
@@ -52,23 +55,31 @@ final class Scrubber {
         return readOwn(machine, LedgerEntry.JSON.readValue(request, Piece.class));
     }
 
-    /** A snapshot is about to replace this disk's packs. Where its copy of a piece is damaged, it gets this disk's. */
-    static void keepSoundPieces(LedgerMachine machine, JobTable.Image image, PackFiles received) throws IOException {
+    /** Those of an image's pieces whose jobs this coordinator knows too, by the pack that holds them in the image. */
+    static Map<String, Map<Piece, Extent>> piecesAlsoHeld(LedgerMachine machine, JobTable.Image image) {
+        Map<String, Map<Piece, Extent>> byPack = new HashMap<>();
         for (JobTable.Row row : image.rows()) {
-            if (machine.table().row(row.job().id()).isEmpty()) {
-                continue;
-            }
-            for (Document document : row.without(Document.RECOVERY).documents().keySet()) {
-                List<Extent> extents = row.documents().get(document);
-                for (int i = 0; i < extents.size(); i++) {
-                    try {
-                        received.read(extents.get(i));
-                    } catch (IOException _) {
-                        byte[] own = readOwn(machine, new Piece(row.job().id(), document, i));
-                        if (isCopyOf(extents.get(i), own)) {
-                            received.overwrite(extents.get(i), own);
-                        }
+            if (machine.table().row(row.job().id()).isPresent()) {
+                row.without(Document.RECOVERY).documents().forEach((document, extents) -> {
+                    for (int i = 0; i < extents.size(); i++) {
+                        byPack.computeIfAbsent(extents.get(i).pack(), _ -> new LinkedHashMap<>())
+                                .put(new Piece(row.job().id(), document, i), extents.get(i));
                     }
+                });
+            }
+        }
+        return byPack;
+    }
+
+    /** A snapshot is about to replace this disk's packs. Where its copy of a piece is damaged, it gets this disk's. */
+    static void keepSound(LedgerMachine machine, Map<Piece, Extent> pieces, PackFiles received) throws IOException {
+        for (Map.Entry<Piece, Extent> piece : pieces.entrySet()) {
+            try {
+                received.read(piece.getValue());
+            } catch (IOException _) {
+                byte[] own = readOwn(machine, piece.getKey());
+                if (isCopyOf(piece.getValue(), own)) {
+                    received.overwrite(piece.getValue(), own);
                 }
             }
         }

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -28,6 +29,7 @@ final class SnapshotReceiver {
     private final LedgerMachine machine;
     private final LedgerFolder folder;
     private Stored last;
+    private Map<String, Map<Scrubber.Piece, Extent>> alsoHeld = Map.of();
 
     SnapshotReceiver(RaftServer server, LedgerMachine machine, LedgerFolder folder) {
         this.server = server;
@@ -67,7 +69,7 @@ final class SnapshotReceiver {
             return store(request, log);
         } finally {
             if (last == null) {
-                FileUtils.deleteFully(folder.transfers());
+                discard();
             }
         }
     }
@@ -75,9 +77,14 @@ final class SnapshotReceiver {
     /** Deletes what has come of a transfer that will not be finished. */
     void abandon() throws IOException {
         if (last != null) {
-            last = null;
-            FileUtils.deleteFully(folder.transfers());
+            discard();
         }
+    }
+
+    private void discard() throws IOException {
+        last = null;
+        alsoHeld = Map.of();
+        FileUtils.deleteFully(folder.transfers());
     }
 
     /** A snapshot's last entry is committed, and two logs that share an entry share all before it. */
@@ -97,15 +104,18 @@ final class SnapshotReceiver {
             return reply;
         }
         Path received = folder.transfers().resolve("snapshot-" + chunk.getRequestId());
+        TermIndex snapshot = TermIndex.valueOf(chunk.getTermIndex());
         for (FileChunkProto part : chunk.getFileChunksList()) {
-            Durable.sync(received.resolve(Path.of(part.getFilename()).getFileName()));
+            Path file = received.resolve(Path.of(part.getFilename()).getFileName());
+            Durable.sync(file);
+            if (part.getDone()) {
+                check(file, snapshot);
+            }
         }
         if (!chunk.getDone()) {
             last = new Stored(chunk.getRequestId(), chunk.getRequestIndex(), reply);
             return reply;
         }
-        TermIndex snapshot = TermIndex.valueOf(chunk.getTermIndex());
-        Scrubber.keepSoundPieces(machine, Snapshots.readImage(received, snapshot), new PackFiles(received));
         Snapshots.sync(received);
         // Ratis discards only a log that ends by the snapshot's index. The entries from there on contradict the
         // snapshot,
@@ -118,6 +128,17 @@ final class SnapshotReceiver {
             machine.awaitSnapshot();
         }
         return reply;
+    }
+
+    /** Each file as it ends, so that no call takes long. The image comes first. */
+    private void check(Path file, TermIndex snapshot) throws IOException {
+        Path received = file.getParent();
+        if (file.equals(Snapshots.imageFile(received, snapshot))) {
+            alsoHeld = Scrubber.piecesAlsoHeld(machine, Snapshots.readImage(received, snapshot));
+        } else {
+            Scrubber.keepSound(
+                    machine, alsoHeld.getOrDefault(file.getFileName().toString(), Map.of()), new PackFiles(received));
+        }
     }
 
     private static InstallSnapshotReplyProto reply(InstallSnapshotResult result, long term) {

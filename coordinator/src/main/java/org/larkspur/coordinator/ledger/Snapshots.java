@@ -185,7 +185,7 @@ final class Snapshots implements StateMachineStorage {
         }
     }
 
-    private static Path imageFile(Path folder, TermIndex lastEntry) {
+    static Path imageFile(Path folder, TermIndex lastEntry) {
         return folder.resolve("image-%d-%d.json.gz".formatted(lastEntry.getTerm(), lastEntry.getIndex()));
     }
 }

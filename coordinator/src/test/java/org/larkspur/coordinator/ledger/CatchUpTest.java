@@ -160,6 +160,18 @@ class CatchUpTest {
         }
     }
 
+    @Test
+    void aLeaderThatAppliesNothingGivesWay() throws IOException {
+        try (Coordinators cluster = start()) {
+            Node leader = cluster.leader();
+
+            synchronized (leader.ledger.replica().machine()) {
+                var _ = write(cluster, leader, new Command.Confirm());
+                await().atMost(Coordinators.PATIENCE.multipliedBy(2)).until(() -> !leader.leads());
+            }
+        }
+    }
+
     private Coordinators start() throws IOException {
         return new Coordinators(
                 folder, 3, JobLimits.STANDARD, new Retention(Duration.ofDays(1), 1000, Long.MAX_VALUE, LOG_ENTRIES));

@@ -1,0 +1,49 @@
+package org.larkspur.coordinator.ledger;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/**
+ * The followers that are catching up from the latest snapshot. The next one would delete its files, and the entries that
+ * they need after it, so it is put off for them, within limits.
+ */
+final class SnapshotHolds {
+    private static final Duration LONGEST_WITHOUT_PROGRESS = Duration.ofSeconds(60);
+    private static final long MOST_ENTRIES = 1 << 20;
+    /** A follower that has more log to fetch than it had snapshot is not gaining. */
+    private static final long MOST_BYTES_BEYOND_SNAPSHOT = 1 << 30;
+
+    private static final long LEAST_ROOM_BYTES = 256 << 20;
+
+    /** When each sender's follower last made progress. */
+    private final Map<Replicator, Long> holds = new ConcurrentHashMap<>();
+
+    private volatile long snapshotBytes;
+
+    void hold(Replicator sender, long bytesOfSnapshot) {
+        snapshotBytes = bytesOfSnapshot;
+        renew(sender);
+    }
+
+    void renew(Replicator sender) {
+        holds.put(sender, System.nanoTime());
+    }
+
+    void release(Replicator sender) {
+        holds.remove(sender);
+    }
+
+    /** @param entries in the log since the snapshot, which take that many bytes */
+    boolean putOffSnapshot(long entries, long bytes, LongSupplier room) {
+        long now = System.nanoTime();
+        holds.entrySet()
+                .removeIf(hold ->
+                        !hold.getKey().isRunning() || now - hold.getValue() > LONGEST_WITHOUT_PROGRESS.toNanos());
+        return !holds.isEmpty()
+                && entries < MOST_ENTRIES
+                && bytes < snapshotBytes + MOST_BYTES_BEYOND_SNAPSHOT
+                && room.getAsLong() >= LEAST_ROOM_BYTES;
+    }
+}

@@ -1,0 +1,11 @@
+# H22: going from one coordinator to three hung, with no error
+
+**How it showed.** The first coordinator began hundreds of leader terms a minute, and no request was answered.
+
+**Cause.** Ratis kept its stored group of one, while the coordinator counted the three in its settings.
+
+**Fix.** `StartupCheck` compares the two, and refuses to start with both lists and what to do. Changing the members of a live ledger is still not offered.
+
+**Test.** `StartupCheckTest.aLedgerOfOtherCoordinatorsIsRefusedByName`.
+
+**Cost.** Nothing.
