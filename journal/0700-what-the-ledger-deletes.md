@@ -12,7 +12,7 @@ L1, L4, L5 and L6 each removed something on too little evidence. These are all t
 | Ratis, after a snapshot | segments that end by its index | The snapshot is durable by then |
 | Ratis, on an append | entries from the first that conflicts with the leader's | Raft's own rule. Appends now run one at a time |
 | `SnapshotReceiver` | entries from the snapshot's index on | The entry there contradicts a committed one, so none of them can commit |
-| Ratis, on an installation | the old snapshot and the rest of the log | The new one is synced and its image read. A piece that came damaged has been replaced by this disk's, if it has been applied here |
+| Ratis, on an installation | the old snapshot and the rest of the log | The new one is synced and its image read. A piece that came damaged has been replaced by this disk's, if it has been applied here, or by a peer's |
 | `SnapshotReceiver`, `StartupCheck` | unfinished transfers | Nothing was acknowledged on their strength |
 | `StartupCheck` | segments that the snapshot covers or contradicts; a replaced snapshot | The snapshot has been checked and synced. If it is missing, the replaced one is put back instead |
 | Ratis, at the start | what follows the last sound entry | Beyond the mark it was never acknowledged. Otherwise the file has been copied to `damaged-N`, or a lone coordinator has stopped |

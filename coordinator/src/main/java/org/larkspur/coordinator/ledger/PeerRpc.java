@@ -58,7 +58,7 @@ final class PeerRpc implements RaftServerRpc {
         this.peerMarks = peerMarks;
         this.recoveryGuard = recoveryGuard;
         this.machine = machine;
-        snapshots = new SnapshotReceiver(server, machine, folder);
+        snapshots = new SnapshotReceiver(server, machine, new Scrubber(machine, clients.values()), folder);
     }
 
     long votesAsked() {

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -39,7 +40,7 @@ final class Scrubber {
         try {
             return machine.packs().read(extent);
         } catch (IOException damage) {
-            byte[] copy = copyFromPeers(piece, extent).orElseThrow(() -> damage);
+            byte[] copy = copyFrom(new ArrayList<>(peers), piece, extent).orElseThrow(() -> damage);
             try {
                 machine.packs().overwrite(extent, copy);
                 LOG.warn("repaired {} from another coordinator: {}", piece, damage.getMessage());
@@ -55,31 +56,37 @@ final class Scrubber {
         return readOwn(machine, LedgerEntry.JSON.readValue(request, Piece.class));
     }
 
-    /** Those of an image's pieces whose jobs this coordinator knows too, by the pack that holds them in the image. */
-    static Map<String, Map<Piece, Extent>> piecesAlsoHeld(LedgerMachine machine, JobTable.Image image) {
+    static Map<String, Map<Piece, Extent>> piecesByPack(JobTable.Image image) {
         Map<String, Map<Piece, Extent>> byPack = new HashMap<>();
         for (JobTable.Row row : image.rows()) {
-            if (machine.table().row(row.job().id()).isPresent()) {
-                row.without(Document.RECOVERY).documents().forEach((document, extents) -> {
-                    for (int i = 0; i < extents.size(); i++) {
-                        byPack.computeIfAbsent(extents.get(i).pack(), _ -> new LinkedHashMap<>())
-                                .put(new Piece(row.job().id(), document, i), extents.get(i));
-                    }
-                });
-            }
+            row.without(Document.RECOVERY).documents().forEach((document, extents) -> {
+                for (int i = 0; i < extents.size(); i++) {
+                    byPack.computeIfAbsent(extents.get(i).pack(), _ -> new LinkedHashMap<>())
+                            .put(new Piece(row.job().id(), document, i), extents.get(i));
+                }
+            });
         }
         return byPack;
     }
 
-    /** A snapshot is about to replace this disk's packs. Where its copy of a piece is damaged, it gets this disk's. */
-    static void keepSound(LedgerMachine machine, Map<Piece, Extent> pieces, PackFiles received) throws IOException {
+    /**
+     * A snapshot is about to replace this disk's packs, and must not spread the leader's damage. A piece that came damaged
+     * is taken from this disk, or from a peer.
+     */
+    void mend(Map<Piece, Extent> pieces, PackFiles received) throws IOException {
+        List<PeerClient> answering = new ArrayList<>(peers);
         for (Map.Entry<Piece, Extent> piece : pieces.entrySet()) {
+            Extent extent = piece.getValue();
             try {
-                received.read(piece.getValue());
-            } catch (IOException _) {
-                byte[] own = readOwn(machine, piece.getKey());
-                if (isCopyOf(piece.getValue(), own)) {
-                    received.overwrite(piece.getValue(), own);
+                received.read(extent);
+            } catch (IOException damage) {
+                Optional<byte[]> copy = Optional.of(readOwn(machine, piece.getKey()))
+                        .filter(own -> isCopyOf(extent, own))
+                        .or(() -> copyFrom(answering, piece.getKey(), extent));
+                if (copy.isPresent()) {
+                    received.overwrite(extent, copy.get());
+                } else {
+                    LOG.error("{} came damaged, and no sound copy can be reached", piece.getKey());
                 }
             }
         }
@@ -124,15 +131,20 @@ final class Scrubber {
         }
     }
 
-    /** The checksum is this coordinator's own, so a peer that lags or is damaged cannot slip in other bytes. */
-    private Optional<byte[]> copyFromPeers(Piece piece, Extent extent) {
-        for (PeerClient peer : peers) {
+    /**
+     * The checksum is the extent's own, so a peer that lags or is damaged cannot slip in other bytes.
+     *
+     * @param answering loses the peers that do not answer
+     */
+    private static Optional<byte[]> copyFrom(List<PeerClient> answering, Piece piece, Extent extent) {
+        for (PeerClient peer : List.copyOf(answering)) {
             try {
                 byte[] copy = peer.call(PeerCall.PIECE, LedgerEntry.JSON.writeValueAsBytes(piece));
                 if (isCopyOf(extent, copy)) {
                     return Optional.of(copy);
                 }
             } catch (IOException e) {
+                answering.remove(peer);
                 LOG.debug("a peer could not be asked for {}", piece, e);
             }
         }

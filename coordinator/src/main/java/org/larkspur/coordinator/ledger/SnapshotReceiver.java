@@ -27,13 +27,15 @@ final class SnapshotReceiver {
 
     private final RaftServer server;
     private final LedgerMachine machine;
+    private final Scrubber scrubber;
     private final LedgerFolder folder;
     private Stored last;
-    private Map<String, Map<Scrubber.Piece, Extent>> alsoHeld = Map.of();
+    private Map<String, Map<Scrubber.Piece, Extent>> piecesByPack = Map.of();
 
-    SnapshotReceiver(RaftServer server, LedgerMachine machine, LedgerFolder folder) {
+    SnapshotReceiver(RaftServer server, LedgerMachine machine, Scrubber scrubber, LedgerFolder folder) {
         this.server = server;
         this.machine = machine;
+        this.scrubber = scrubber;
         this.folder = folder;
     }
 
@@ -83,7 +85,7 @@ final class SnapshotReceiver {
 
     private void discard() throws IOException {
         last = null;
-        alsoHeld = Map.of();
+        piecesByPack = Map.of();
         FileUtils.deleteFully(folder.transfers());
     }
 
@@ -134,10 +136,9 @@ final class SnapshotReceiver {
     private void check(Path file, TermIndex snapshot) throws IOException {
         Path received = file.getParent();
         if (file.equals(Snapshots.imageFile(received, snapshot))) {
-            alsoHeld = Scrubber.piecesAlsoHeld(machine, Snapshots.readImage(received, snapshot));
+            piecesByPack = Scrubber.piecesByPack(Snapshots.readImage(received, snapshot));
         } else {
-            Scrubber.keepSound(
-                    machine, alsoHeld.getOrDefault(file.getFileName().toString(), Map.of()), new PackFiles(received));
+            scrubber.mend(piecesByPack.getOrDefault(file.getFileName().toString(), Map.of()), new PackFiles(received));
         }
     }
 

@@ -105,6 +105,27 @@ class CatchUpTest {
     }
 
     @Test
+    void aSnapshotDoesNotSpreadTheLeadersDamageToAnEmptyDisk() throws IOException {
+        try (Coordinators cluster = start()) {
+            Node leader = cluster.leader();
+            Node victim = cluster.others(leader).getFirst();
+            Node sound = cluster.others(leader).getLast();
+            victim.stop();
+            Folders.empty(victim.stateDir);
+            String done = leader.ada().complete(1, 1000);
+            Folders.flipByte(Folders.named(leader.stateDir, "pack-").getFirst(), 400_000);
+            String large = fillASegment(leader);
+            cutTheLog(cluster, leader);
+
+            victim.start();
+            awaitServed(victim, large);
+
+            sound.stop();
+            victim.ada().assertDrawn(done, 1, 1000);
+        }
+    }
+
+    @Test
     void aFollowerWithoutItsImageCatchesUpBeforeItCounts() throws IOException {
         try (Coordinators cluster = start()) {
             Node leader = cluster.leader();
