@@ -163,12 +163,14 @@ final class LedgerMachine extends BaseStateMachine {
         return logFailed;
     }
 
+    /** Ratis cuts the log up to the index that this returns, and counts from there to the next snapshot. */
     @Override
     public synchronized long takeSnapshot() throws IOException {
         if (receivingSnapshot || logFailed || (isSnapshotHeld() && !isSnapshotNeeded())) {
             return RaftLog.INVALID_LOG_INDEX;
         }
         TermIndex lastEntry = getLastAppliedTermIndex();
+        long earliestCut = Math.max(snapshotIndex(), lastEntry.getIndex() - retention.logEntries() / 2);
         try {
             packs.seal();
         } catch (IOException e) {
@@ -180,7 +182,7 @@ final class LedgerMachine extends BaseStateMachine {
         snapshots.save(lastEntry, table.image());
         droppedAtSnapshot = table.droppedBytes();
         bytesSinceSnapshot = 0;
-        return lastEntry.getIndex();
+        return holds.cutAt(lastEntry.getIndex(), Math.max(earliestCut, 0));
     }
 
     @Override

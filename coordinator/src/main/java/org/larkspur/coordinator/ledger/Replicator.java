@@ -83,6 +83,7 @@ final class Replicator extends LogAppenderBase {
                     LOG.warn("replication to {} has paused: {}", getFollowerId(), e.getMessage());
                 }
                 reachable = false;
+                machine.holds().lostTouch(this);
                 Thread.sleep(RETRY_PAUSE);
             }
             sending = false;
@@ -175,6 +176,7 @@ final class Replicator extends LogAppenderBase {
     }
 
     private void append(TermIndex previous) throws IOException {
+        long committed = getRaftLog().getLastCommittedIndex();
         List<LogEntryProto> entries = entriesAfter(previous);
         // A leader that has been deposed meanwhile may have read its successor's entries.
         if (!isRunning()) {
@@ -198,7 +200,8 @@ final class Replicator extends LogAppenderBase {
                 if (request.getEntriesCount() > 0) {
                     acknowledged(request.getEntriesList().getLast().getIndex());
                 }
-                if (catchingUp && follower.getNextIndex() > built.getLeaderCommit()) {
+                machine.holds().stored(this, follower.getNextIndex() - 1);
+                if (catchingUp && follower.getNextIndex() > committed) {
                     catchingUp = false;
                     machine.holds().release(this);
                 }

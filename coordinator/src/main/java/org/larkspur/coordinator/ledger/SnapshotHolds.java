@@ -20,6 +20,9 @@ final class SnapshotHolds {
     /** When each sender's follower last made progress. */
     private final Map<Replicator, Long> holds = new ConcurrentHashMap<>();
 
+    /** The last entry that each follower within reach has stored. */
+    private final Map<Replicator, Long> stored = new ConcurrentHashMap<>();
+
     private volatile long snapshotBytes;
 
     void hold(Replicator sender, long bytesOfSnapshot) {
@@ -33,6 +36,23 @@ final class SnapshotHolds {
 
     void release(Replicator sender) {
         holds.remove(sender);
+    }
+
+    void stored(Replicator sender, long index) {
+        stored.put(sender, index);
+    }
+
+    void lostTouch(Replicator sender) {
+        stored.remove(sender);
+    }
+
+    /** How far a new snapshot may cut the log, so that a follower a few entries behind need not fetch it all. */
+    long cutAt(long snapshot, long earliest) {
+        stored.keySet().removeIf(sender -> !sender.isRunning());
+        return stored.values().stream()
+                .mapToLong(index -> index - 1)
+                .filter(index -> index >= earliest)
+                .reduce(snapshot, Math::min);
     }
 
     /** @param entries in the log since the snapshot, which take that many bytes */

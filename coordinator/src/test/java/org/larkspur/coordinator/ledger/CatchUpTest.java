@@ -215,7 +215,8 @@ class CatchUpTest {
     /** Writes until the leader has taken another snapshot. */
     private static void cutTheLog(Coordinators cluster, Node leader) {
         LedgerMachine machine = leader.ledger.replica().machine();
-        long applied = machine.getLastAppliedTermIndex().getIndex();
+        // A snapshot may spare half as many entries as lie between two.
+        long applied = machine.getLastAppliedTermIndex().getIndex() + LOG_ENTRIES / 2;
         await().pollInterval(Duration.ofMillis(10))
                 .atMost(Coordinators.PATIENCE)
                 .until(() -> {
