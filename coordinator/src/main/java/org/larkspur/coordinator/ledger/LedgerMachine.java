@@ -9,7 +9,9 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -27,10 +29,13 @@ final class LedgerMachine extends BaseStateMachine {
     private final Retention retention;
     private final RecoveryGuard recoveryGuard;
     private final Snapshots snapshots = new Snapshots();
+    private final SnapshotHolds holds = new SnapshotHolds();
     private volatile PackFiles packs;
     private volatile JobTable table;
     private boolean receivingSnapshot;
     private long droppedAtSnapshot;
+    private long bytesSinceSnapshot;
+    private volatile long wantedInSnapshot = RaftLog.INVALID_LOG_INDEX;
     private volatile boolean logFailed;
 
     LedgerMachine(Retention retention, RecoveryGuard recoveryGuard) {
@@ -59,6 +64,7 @@ final class LedgerMachine extends BaseStateMachine {
         packs.close();
         table = new JobTable(snapshots.load(), retention, packs);
         droppedAtSnapshot = 0;
+        bytesSinceSnapshot = 0;
         if (getLatestSnapshot() != null) {
             setLastAppliedTermIndex(getLatestSnapshot().getTermIndex());
         }
@@ -94,6 +100,7 @@ final class LedgerMachine extends BaseStateMachine {
             recoveryGuard.advanceMark();
             boolean valid = table.apply(
                     LedgerEntry.decode(logged.getStateMachineLogEntry().getLogData()));
+            bytesSinceSnapshot += logged.getSerializedSize();
             updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
             return CompletableFuture.completedFuture(valid ? Message.valueOf(Long.toString(table.term())) : VOID);
         } catch (IOException e) {
@@ -107,8 +114,47 @@ final class LedgerMachine extends BaseStateMachine {
         logFailed = true;
     }
 
+    /** The latest snapshot, whose files will stay while the sender holds it. */
+    synchronized SnapshotInfo holdSnapshotFor(Replicator sender) {
+        SnapshotInfo latest = getLatestSnapshot();
+        holds.hold(
+                sender,
+                latest.getFiles().stream().mapToLong(FileInfo::getFileSize).sum());
+        return latest;
+    }
+
+    SnapshotHolds holds() {
+        return holds;
+    }
+
+    /** Asks for a snapshot that reaches the entry, to be sent in place of something that cannot be read. */
+    void wantSnapshotOf(long index) {
+        wantedInSnapshot = index;
+    }
+
+    synchronized boolean wantsSnapshot() {
+        return isSnapshotNeeded() || (hasMuchToReclaim() && !isSnapshotHeld());
+    }
+
+    private boolean isSnapshotNeeded() {
+        return snapshotIndex() < wantedInSnapshot
+                && wantedInSnapshot <= getLastAppliedTermIndex().getIndex();
+    }
+
+    private boolean isSnapshotHeld() {
+        return holds.putOffSnapshot(
+                getLastAppliedTermIndex().getIndex() - snapshotIndex(),
+                bytesSinceSnapshot,
+                snapshots.folder().toFile()::getUsableSpace);
+    }
+
+    private long snapshotIndex() {
+        SnapshotInfo latest = getLatestSnapshot();
+        return latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex();
+    }
+
     /** Whether the log and the packs hold enough of ended attempts' recovery logs for a snapshot to be worth it. */
-    synchronized boolean hasMuchToReclaim() {
+    private boolean hasMuchToReclaim() {
         return table.droppedBytes() - droppedAtSnapshot
                 >= Math.max(LEAST_BYTES_TO_RECLAIM, BYTES_TO_RECLAIM_PER_JOB * table.size());
     }
@@ -117,16 +163,26 @@ final class LedgerMachine extends BaseStateMachine {
         return logFailed;
     }
 
+    /** Ratis cuts the log up to the index that this returns, and counts from there to the next snapshot. */
     @Override
     public synchronized long takeSnapshot() throws IOException {
-        if (receivingSnapshot) {
+        if (receivingSnapshot || logFailed || (isSnapshotHeld() && !isSnapshotNeeded())) {
             return RaftLog.INVALID_LOG_INDEX;
         }
         TermIndex lastEntry = getLastAppliedTermIndex();
-        packs.seal();
+        long earliestCut = Math.max(snapshotIndex(), lastEntry.getIndex() - retention.logEntries() / 2);
+        try {
+            packs.seal();
+        } catch (IOException e) {
+            // A second sync could succeed although the bytes are gone. The log still has them, and a restart replays
+            // it.
+            logFailed = true;
+            throw e;
+        }
         snapshots.save(lastEntry, table.image());
         droppedAtSnapshot = table.droppedBytes();
-        return lastEntry.getIndex();
+        bytesSinceSnapshot = 0;
+        return holds.cutAt(lastEntry.getIndex(), Math.max(earliestCut, 0));
     }
 
     @Override
