@@ -154,6 +154,36 @@ class ApprovalTest {
     }
 
     @Test
+    void aJobThatNobodyApprovedDoesNotOutliveARestartIntoApprovals() throws Exception {
+        admitOnly("*");
+        job = open("unapproved", SCRIPT + "print(1)", ARGS);
+        world.kill(site);
+        admitOnly("approval.json");
+        world.restart(site);
+        world.advance(5);
+        assertThat(answerTo(gradient(COHORT, memory(3)))).isEqualTo(Refusal.NOT_ADMITTED);
+    }
+
+    @Test
+    void aJobWhoseApprovalIsWithdrawnAfterARestartCannotUseAnother() throws Exception {
+        String twin = SCRIPT + "print(1)";
+        JsonFile.write(
+                site.root.resolve("twin.json"),
+                Approver.draft(
+                                Subject.of(twin, ARGS),
+                                Script.compile(twin),
+                                ARGS,
+                                world.hub().catalog())
+                        .approval());
+        admitOnly("approval.json", "twin.json");
+        world.restart(site);
+        world.advance(5);
+        assertThat(answerTo(gradient(COHORT, memory(3)))).isInstanceOf(Cells.class);
+        admitOnly("twin.json");
+        assertThat(answerTo(gradient(COHORT, memory(3)))).isEqualTo(Refusal.NOT_ADMITTED);
+    }
+
+    @Test
     void withdrawingAnApprovalOrLosingItsFileStopsTheNextStep() throws Exception {
         admitOnly();
         assertThat(answerTo(gradient(COHORT, memory(3)))).isEqualTo(Refusal.NOT_ADMITTED);

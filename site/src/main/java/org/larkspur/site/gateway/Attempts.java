@@ -151,7 +151,8 @@ final class Attempts {
     }
 
     /** Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart. */
-    synchronized Outcome<CompletableFuture<List<Verdict>>> step(long term, Purpose purpose, DecodedWork request) {
+    synchronized Outcome<CompletableFuture<List<Verdict>>> step(
+            long term, Purpose purpose, Optional<Lineage> subject, DecodedWork request) {
         if (!leads(term)) {
             return new Fenced<>();
         }
@@ -169,7 +170,7 @@ final class Attempts {
         Lease lease = leases.computeIfAbsent(
                 attempt,
                 _ -> store.pin(purpose.version())
-                        .map(pin -> new Lease(purpose.analyst(), Optional.empty(), pin, memory.lastVerdicts))
+                        .map(pin -> new Lease(purpose.analyst(), subject, pin, memory.lastVerdicts))
                         .orElse(null));
         Optional<Refusal> objection =
                 lease == null ? Optional.of(Refusal.VERSION_GONE) : objectionTo(lease, purpose, request, terms);
@@ -204,7 +205,7 @@ final class Attempts {
         if (!lease.analyst().equals(purpose.analyst())) {
             return Optional.of(Refusal.MALFORMED);
         }
-        if (!lease.subject().map(policy.approvals()::admit).orElse(true)) {
+        if (!lease.subject().map(policy.approvals()::admit).orElse(!terms.needsApprovals())) {
             return Optional.of(Refusal.NOT_ADMITTED);
         }
         for (DatasetName dataset : lease.reading(request.datasets())) {

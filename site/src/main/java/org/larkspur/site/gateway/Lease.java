@@ -33,7 +33,7 @@ final class Lease {
 
     private volatile boolean ended;
 
-    /** @param subject names the script and its arguments, unless the site has restarted or let the lease lapse since */
+    /** @param subject names the script and its arguments. Without one, nothing is approved */
     Lease(AnalystId analyst, Optional<Lineage> subject, Pin pin, Quota memory) {
         this.subject = subject;
         this.analyst = analyst;

@@ -59,7 +59,7 @@ final class Steps {
         if (objection.isPresent()) {
             refusals.refuse(purpose, objection.get());
         } else if (step.hasDeal()) {
-            refusals.granted(attempts.step(step.getTerm(), purpose, decoded.get()), purpose)
+            refusals.granted(attempts.step(step.getTerm(), purpose, subjectOf(step), decoded.get()), purpose)
                     .ifPresent(grant -> masked.start(step.getDeal(), purpose, work, grant.lease(), grant.value()));
         } else {
             evaluate(step, purpose, decoded.get());
@@ -70,7 +70,7 @@ final class Steps {
         List<Lineage> fragments = work.lineages();
         boolean inFull = step.getInFull();
         List<Wire.Reuse> reuses = step.getReusesList();
-        refusals.granted(attempts.step(step.getTerm(), purpose, work), purpose)
+        refusals.granted(attempts.step(step.getTerm(), purpose, subjectOf(step), work), purpose)
                 .ifPresent(grant -> grant.value()
                         .thenAccept(verdicts -> {
                             if (!grant.lease().hasEnded()) {
@@ -83,6 +83,10 @@ final class Steps {
                             }
                             return null;
                         }));
+    }
+
+    private static Optional<Lineage> subjectOf(Wire.Step step) {
+        return step.hasSubject() ? Optional.of(Identifiers.decode(step.getSubject())) : Optional.empty();
     }
 
     private Optional<DecodedWork> decode(Wire.Step step) {

@@ -2,12 +2,10 @@ package org.larkspur.site.policy;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.fragment.Fragment;
@@ -43,19 +41,15 @@ public final class Approvals {
     }
 
     /**
-     * @param subject empty if the site has restarted since the attempt was opened. Any approval will then do, which
-     *     gives a coordinator nothing that it could not have had by opening another attempt.
+     * @param subject empty if the coordinator has named no script, in which case no approval covers the fragment
      * @return nothing if the fragment may run
      */
     public Optional<Verdict> objectionTo(Optional<Lineage> subject, Fragment fragment) {
         if (everything) {
             return Optional.empty();
         }
-        ApprovedShapes.Fit best = subject.map(known -> Stream.ofNullable(bySubject.get(known)))
-                .orElseGet(() -> bySubject.values().stream())
-                .map(shapes -> shapes.fit(fragment))
-                .max(Comparator.naturalOrder())
-                .orElse(ApprovedShapes.Fit.NONE);
+        ApprovedShapes.Fit best =
+                subject.map(bySubject::get).map(shapes -> shapes.fit(fragment)).orElse(ApprovedShapes.Fit.NONE);
         return switch (best) {
             case APPROVED -> Optional.empty();
             case UNKNOWN -> Optional.of(new Verdict.Forgotten());
