@@ -10,15 +10,19 @@ import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Optional;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.site.boundary.MissingLine;
+import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Secret;
 
-/** The operator's side of publishing. Whoever can read the site's secret may publish; nobody else can. */
+/** What a site's operator does to it. Whoever can read the site's secret may publish; nobody else can. */
 public final class SiteAdmin {
     static final String PATH = "/publish";
 
@@ -48,6 +52,22 @@ public final class SiteAdmin {
                 }
             }
             pause();
+        }
+    }
+
+    /**
+     * Lets a site that has lost lines of its boundary log serve again, once the log says so. The site must be stopped.
+     *
+     * @return the number of the line that records the loss
+     */
+    public static long recordLogLoss(SiteConfig config, String reason) throws IOException {
+        try (FileChannel lock =
+                FileChannel.open(SiteMain.lockFileOf(config), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new IOException(config.name() + " is running; stop it first");
+            }
+            return new RecordedLoss(config.site(), config.boundaryLog(), config.boundaryLogCopy())
+                    .write(new MissingLine(config.markDir()).read(), reason);
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.link.PortWait;
+import org.larkspur.site.boundary.LinesLostException;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.warmup.SiteWarmUp;
 import org.slf4j.Logger;
@@ -40,7 +41,9 @@ public final class SiteMain {
         try {
             run(SiteConfig.read(configFile), workers);
         } catch (IOException e) {
-            boolean worded = e instanceof ImportException || e.getClass() == IOException.class;
+            boolean worded = e instanceof ImportException
+                    || e instanceof LinesLostException
+                    || e.getClass() == IOException.class;
             System.err.println(
                     "error: " + (worded ? e.getMessage() : e).toString().replaceAll("\\s*\\R\\s*", " "));
             System.exit(1);
@@ -50,8 +53,13 @@ public final class SiteMain {
         }
     }
 
+    /** Whoever holds its lock may write the site's files. */
+    static Path lockFileOf(SiteConfig config) throws IOException {
+        return Durable.createFolder(config.markDir()).resolve("site.lock");
+    }
+
     private static void run(SiteConfig config, Workers workers) throws IOException, InterruptedException {
-        Path lockFile = Durable.createFolder(config.markDir()).resolve("site.lock");
+        Path lockFile = lockFileOf(config);
         try (FileChannel lock = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
                 throw new IOException(config.name() + " is running already: another process holds " + lockFile);

@@ -86,8 +86,8 @@ public record SiteNode(
                 config.coordinators().stream()
                         .map(at -> new Endpoint(at.name(), at.host(), at.port()))
                         .toList());
-        LogArchiver archiver =
-                new LogArchiver(config.boundaryLog(), config.boundaryLogCopy(), config.boundaryLogArchives());
+        LogArchiver archiver = new LogArchiver(
+                config.boundaryLog(), config.boundaryLogCopy(), config.boundaryLogArchives(), config.markDir());
         archiver.start(Scheduler.system());
         return new SiteNode(store, evaluator, log, archiver, gateway, protocol);
     }
@@ -129,6 +129,14 @@ public record SiteNode(
                 new Secret(config.siteSecret()),
                 () -> policy.current().threshold(),
                 GRACE);
+    }
+
+    /** Why the boundary log lets nothing leave, if it does not. */
+    Optional<String> logFault() {
+        if (gateway.logRolledBack()) {
+            return Optional.of("boundary log rolled back");
+        }
+        return log.failing() ? Optional.of("boundary log unwritable") : Optional.empty();
     }
 
     /** Does the store's upkeep on the calling thread, and returns only if the store can no longer be trusted. */

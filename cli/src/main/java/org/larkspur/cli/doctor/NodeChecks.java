@@ -44,11 +44,16 @@ final class NodeChecks {
         site.boundaryLogArchives().forEach(archive -> findings.add(DiskChecks.room("log archive", archive, 0)));
         findings.add(DiskChecks.apart("marks", site.markDir(), site.stateDir()));
         site.coordinators().forEach(peer -> findings.add(Reachability.of(peer.name(), peer.host(), peer.port(), keys)));
-        ProtocolChecks.at(
-                        URI.create("http://" + site.http().host() + ":"
-                                + site.http().port()),
-                        tls.authority())
-                .ifPresent(findings::add);
+        URI pages =
+                URI.create("http://" + site.http().host() + ":" + site.http().port());
+        ProtocolChecks.healthOf(pages, tls.authority()).ifPresent(health -> {
+            findings.add(ProtocolChecks.in(health));
+            String state = health.path("state").asText();
+            if (state.startsWith("boundary log")) {
+                findings.add(
+                        Finding.failed("service", state + ", so nothing leaves; the site's output says what to do"));
+            }
+        });
         return findings;
     }
 

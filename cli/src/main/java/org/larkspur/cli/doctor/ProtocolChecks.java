@@ -40,11 +40,15 @@ final class ProtocolChecks {
 
     /** Empty if the node is not running, as it need not be for its other checks. */
     static Optional<Finding> at(URI node, Path authority) throws InterruptedException {
+        return healthOf(node, authority).map(ProtocolChecks::in);
+    }
+
+    static Optional<JsonNode> healthOf(URI node, Path authority) throws InterruptedException {
         HttpRequest request =
                 HttpRequest.newBuilder(node.resolve("/health")).timeout(TIMEOUT).build();
         try (HttpClient http = Https.trusting(authority)) {
-            return Optional.of(in(Json.MAPPER.readTree(
-                    http.send(request, HttpResponse.BodyHandlers.ofString()).body())));
+            return Optional.of(Json.MAPPER.readTree(
+                    http.send(request, HttpResponse.BodyHandlers.ofString()).body()));
         } catch (IOException _) {
             return Optional.empty();
         }

@@ -22,6 +22,7 @@ import org.larkspur.cli.node.AuthorityCommand;
 import org.larkspur.cli.node.CoordinatorCommand;
 import org.larkspur.cli.node.EnrolCommand;
 import org.larkspur.cli.node.PublishCommand;
+import org.larkspur.cli.node.RecordLossCommand;
 import org.larkspur.cli.node.SchemaCommand;
 import org.larkspur.cli.node.SiteCommand;
 import org.larkspur.cli.node.SparkCommand;
@@ -63,6 +64,7 @@ import picocli.CommandLine.ScopeType;
             DoctorCommand.class,
             AnchorCommand.class,
             AuditCommand.class,
+            RecordLossCommand.class,
             GenerateCommand.class,
             AutoComplete.GenerateCompletion.class
         })

@@ -60,7 +60,7 @@ final class LeaderHandoff {
             if (entry != null) {
                 member.silence().inherit(Duration.ofMillis(entry.getSilenceMillis()), ago);
                 if (entry.hasAnchor()) {
-                    member.anchor(Anchor.decode(entry.getAnchor()));
+                    member.recall(Anchor.decode(entry.getAnchor()));
                 }
             }
         }

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -45,6 +46,11 @@ final class Member {
     private long lastEcho = Long.MIN_VALUE;
     private volatile Optional<Announcement> announcement = Optional.empty();
     private volatile Optional<Anchor> anchor = Optional.empty();
+
+    /** When the beat with the anchor was sent, until the site echoes it and so says that its log has that line. */
+    private OptionalLong anchorSentAt = OptionalLong.empty();
+
+    private long lastSentAt = Long.MIN_VALUE;
 
     Member(SiteId site, AwakeClock clock) {
         this.site = site;
@@ -95,9 +101,10 @@ final class Member {
         Wire.Beat.Builder greeting = Wire.Beat.newBuilder().setTerm(term);
         if (kind == LinkKind.MAIN) {
             session = Optional.empty();
-            anchor.ifPresent(line -> greeting.setAnchor(line.encode()));
+            sendAnchor(greeting);
+        } else {
+            beat(kind, greeting);
         }
-        beat(kind, greeting);
     }
 
     synchronized void disconnect(LinkKind kind, Link link) {
@@ -126,16 +133,27 @@ final class Member {
         }
     }
 
-    /** An anchor only moves forward, so that a log which was rolled back cannot erase the evidence. */
-    synchronized void anchor(Anchor line) {
-        if (anchor.filter(known -> known.seq() >= line.seq()).isEmpty()) {
-            anchor = Optional.of(line);
-        }
+    /**
+     * The site may have connected before this coordinator knew the stored anchor. It gets it now, ahead of any work on
+     * the same link, and hangs up if its log lacks that line.
+     */
+    synchronized void recall(Anchor stored) {
+        anchor = Optional.of(stored);
+        sendAnchor(Wire.Beat.newBuilder());
     }
 
     /** A site that follows a newer leader is as good as unreachable for this one. */
     synchronized void heard(Wire.Heartbeat heartbeat, long term) {
-        anchor(Anchor.decode(heartbeat.getLogHead()));
+        Anchor head = Anchor.decode(heartbeat.getLogHead());
+        if (anchorSentAt.equals(OptionalLong.of(heartbeat.getEcho()))) {
+            anchorSentAt = OptionalLong.empty();
+        }
+        // Only a leader knows the stored anchor, and only a log that passes through it may move it forward.
+        if (term != Hub.FOLLOWING
+                && anchorSentAt.isEmpty()
+                && anchor.filter(known -> known.seq() >= head.seq()).isEmpty()) {
+            anchor = Optional.of(head);
+        }
         // An idle site repeats its last heartbeat, whose echo then measures nothing.
         if (heartbeat.getEcho() != lastEcho) {
             lastEcho = heartbeat.getEcho();
@@ -195,13 +213,26 @@ final class Member {
         }
     }
 
+    /** No earlier beat has the same time, so the answer to none of them can pass for the answer to this one. */
+    private void sendAnchor(Wire.Beat.Builder beat) {
+        long sentAt = Math.max(clock.nanos(), lastSentAt + 1);
+        anchor.ifPresent(line -> beat.setAnchor(line.encode()));
+        anchorSentAt = OptionalLong.of(sentAt);
+        beat(LinkKind.MAIN, beat, sentAt);
+    }
+
     private void beat(LinkKind kind, Wire.Beat.Builder beat) {
+        beat(kind, beat, clock.nanos());
+    }
+
+    private void beat(LinkKind kind, Wire.Beat.Builder beat, long sentAt) {
+        lastSentAt = Math.max(lastSentAt, sentAt);
         Link link = links.get(kind);
         if (link != null) {
             send(
                     link,
                     Wire.ToSite.newBuilder()
-                            .setBeat(beat.setSentAt(clock.nanos()))
+                            .setBeat(beat.setSentAt(sentAt))
                             .build()
                             .toByteString());
         }

@@ -44,6 +44,15 @@ public final class JsonFile {
         return JSON.treeToValue(settings, type);
     }
 
+    /** For a caller that must tell a file that is damaged from one that could not be read. */
+    public static <T> T parse(byte[] content, Class<T> type) throws IOException {
+        T value = JSON.readValue(content, type);
+        if (value == null) {
+            throw new IOException("it holds nothing");
+        }
+        return value;
+    }
+
     public static void write(Path file, Object value) throws IOException {
         Durable.write(file, (JSON.writeValueAsString(value) + "\n").getBytes(StandardCharsets.UTF_8));
     }

@@ -64,7 +64,9 @@ public final class Audit {
         readSeal();
         Set<String> segments = new TreeSet<>();
         for (Path place : places) {
-            for (Path file : new LogFolder(place).files()) {
+            // An archive need not exist before its first segment. If it should have some, the chain shows that.
+            boolean absentArchive = !place.equals(folder.path()) && Files.notExists(place);
+            for (Path file : absentArchive ? List.<Path>of() : new LogFolder(place).files()) {
                 segments.add(file.getFileName().toString().replaceFirst("\\.gz$", ""));
             }
         }
@@ -142,6 +144,13 @@ public final class Audit {
         Optional<Line> line = Line.read(bytes);
         if (line.isEmpty() || !json.isObject()) {
             report(place, "it is not as the site wrote it");
+        } else if (json.path("what").asText().equals(RecordedLoss.WHAT)) {
+            report(
+                    place,
+                    "lines are lost, so more may have left than the log says. The operator recorded that at %s: %s"
+                            .formatted(
+                                    json.path("time").asText(),
+                                    json.path("reason").asText()));
         } else if (head.seq() == 0 && line.get().head().seq() > 1) {
             report(place, "the lines before it are missing; if they are archived, give --archive");
         } else if (line.get().head().seq() != head.seq() + 1) {

@@ -1,16 +1,14 @@
 package org.larkspur.site.boundary;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -30,9 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BoundaryLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BoundaryLog.class);
-    private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern(
-                    "uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
-            .withZone(ZoneOffset.UTC);
     private static final long FILE_BYTES = 8L << 20;
     private static final int MAX_WAITING = 16_384;
 
@@ -42,6 +37,7 @@ public final class BoundaryLog implements AutoCloseable {
 
     private final SiteId site;
     private final List<LogFolder> folders;
+    private final Reconciliation reconciliation;
     private final List<LogCopy> copies = new ArrayList<>();
     private final long fileBytes;
     private final BlockingQueue<Entry> waiting = new ArrayBlockingQueue<>(MAX_WAITING + 1);
@@ -49,11 +45,12 @@ public final class BoundaryLog implements AutoCloseable {
 
     private boolean closed;
     private boolean rotating;
+    private boolean reopening;
     private volatile LogHead head;
     private volatile boolean failing;
     private final AtomicLong commits = new AtomicLong();
 
-    /** @throws IOException if lines are lost from both copies, in which case the site must not serve */
+    /** @throws LinesLostException if lines are lost from both copies, in which case the site must not serve */
     public static BoundaryLog open(SiteId site, Path folder, Path secondCopy) throws IOException {
         return new BoundaryLog(site, folder, secondCopy, FILE_BYTES, FileChannel::write);
     }
@@ -62,13 +59,10 @@ public final class BoundaryLog implements AutoCloseable {
         this.site = site;
         this.folders = List.of(new LogFolder(folder), new LogFolder(secondCopy));
         this.fileBytes = fileBytes;
-        this.head = new Reconciliation(folders.getFirst(), folders.getLast()).run();
-
+        this.reconciliation = new Reconciliation(folders.getFirst(), folders.getLast());
+        this.head = reconcile(reconciliation.seals());
         for (LogFolder copy : folders) {
-            requireSealed(copy);
-        }
-        for (LogFolder copy : folders) {
-            copies.add(new LogCopy(copy, head.seq() == 0 ? 1 : copy.firstSeqs().last(), disk));
+            copies.add(new LogCopy(copy, newestSegment(), disk));
         }
         this.writer = FatalErrors.essential("boundary-log").start(this::writeUntilClosed);
     }
@@ -103,17 +97,38 @@ public final class BoundaryLog implements AutoCloseable {
 
     /**
      * Whether the log passed through this line. If not, both copies were rolled back, and the site must not serve. An
-     * earlier line that neither copy has any more is archived, and left to the audit.
+     * earlier line that neither copy has any more is archived, and left to the audit. So is one from before a recorded loss.
+     *
+     * @throws UncheckedIOException if a copy that may have the line cannot be read
      */
     public boolean holds(LogHead anchor) {
-        LogHead now = head;
+        return holds(anchor, head);
+    }
+
+    private boolean holds(LogHead anchor, LogHead now) {
+        if (RecordedLoss.liesBetween(anchor, now)) {
+            return true;
+        }
         if (anchor.seq() <= 0 || anchor.seq() >= now.seq()) {
             return anchor.seq() == 0 || anchor.equals(now);
         }
-        List<String> hashes = folders.stream()
-                .flatMap(folder -> hashOfLine(folder, anchor.seq()).stream())
-                .toList();
-        return hashes.isEmpty() || hashes.contains(anchor.hash());
+        boolean contradicted = false;
+        Optional<IOException> doubt = Optional.empty();
+        for (LogFolder folder : folders) {
+            try {
+                Optional<String> hash = hashOfLine(folder, anchor.seq());
+                if (hash.equals(Optional.of(anchor.hash()))) {
+                    return true;
+                }
+                contradicted |= hash.isPresent();
+            } catch (IOException e) {
+                doubt = Optional.of(e);
+            }
+        }
+        if (doubt.isPresent()) {
+            throw new UncheckedIOException(doubt.get());
+        }
+        return !contradicted;
     }
 
     /** Whether the last attempt to write failed. */
@@ -142,30 +157,41 @@ public final class BoundaryLog implements AutoCloseable {
             Thread.currentThread().interrupt();
             return;
         }
-        for (LogCopy copy : copies) {
-            copy.close();
+        try {
+            putInPlace();
+        } finally {
+            for (LogCopy copy : copies) {
+                copy.close();
+            }
+            seal();
         }
+    }
+
+    private void seal() throws IOException {
         for (LogFolder folder : folders) {
             Durable.createFolder(folder.path());
             JsonFile.write(folder.seal(), head);
         }
     }
 
-    private void requireSealed(LogFolder folder) throws IOException {
-        LogHead sealed;
-        try {
-            sealed = JsonFile.read(folder.seal(), LogHead.class);
-        } catch (IOException missingOrDamaged) {
-            Files.deleteIfExists(folder.seal());
-            return;
+    /** @param written lines that were certainly synced */
+    private LogHead reconcile(List<LogHead> written) throws IOException {
+        LogHead found = reconciliation.run(
+                written.stream().mapToLong(LogHead::seq).max().orElse(0));
+        for (LogHead line : written) {
+            if (!holds(line, found)) {
+                throw new LinesLostException("both copies of the boundary log lack line %d, which was written to %s"
+                        .formatted(line.seq(), folders.getFirst().path()));
+            }
         }
-        if (!holds(sealed)) {
-            throw new IOException("both copies of the boundary log lack line %d, which %s says was written"
-                    .formatted(sealed.seq(), folder.seal()));
-        }
+        return found;
     }
 
-    private static Optional<String> hashOfLine(LogFolder folder, long seq) {
+    private long newestSegment() throws IOException {
+        return head.seq() == 0 ? 1 : reconciliation.newestFirst().iterator().next();
+    }
+
+    private static Optional<String> hashOfLine(LogFolder folder, long seq) throws IOException {
         try {
             Long firstSeq = folder.firstSeqs().floor(seq);
             return firstSeq == null
@@ -174,7 +200,7 @@ public final class BoundaryLog implements AutoCloseable {
                             .skip(seq - firstSeq)
                             .findFirst()
                             .map(Sha256::hex);
-        } catch (IOException archivedMeanwhile) {
+        } catch (NoSuchFileException archivedMeanwhile) {
             return Optional.empty();
         }
     }
@@ -208,7 +234,7 @@ public final class BoundaryLog implements AutoCloseable {
                 LOG.error("Nothing can leave the site until the boundary log can be written: {}", e.toString());
             }
             failing = true;
-            retractQuietly();
+            retract();
             group.forEach(entry -> entry.receipt().completeExceptionally(e));
             return;
         }
@@ -220,16 +246,15 @@ public final class BoundaryLog implements AutoCloseable {
     }
 
     private void commit(List<Entry> group) throws IOException {
-        for (LogCopy copy : copies) {
-            copy.retract();
-        }
+        putInPlace();
         rotateIfDue();
-        String time = TIME.format(Instant.now());
+        String time = Line.time(Instant.now());
+        String inGroup = Line.describeGroup(head.seq() + 1);
         List<Line> lines = new ArrayList<>();
         LogHead end = head;
         for (Entry entry : group) {
             for (String description : entry.descriptions()) {
-                lines.add(Line.after(end, time, site, description));
+                lines.add(Line.after(end, time, site, description + inGroup));
                 end = lines.getLast().head();
             }
         }
@@ -245,6 +270,35 @@ public final class BoundaryLog implements AutoCloseable {
         commits.incrementAndGet();
     }
 
+    /**
+     * Makes sure that the open files are those that an auditor would read, and that they end at the head. If one was
+     * replaced, cut or deleted, or its handle has gone bad, the copies are restored as at a start, and opened anew.
+     */
+    private void putInPlace() throws IOException {
+        reopening |= !retract() || !copies.stream().allMatch(LogCopy::isInPlace);
+        if (!reopening) {
+            return;
+        }
+        for (LogCopy copy : copies) {
+            Optional<byte[]> held = copy.committedBytes();
+            if (held.isPresent()) {
+                reconciliation.putBack(copy.firstSeq(), held.get(), head);
+            }
+        }
+        try {
+            head = reconcile(List.of(head));
+        } catch (LinesLostException e) {
+            seal(); // So that the next start knows of the loss, however this process ends.
+            throw e;
+        }
+        long newest = newestSegment();
+        for (LogCopy copy : copies) {
+            copy.open(newest);
+        }
+        reopening = false;
+        LOG.warn("The boundary log's files had changed under the site. Both copies are whole, and open again");
+    }
+
     /** Both copies must be cut at the same lines, so a rotation that failed halfway is finished before any write. */
     private void rotateIfDue() throws IOException {
         rotating |= copies.getFirst().size() >= fileBytes;
@@ -256,13 +310,17 @@ public final class BoundaryLog implements AutoCloseable {
         }
     }
 
-    private void retractQuietly() {
+    /** @return whether nothing is left of a write that failed */
+    private boolean retract() {
+        boolean retracted = true;
         for (LogCopy copy : copies) {
             try {
                 copy.retract();
             } catch (IOException e) {
+                retracted = false;
                 LOG.debug("The retraction will be tried again before the next write", e);
             }
         }
+        return retracted;
     }
 }

@@ -5,8 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +27,10 @@ import org.larkspur.algebra.id.Stamp;
  */
 record Line(byte[] bytes, String prev, LogHead head) {
     private static final Pattern OPENING = Pattern.compile("\\{\"seq\":(\\d{1,18}),");
+    private static final Pattern GROUP = Pattern.compile(",\"group\":(\\d{1,18}),\"prev\":");
+    private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern(
+                    "uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
     private static final int OPENING_BYTES = 26;
     private static final int CRC_BYTES = ",\"crc\":\"01234567\"}".length();
     private static final int PREV_BYTES = LogHead.START.hash().length();
@@ -63,6 +71,21 @@ record Line(byte[] bytes, String prev, LogHead head) {
         return json.toString();
     }
 
+    static String describeLoss(String reason) {
+        StringBuilder json = new StringBuilder(describe(Release.control("nobody", RecordedLoss.WHAT, new byte[0])));
+        text(json, "reason", reason);
+        return json.toString();
+    }
+
+    /** Ends the description of each line that is written and synced together with this first one. */
+    static String describeGroup(long firstSeq) {
+        return ",\"group\":" + firstSeq;
+    }
+
+    static String time(Instant instant) {
+        return TIME.format(instant);
+    }
+
     static Line after(LogHead head, String time, SiteId site, String description) {
         long seq = head.seq() + 1;
         byte[] body = ("{\"seq\":" + seq + ",\"time\":\"" + time + "\",\"site\":\"" + site.name() + "\"" + description
@@ -86,6 +109,12 @@ record Line(byte[] bytes, String prev, LogHead head) {
         }
         String prev = new String(bytes, body - 1 - PREV_BYTES, PREV_BYTES, ISO_8859_1);
         return Optional.of(new Line(bytes, prev, new LogHead(Long.parseLong(opening.group(1)), Sha256.hex(bytes))));
+    }
+
+    /** All lines before this number had been synced when this one was written. Earlier releases did not say. */
+    long firstOfGroup() {
+        Matcher group = GROUP.matcher(new String(bytes, ISO_8859_1));
+        return group.find() ? Long.parseLong(group.group(1)) : head.seq();
     }
 
     boolean follows(LogHead before) {

@@ -1,96 +1,128 @@
 package org.larkspur.site.boundary;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.larkspur.protocol.disk.Durable;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.larkspur.protocol.link.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Moves old segments of the log, compressed, to every archive. A segment leaves the log only after it has been read
- * back from all of them. No other state is kept, so whatever a crash interrupts is simply done again.
+ * back from all of them. No progress is recorded, so whatever a crash interrupts is simply done again.
  */
 public final class LogArchiver implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LogArchiver.class);
     private static final Duration PERIOD = Duration.ofSeconds(10);
+    /** For one segment, which takes a second or so. */
+    static final Duration PATIENCE = Duration.ofSeconds(30);
     /** The newest segment may still be empty, and a start takes the head of the chain from the last line. */
     private static final int SEGMENTS_KEPT = 2;
+    /** Nobody waits for an archiver to close, so a round may still hang when the site has made the next archiver. */
+    private static final Set<Path> LOGS_IN_A_ROUND = ConcurrentHashMap.newKeySet();
 
-    private final List<LogFolder> copies;
+    private final Path log;
     private final Reconciliation reconciliation;
-    private final List<LogFolder> archives;
+    private final List<LogArchive> archives;
+    private final LongSupplier nanos;
 
-    private Scheduler.Repetition repetition = () -> {};
+    private volatile Scheduler.Repetition repetition = () -> {};
     private volatile boolean closed;
     private volatile boolean failing;
+    /** When a round began, or last finished a segment. Empty between rounds. */
+    private volatile Optional<Long> busySince = Optional.empty();
 
-    public LogArchiver(Path folder, Path secondCopy, List<Path> archives) {
-        this.copies = List.of(new LogFolder(folder), new LogFolder(secondCopy));
-        this.reconciliation = new Reconciliation(copies.getFirst(), copies.getLast());
-        this.archives = archives.stream().map(LogFolder::new).toList();
+    public LogArchiver(Path folder, Path secondCopy, List<Path> archives, Path markFolder) {
+        this(folder, secondCopy, archives, markFolder, System::nanoTime);
+    }
+
+    LogArchiver(Path folder, Path secondCopy, List<Path> archives, Path markFolder, LongSupplier nanos) {
+        this.log = folder;
+        this.reconciliation = new Reconciliation(new LogFolder(folder), new LogFolder(secondCopy));
+        this.archives =
+                archives.stream().map(path -> new LogArchive(path, markFolder)).toList();
+        this.nanos = nanos;
     }
 
     /** Call it once the log is open. Without an archive, every segment stays in the log. */
     public void start(Scheduler scheduler) {
         if (!archives.isEmpty()) {
+            // The first round makes the archives, while their disks are as the operator left them.
+            Thread.ofPlatform().daemon().name("log-archiver").start(this::archiveOldSegments);
             repetition = scheduler.every(PERIOD, this::archiveOldSegments);
         }
     }
 
-    /** Whether the last round left an old segment behind. */
+    /** Whether the last round missed an archive or left an old segment behind, or this one is stuck. */
     public boolean failing() {
-        return failing;
+        return failing
+                || busySince
+                        .filter(since -> nanos.getAsLong() - since > PATIENCE.toNanos())
+                        .isPresent();
     }
 
+    /** Does not wait for a round, since an archive's disk may never answer. */
     @Override
     public void close() {
         closed = true;
-        synchronized (this) {
-            repetition.cancel();
-        }
+        repetition.cancel();
     }
 
-    synchronized void archiveOldSegments() {
-        Optional<IOException> failure = Optional.empty();
+    void archiveOldSegments() {
+        if (!LOGS_IN_A_ROUND.add(log)) {
+            if (busySince.isEmpty()) {
+                report(Optional.of("an earlier round still waits for a disk"));
+            }
+            return;
+        }
+        Optional<String> problem = Optional.empty();
         try {
-            for (long firstSeq : reconciliation.newestFirst().stream()
-                    .skip(SEGMENTS_KEPT)
-                    .sorted()
-                    .toList()) {
+            busySince = Optional.of(nanos.getAsLong());
+            Set<Long> segments = reconciliation.newestFirst();
+            for (LogArchive archive : archives) {
+                archive.establish(segments.contains(1L));
+            }
+            for (long firstSeq : segments.stream().skip(SEGMENTS_KEPT).sorted().toList()) {
                 if (!closed) {
                     archive(firstSeq);
                 }
+                busySince = Optional.of(nanos.getAsLong());
             }
         } catch (IOException e) {
-            failure = Optional.of(e);
+            problem = Optional.of(e.toString());
+        } finally {
+            LOGS_IN_A_ROUND.remove(log);
+            busySince = Optional.empty();
         }
-        if (!failing) {
-            failure.ifPresent(e -> LOG.error("Old segments stay in the boundary log for now: {}", e.toString()));
+        report(problem);
+    }
+
+    private void report(Optional<String> problem) {
+        if (!failing && !closed && problem.isPresent()) {
+            LOG.error("Old segments stay in the boundary log for now: {}", problem.get());
         }
-        failing = failure.isPresent();
+        failing = problem.isPresent();
     }
 
     private void archive(long firstSeq) throws IOException {
         byte[] segment = LogFolder.join(reconciliation.repair(firstSeq));
-        for (LogFolder archive : archives) {
-            Durable.createFolder(archive.path());
-            Path file = archive.compressedFile(firstSeq);
-            if (Files.notExists(file)) {
-                Durable.write(file, LogFolder.compress(segment));
-            }
-            // A log that was restored from a backup may hold the beginning of a segment that is archived in full.
-            if (!LogFolder.startsWith(LogFolder.read(file), segment)) {
-                throw new IOException(file + " differs from the log's segment of that name");
-            }
-            Durable.sync(archive.path());
+        if (segment.length == 0) {
+            return;
         }
-        for (LogFolder copy : copies) {
-            Files.deleteIfExists(copy.file(firstSeq));
+        for (LogArchive archive : archives) {
+            archive.store(firstSeq, segment);
+        }
+        // Again, since a disk may have been unmounted while it was being written to.
+        for (LogArchive archive : archives) {
+            archive.requirePresent();
+        }
+        if (!closed) {
+            reconciliation.remove(firstSeq, segment);
         }
     }
 }

@@ -1,11 +1,17 @@
 package org.larkspur.site.boundary;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
+import java.util.Optional;
 import org.larkspur.protocol.disk.Durable;
+import org.larkspur.protocol.disk.FileStamp;
 
 /** The growing end of one copy. What is written counts only once it is committed; until then it can be retracted. */
 final class LogCopy implements AutoCloseable {
@@ -14,12 +20,17 @@ final class LogCopy implements AutoCloseable {
         int write(FileChannel file, ByteBuffer bytes, long position) throws IOException;
     }
 
+    private static final int READ_BYTES = 1 << 16;
+
     private final LogFolder folder;
     private final Disk disk;
     private FileChannel file;
+    private long firstSeq;
+    private Object identity;
     private long committed;
     private long written;
     private boolean inDoubt;
+    private boolean disturbed;
 
     LogCopy(LogFolder folder, long firstSeq, Disk disk) throws IOException {
         this.folder = folder;
@@ -31,12 +42,45 @@ final class LogCopy implements AutoCloseable {
     void open(long firstSeq) throws IOException {
         Durable.createFolder(folder.path());
         Path path = folder.file(firstSeq);
-        FileChannel next = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        close();
-        file = next;
+        if (Files.notExists(path)) {
+            Files.createFile(path);
+        }
+        // Asked first, so that a file which is replaced between the two calls counts as replaced.
+        Object found = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+        Durable.sync(folder.path());
+        FileChannel next = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        FileChannel last = file;
         committed = next.size();
         written = committed;
-        Durable.sync(folder.path());
+        inDoubt = false;
+        disturbed = false;
+        file = next;
+        identity = found;
+        this.firstSeq = firstSeq;
+        if (last != null) {
+            last.close();
+        }
+    }
+
+    long firstSeq() {
+        return firstSeq;
+    }
+
+    /** Whether a reader who opens the segment by its name gets this very file, and nobody has cut or extended it. */
+    boolean isInPlace() {
+        return !disturbed
+                && FileStamp.of(folder.file(firstSeq))
+                        .filter(stamp -> Objects.equals(stamp.identity(), identity) && stamp.size() == written)
+                        .isPresent();
+    }
+
+    /** An open file keeps its lines even after it has been deleted. Empty if it does not have them all. */
+    Optional<byte[]> committedBytes() {
+        try {
+            return Optional.of(read(0, Math.toIntExact(committed)));
+        } catch (IOException cutOrStale) {
+            return Optional.empty();
+        }
     }
 
     long size() {
@@ -51,8 +95,14 @@ final class LogCopy implements AutoCloseable {
         }
     }
 
+    /** Returns only if what was written is on disk where an auditor will look for it. */
     void sync() throws IOException {
         file.force(false);
+        // A write to a file that was cut just before leaves it at the right size, with zeros in place of its lines.
+        if (!isInPlace() || (committed > 0 && read(committed - 1, 1)[0] != '\n')) {
+            disturbed = true;
+            throw new IOException(folder.file(firstSeq) + " was replaced, cut or deleted");
+        }
     }
 
     void commit() {
@@ -71,8 +121,19 @@ final class LogCopy implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        if (file != null) {
-            file.close();
+        file.close();
+    }
+
+    private byte[] read(long position, int length) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        while (bytes.hasRemaining()) {
+            // In pieces, since the channel takes as much memory outside the heap as it is asked to read.
+            bytes.limit(Math.min(length, bytes.position() + READ_BYTES));
+            if (file.read(bytes, position + bytes.position()) < 0) {
+                throw new EOFException(folder.file(firstSeq) + " was cut");
+            }
+            bytes.limit(length);
         }
+        return bytes.array();
     }
 }

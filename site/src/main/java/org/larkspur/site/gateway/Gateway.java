@@ -12,6 +12,7 @@ import org.larkspur.protocol.link.Dialer;
 import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.policy.PolicyFile;
@@ -51,7 +52,7 @@ public final class Gateway implements AutoCloseable {
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
         this.attempts = new Attempts(new Fence(markFolder), store, policy, evaluator, clock);
-        this.status = new SiteStatus(store, log, evaluator);
+        this.status = new SiteStatus(store, log, evaluator, new MissingLine(markFolder));
         store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
     }
 
@@ -63,6 +64,11 @@ public final class Gateway implements AutoCloseable {
             ticking.cancel();
             dialer.close();
         };
+    }
+
+    /** Whether the log lacks a line that a coordinator has seen. The site then serves nothing. */
+    public boolean logRolledBack() {
+        return status.rolledBack();
     }
 
     public boolean hasJobs() {

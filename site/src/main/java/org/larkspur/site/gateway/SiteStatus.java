@@ -1,7 +1,11 @@
 package org.larkspur.site.gateway;
 
+import java.io.IOException;
+import java.util.Optional;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.boundary.MissingLine;
+import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.scan.ScanGauges;
 import org.larkspur.site.store.SiteStore;
@@ -16,13 +20,16 @@ final class SiteStatus {
     private final SiteStore store;
     private final BoundaryLog log;
     private final Evaluator evaluator;
+    private final MissingLine missing;
 
     private volatile boolean rolledBack;
 
-    SiteStatus(SiteStore store, BoundaryLog log, Evaluator evaluator) {
+    SiteStatus(SiteStore store, BoundaryLog log, Evaluator evaluator, MissingLine missing) throws IOException {
         this.store = store;
         this.log = log;
         this.evaluator = evaluator;
+        this.missing = missing;
+        missing.read().ifPresent(line -> checkAnchor("a coordinator", line));
     }
 
     Snapshot current() {
@@ -42,14 +49,32 @@ final class SiteStatus {
         return !rolledBack && store.intact();
     }
 
+    boolean rolledBack() {
+        return rolledBack;
+    }
+
     /** Writing on after a rollback would bury the loss under new lines. */
     void checkAnchor(String coordinator, LogHead anchor) {
-        if (!rolledBack && !log.holds(anchor)) {
-            rolledBack = true;
-            LOG.error(
-                    "The boundary log lacks line {} as {} saw it. Nothing is served until the log is restored and the site restarted",
-                    anchor.seq(),
-                    coordinator);
+        if (!log.holds(anchor)) {
+            fallSilent(coordinator, anchor);
+        }
+    }
+
+    private synchronized void fallSilent(String coordinator, LogHead anchor) {
+        LOG.error(
+                "The boundary log lacks line {} as {} saw it, so nothing is served. Stop the site. {}",
+                anchor.seq(),
+                coordinator,
+                RecordedLoss.ADVICE);
+        boolean first = !rolledBack;
+        rolledBack = true;
+        try {
+            Optional<LogHead> noted = missing.read();
+            if (first || noted.filter(line -> line.seq() >= anchor.seq()).isEmpty()) {
+                missing.note(anchor);
+            }
+        } catch (IOException e) {
+            LOG.error("The missing line could not be noted, so only the coordinators know of it: {}", e.toString());
         }
     }
 }

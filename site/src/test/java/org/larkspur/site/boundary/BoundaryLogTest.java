@@ -15,8 +15,12 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,8 +30,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.protocol.disk.Durable;
 
 class BoundaryLogTest {
     private static final long SMALL_FILES = 2000;
@@ -198,6 +204,219 @@ class BoundaryLogTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "replaced, 1",
+        "replaced, 2",
+        "replaced by an older one, 1",
+        "replaced by an older one, 2",
+        "deleted, 1",
+        "deleted, 2",
+        "cut, 1"
+    })
+    void aLineIsInTheFilesThatAnAuditorReadsAfterTheyWereChangedUnderTheLog(String change, int copies)
+            throws Exception {
+        try (BoundaryLog log = open()) {
+            Logs.append(log, 7);
+            for (Path copy : List.of(second, first).subList(0, copies)) {
+                change(copy, change);
+            }
+            Logs.append(log, 1);
+            assertWhole(8);
+        }
+    }
+
+    @Test
+    void aDeletedFolderIsRestoredWithAllItsSegments() throws Exception {
+        try (BoundaryLog log = open()) {
+            Logs.append(log, 12);
+            for (Path file : new LogFolder(second).files()) {
+                Files.delete(file);
+            }
+            Files.delete(second);
+            Logs.append(log, 1);
+            assertWhole(13);
+        }
+    }
+
+    @Test
+    void anOrderlyStopSavesTheLinesOfDeletedFiles() throws Exception {
+        try (BoundaryLog log = open()) {
+            Logs.append(log, 7);
+            change(first, "deleted");
+            change(second, "deleted");
+        }
+        assertWhole(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"replaced", "deleted", "cut"})
+    void nothingLeavesIfAFileIsChangedDuringItsWrite(String change) throws Exception {
+        AtomicBoolean armed = new AtomicBoolean();
+        LogCopy.Disk disk = (file, bytes, position) -> {
+            if (armed.getAndSet(false)) {
+                change(first, change);
+            }
+            return file.write(bytes, position);
+        };
+        try (BoundaryLog log = new BoundaryLog(Logs.SITE, first, second, SMALL_FILES, disk)) {
+            Logs.append(log, 7);
+            armed.set(true);
+            assertThatThrownBy(() -> Logs.append(log, 1)).hasCauseInstanceOf(IOException.class);
+            Logs.append(log, 1);
+            assertWhole(8);
+        }
+    }
+
+    @Test
+    void aHandleThatHasGoneBadIsReplaced() throws Exception {
+        AtomicBoolean armed = new AtomicBoolean();
+        LogCopy.Disk disk = (file, bytes, position) -> {
+            if (armed.getAndSet(false)) {
+                file.close();
+            }
+            return file.write(bytes, position);
+        };
+        try (BoundaryLog log = new BoundaryLog(Logs.SITE, first, second, SMALL_FILES, disk)) {
+            Logs.append(log, 2);
+            armed.set(true);
+            assertThatThrownBy(() -> Logs.append(log, 1)).hasCauseInstanceOf(IOException.class);
+            Logs.append(log, 1);
+            assertWhole(3);
+        }
+    }
+
+    @Test
+    void linesCutFromBothOpenFilesStopTheLogAndItsNextStartUntilTheyAreBack() throws Exception {
+        try (BoundaryLog log = open()) {
+            Logs.append(log, 7);
+            Path newest = new LogFolder(first).files().getLast();
+            byte[] backup = Files.readAllBytes(newest);
+            change(first, "cut");
+            change(second, "cut");
+            assertThatThrownBy(() -> Logs.append(log, 1)).hasCauseInstanceOf(LinesLostException.class);
+            assertThatThrownBy(this::open).hasMessageContaining("lack line 7");
+
+            Files.write(newest, backup);
+            Logs.append(log, 1);
+            assertWhole(8);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoleInTheLastGroupIsATornWriteAndWhatFollowsIsSetAside(boolean inBothCopies) throws Exception {
+        int synced = crashAfterGroupsOf(3, 30);
+        zero(first, synced, 4096);
+        if (inBothCopies) {
+            zero(second, synced, 2048);
+        } else {
+            Path file = new LogFolder(second).file(1);
+            Files.write(file, Arrays.copyOf(Files.readAllBytes(file), synced));
+        }
+        restartAndAppendOne();
+        assertWhole(4);
+        assertThat(first).isDirectoryContaining("glob:**.damaged-*");
+    }
+
+    @Test
+    void aHoleIsNoTornWriteIfALaterGroupFollows() throws Exception {
+        crashAfterGroupsOf(3, 30, 1);
+        assertHoleStopsTheSite();
+    }
+
+    @Test
+    void aHoleIsNoTornWriteIfASealVouchesForTheGroup() throws Exception {
+        crashAfterGroupsOf(3, 30);
+        open().close();
+        assertHoleStopsTheSite();
+    }
+
+    @Test
+    void aFlippedBitInTheLastGroupIsNoTornWrite() throws Exception {
+        int synced = crashAfterGroupsOf(3, 30);
+        damage(first, synced + 100);
+        damage(second, synced + 100);
+        assertThatThrownBy(this::open).hasMessageContaining("line 4 of the boundary log is lost from both");
+    }
+
+    @Test
+    void linesThatNameNoGroupAreStillReadAndCountAsSynced() throws Exception {
+        List<Line> lines = new ArrayList<>();
+        for (LogHead head = LogHead.START;
+                head.seq() < 30;
+                head = lines.getLast().head()) {
+            lines.add(Line.after(head, "then", Logs.SITE, Line.describe(Logs.aggregate("ada", "job-1", 1))));
+        }
+        for (Path copy : List.of(first, second)) {
+            Files.write(new LogFolder(copy).file(1), LogFolder.join(lines));
+        }
+        open().close();
+        assertWhole(30);
+        unseal();
+        assertHoleStopsTheSite();
+    }
+
+    @Test
+    void aSealThatMakesNoSenseIsSetAsideAndOneThatCannotBeReadIsLeftAlone() throws Exception {
+        crashAfter(3);
+        Path seal = new LogFolder(first).seal();
+        Files.createDirectory(seal);
+        assertThatThrownBy(this::open).isInstanceOf(IOException.class);
+        Files.delete(seal);
+        Files.writeString(seal, "{\"seq\": 3, \"ha");
+        open().close();
+        assertThat(first).isDirectoryContaining("glob:**head.seal.damaged-*");
+    }
+
+    @Test
+    void aRecordedLossAnswersEveryEarlierAnchorAndFailsEveryLaterAudit() throws Exception {
+        LogHead anchor = crashAfter(20);
+        rollBack(first);
+        rollBack(second);
+        recordLoss(Optional.of(anchor));
+        LogHead later;
+        try (BoundaryLog log = open()) {
+            assertThat(log.holds(anchor)).isTrue();
+            assertThat(log.holds(new LogHead(5, anchor.hash()))).isTrue();
+            assertThat(log.holds(new LogHead(5000, anchor.hash()))).isTrue();
+            Logs.append(log, 20);
+            later = log.head();
+        }
+        assertReportsTheLoss();
+
+        unseal();
+        rollBack(first);
+        rollBack(second);
+        try (BoundaryLog log = open()) {
+            assertThat(log.holds(later)).isFalse();
+        }
+        recordLoss(Optional.of(later));
+        try (BoundaryLog log = open()) {
+            assertThat(log.head().seq()).isGreaterThan(later.seq());
+            assertThat(log.holds(later)).isTrue();
+        }
+        assertReportsTheLoss();
+    }
+
+    @Test
+    void aRecordedLossKeepsTheLinesAfterAGap() throws Exception {
+        crashAfter(3);
+        damage(first, 700);
+        damage(second, 701);
+        recordLoss(Optional.empty());
+        restartAndAppendOne();
+        assertReportsTheLoss();
+        assertThat(Audit.of(first, Anchors.NONE).total().aggregates()).isEqualTo(3);
+    }
+
+    @Test
+    void noLossIsRecordedUnlessALineIsKnownToBeMissing() throws Exception {
+        LogHead anchor = crashAfter(3);
+        assertThatThrownBy(() -> recordLoss(Optional.of(anchor))).hasMessageContaining("not known to lack");
+        assertWhole(3);
+    }
+
     @Test
     void aClosedLogLetsNothingOut() throws Exception {
         BoundaryLog log = open();
@@ -217,6 +436,60 @@ class BoundaryLogTest {
         log.close();
         unseal();
         return log.head();
+    }
+
+    /** @return the bytes before the last group */
+    private int crashAfterGroupsOf(int... sizes) throws IOException {
+        long before = 0;
+        try (BoundaryLog log = BoundaryLog.open(Logs.SITE, first, second)) {
+            for (int size : sizes) {
+                before = Files.size(new LogFolder(first).file(1));
+                log.append(Collections.nCopies(size, Logs.aggregate("ada", "job-1", 1)))
+                        .join();
+            }
+        }
+        unseal();
+        return (int) before;
+    }
+
+    private void assertHoleStopsTheSite() throws IOException {
+        zero(first, 4096, 4096);
+        zero(second, 4096, 4096);
+        String before = Logs.text(first);
+        assertThatThrownBy(this::open).hasMessageContaining("is lost from both");
+        assertThat(Logs.text(first)).isEqualTo(before);
+    }
+
+    private void recordLoss(Optional<LogHead> missing) throws IOException {
+        new RecordedLoss(Logs.SITE, first, second).write(missing, "a fire");
+    }
+
+    private void assertReportsTheLoss() throws IOException {
+        for (Path copy : List.of(first, second)) {
+            assertThat(Audit.of(copy, Anchors.NONE).problems())
+                    .filteredOn(problem -> problem.what().matches("lines are lost.*a fire"))
+                    .hasSize(1);
+        }
+    }
+
+    private static void change(Path copy, String how) throws IOException {
+        Path newest = new LogFolder(copy).files().getLast();
+        byte[] content = Files.readAllBytes(newest);
+        byte[] firstLine = (Files.readAllLines(newest).getFirst() + "\n").getBytes(StandardCharsets.UTF_8);
+        assertThat(firstLine.length).isLessThan(content.length);
+        switch (how) {
+            case "replaced" -> Durable.write(newest, content);
+            case "replaced by an older one" -> Durable.write(newest, firstLine);
+            case "cut" -> Files.write(newest, firstLine);
+            default -> Files.delete(newest);
+        }
+    }
+
+    private static void zero(Path copy, int offset, int length) throws IOException {
+        Path file = new LogFolder(copy).file(1);
+        byte[] bytes = Files.readAllBytes(file);
+        Arrays.fill(bytes, offset, offset + length, (byte) 0);
+        Files.write(file, bytes);
     }
 
     private void unseal() throws IOException {

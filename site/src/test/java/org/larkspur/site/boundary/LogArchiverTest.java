@@ -6,13 +6,17 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogArchiverTest {
@@ -27,6 +31,12 @@ class LogArchiverTest {
 
     @TempDir
     Path secondArchive;
+
+    @TempDir
+    Path marks;
+
+    @TempDir
+    Path elsewhere;
 
     private LogHead earlyLine;
     private byte[] oldest;
@@ -126,6 +136,77 @@ class LogArchiverTest {
         assertThat(audit(first, archive).problems()).isEmpty();
     }
 
+    /** Either the archive's folder is gone with its disk, or it was the mount point itself. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void anArchiveThatIsNotMountedIsGivenNothing(boolean folderStays, boolean marksStay) throws IOException {
+        archive();
+        try (BoundaryLog log = open()) {
+            Logs.append(log, 20);
+        }
+        List<Path> segments = new LogFolder(first).files();
+        Path unmounted = Files.move(archive, elsewhere.resolve("unmounted"));
+        if (folderStays) {
+            Files.createDirectory(archive);
+        }
+        if (!marksStay) {
+            // An earlier release made no marker either.
+            Files.delete(unmounted.resolve(LogArchive.MARKER));
+            Files.move(marks.resolve("log-archives"), elsewhere.resolve("lost"));
+        }
+        assertThat(archive().failing()).isTrue();
+        assertThat(new LogFolder(first).files()).isEqualTo(segments);
+
+        Files.deleteIfExists(archive);
+        Files.move(unmounted, archive);
+        assertThat(archive().failing()).isFalse();
+        assertThat(new LogFolder(first).files()).hasSize(2);
+        assertThat(audit(first, archive).problems()).isEmpty();
+    }
+
+    @Test
+    void anArchiveIsKnownByItsMarkerBeforeItHasAnySegment() throws IOException {
+        Path made = elsewhere.resolve("disk/log");
+        new LogArchive(made, marks).establish(true);
+        Files.move(made.getParent(), elsewhere.resolve("unmounted"));
+        LogArchiver archiver = new LogArchiver(first, second, List.of(made), marks);
+        archiver.archiveOldSegments();
+        assertThat(archiver.failing()).isTrue();
+        assertThat(made).doesNotExist();
+        assertThat(audit(first, made).problems()).isEmpty();
+    }
+
+    @Test
+    @Timeout(120)
+    void aRoundThatHangsCountsAsFailingAndHoldsUpNeitherTheCloseNorTheNextArchiver() throws Exception {
+        Path pipe =
+                archive.resolve("." + new LogFolder(archive).compressedFile(1).getFileName() + ".draft");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        AtomicLong clock = new AtomicLong();
+        LogArchiver stuck = new LogArchiver(first, second, List.of(archive), marks, clock::get);
+        Thread round = Thread.ofPlatform().daemon().start(stuck::archiveOldSegments);
+        while (Arrays.stream(round.getStackTrace())
+                .noneMatch(call -> call.getMethodName().equals("store"))) {
+            Thread.sleep(1);
+        }
+        assertThat(stuck.failing()).isFalse();
+        clock.set(LogArchiver.PATIENCE.toNanos() + 1);
+        assertThat(stuck.failing()).isTrue();
+        stuck.close();
+        open().close();
+        assertThat(archive().failing()).isTrue();
+
+        // Opened for both reading and writing, a pipe lets its writer go on. Its name is gone by then.
+        Path moved = Files.createLink(archive.resolve("pipe"), pipe);
+        Files.delete(pipe);
+        try (FileChannel _ = FileChannel.open(moved, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            round.join();
+        }
+        assertThat(archive().failing()).isFalse();
+        assertArchivedAndRestartable();
+    }
+
     private void assertArchivedAndRestartable() throws IOException {
         assertThat(new LogFolder(first).files()).hasSize(2);
         assertThat(new LogFolder(second).files()).hasSize(2);
@@ -140,7 +221,7 @@ class LogArchiverTest {
     }
 
     private LogArchiver archive() {
-        LogArchiver archiver = new LogArchiver(first, second, List.of(archive, secondArchive));
+        LogArchiver archiver = new LogArchiver(first, second, List.of(archive, secondArchive), marks);
         archiver.archiveOldSegments();
         return archiver;
     }
