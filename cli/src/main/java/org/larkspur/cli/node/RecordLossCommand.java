@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
         name = "record-loss",
         description = "Writes into a stopped site's boundary log that lines are lost, so that it may serve again."
                 + " Every later audit reports the loss, and fails.",
-        footer = "  larkspur record-loss /etc/larkspur/site.json --reason \"restored from the backup of 3 May\"")
+        footer = "  larkspur record-loss /etc/larkspur/site.json --reason incident-2041")
 public final class RecordLossCommand extends Subcommand {
     @Parameters(paramLabel = "CONFIG", description = "The site's configuration.")
     private Path config;
