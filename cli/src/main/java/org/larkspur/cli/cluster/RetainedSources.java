@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.larkspur.cli.DataFile;
 
-/** A site's own hold on the files that it imports, so that it can rebuild a lost disk after the originals are gone. */
+/** A site's {@code source_dir}: the files that it first imports, beside their schemas. The site copies them from there. */
 final class RetainedSources {
     private RetainedSources() {}
 

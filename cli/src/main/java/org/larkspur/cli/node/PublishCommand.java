@@ -20,7 +20,7 @@ public final class PublishCommand extends Subcommand {
     @Parameters(
             index = "1",
             paramLabel = "FOLDER",
-            description = "All of its datasets. Keep them: a lost disk is rebuilt from here.")
+            description = "The datasets to add or replace. The site keeps a copy of their files.")
     private Path folder;
 
     @Override

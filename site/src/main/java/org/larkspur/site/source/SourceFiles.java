@@ -1,5 +1,6 @@
 package org.larkspur.site.source;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +38,14 @@ public final class SourceFiles {
             throw new ImportException("there is no .parquet or .csv file in it, such as <dataset>.parquet").in(folder);
         }
         return datasets;
+    }
+
+    /** The folder's file of one dataset, whatever else it holds. */
+    public static Optional<Path> find(Path folder, DatasetName dataset) {
+        return Stream.of(PARQUET, CSV)
+                .map(suffix -> folder.resolve(dataset + suffix))
+                .filter(Files::isRegularFile)
+                .findFirst();
     }
 
     public static RowSource open(Path file, SchemaFile agreed) throws IOException {

@@ -12,7 +12,7 @@ import org.larkspur.algebra.id.DatasetName;
 
 /** One version, and how to make it again. */
 record Publication(DataVersion version, List<Part> parts) {
-    /** @param source a file that gives this table, absolute or else within the archive; empty if there was none */
+    /** @param source a file that gives this table, within the archive, or absolute if an earlier release left it with its owner; empty if there was none */
     record Part(DatasetName dataset, TableId table, String source) {}
 
     /** The same content always gets the same name. Without the secret, the name says nothing about the content. */

@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import org.larkspur.site.source.ImportException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,24 +45,28 @@ public final class SiteStore implements AutoCloseable {
         List<Part> to(TableImporter importer) throws IOException;
     }
 
-    /** Comes back with what was last published, whatever the state disk holds. The first time, publishes the folder. */
+    /**
+     * Comes back with what was last published, whatever the state disk holds, or fails. The first time, publishes the
+     * folder. Later the folder serves only to replace a damaged copy in the archive, by a file with the very same rows.
+     */
     public static SiteStore open(StoreSettings settings, Path firstVersion) throws IOException {
-        return open(settings, importer -> importer.inPlace(firstVersion));
+        return open(settings, importer -> importer.first(firstVersion), Optional.of(firstVersion));
     }
 
     /** The same, for rows that come from a program. They cannot be rebuilt if the state disk is lost. */
     public static SiteStore open(StoreSettings settings, Map<DatasetName, RowSource> firstVersion) throws IOException {
-        return open(settings, importer -> importer.fromMemory(firstVersion));
+        return open(settings, importer -> importer.fromMemory(firstVersion), Optional.empty());
     }
 
-    private static SiteStore open(StoreSettings settings, Delivery firstVersion) throws IOException {
+    private static SiteStore open(StoreSettings settings, Delivery firstVersion, Optional<Path> spares) throws IOException {
         SiteStore store = new SiteStore(settings);
         try {
             List<Publication> recorded = store.archive.publications();
             if (recorded.isEmpty()) {
+                store.archive.requireUnused();
                 store.publish(firstVersion);
             } else {
-                store.recover(recorded);
+                store.recover(recorded, spares);
             }
             return store;
         } catch (IOException | RuntimeException e) {
@@ -189,7 +194,7 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
-    private void recover(List<Publication> recorded) throws IOException {
+    private void recover(List<Publication> recorded, Optional<Path> spares) throws IOException {
         for (Part part : recorded.stream()
                 .flatMap(version -> version.parts().stream())
                 .distinct()
@@ -197,10 +202,13 @@ public final class SiteStore implements AutoCloseable {
             clearIfDamaged(part);
         }
         Publication last = recorded.getLast();
-        Publication rebuilt = Publication.of(importer.restored(last), settings.siteSecret());
-        if (!rebuilt.version().equals(last.version())) {
-            LOG.warn("Version {} cannot be rebuilt, since its source files have changed", last.version());
-            requireNoFewChanges(last, rebuilt);
+        Publication rebuilt;
+        try {
+            rebuilt = Publication.of(importer.restored(last, spares), settings.siteSecret());
+        } catch (ImportException e) {
+            throw new ImportException(
+                    "version %s cannot be rebuilt, and no other will be served in its place: %s. Put the files that were published in source_dir, and start again. If they are gone, %s"
+                            .formatted(last.version(), e.getMessage(), archive.howToStartAnew()));
         }
         recorded.subList(0, recorded.size() - 1).forEach(this::recoverOld);
         commit(rebuilt, settings.grace());
@@ -208,12 +216,12 @@ public final class SiteStore implements AutoCloseable {
         tidy();
     }
 
-    /** The disk may have no room for a table beside its damaged self. One that cannot be rebuilt is left alone. */
+    /** The disk may have no room for a table beside its damaged self. One without a copy in the archive is left alone. */
     private void clearIfDamaged(Part part) throws IOException {
         Optional<Path> damaged = directory.damaged(part.table());
         if (damaged.isPresent()) {
             LOG.warn("{} is damaged, and will be rebuilt", damaged.get());
-            if (Files.isRegularFile(archive.locate(part.source()))) {
+            if (archive.holds(part.source())) {
                 Files.write(damaged.get(), new byte[0]);
             }
         }
@@ -221,10 +229,10 @@ public final class SiteStore implements AutoCloseable {
 
     private void recoverOld(Publication old) {
         try {
-            if (Publication.of(importer.restored(old), settings.siteSecret()).equals(old)) {
+            if (Publication.of(importer.restored(old, Optional.empty()), settings.siteSecret()).equals(old)) {
                 versions.makeCurrent(old, snapshotOf(old), settings.grace());
             } else {
-                LOG.warn("Version {} is gone: its source files have changed", old.version());
+                LOG.warn("Version {} is gone: the site has another secret", old.version());
             }
         } catch (IOException e) {
             LOG.warn("Version {} is gone: {}", old.version(), e.getMessage());
@@ -235,19 +243,16 @@ public final class SiteStore implements AutoCloseable {
         new VersionRule(archive, directory, settings.threshold().getAsInt()).check(last, next);
     }
 
+    /** The history follows the list, so that it never names what was not published. The next start completes it. */
     private void commit(Publication next, Duration grace) throws IOException {
         Snapshot snapshot = snapshotOf(next);
         List<Publication> all = new ArrayList<>(versions.publications());
-        Publication current = all.stream()
-                .filter(known -> known.version().equals(next.version()))
-                .findAny()
-                .orElse(next);
-        all.remove(current);
-        all.add(current);
-        archive.remember(current);
+        all.removeIf(known -> known.version().equals(next.version()));
+        all.add(next);
         archive.record(all);
-        versions.makeCurrent(current, snapshot, grace);
-        LOG.info("Serving version {}", current.version());
+        archive.remember(next);
+        versions.makeCurrent(next, snapshot, grace);
+        LOG.info("Serving version {}", next.version());
     }
 
     private Snapshot snapshotOf(Publication publication) throws IOException {
@@ -266,7 +271,7 @@ public final class SiteStore implements AutoCloseable {
         return new Snapshot(publication.version(), tables, keyHashes);
     }
 
-    /** The list is rewritten before the archive is cleared, so that it never names a source that is gone. */
+    /** The list is rewritten before anything is deleted, so that it never names a table or a source that is gone. */
     private void tidy() {
         if (!untidy) {
             return;
@@ -282,10 +287,10 @@ public final class SiteStore implements AutoCloseable {
                     wanted.add(KeyHashes.idFor(file.get().footer().keys(), settings.siteSecret()));
                 }
             }
-            directory.keepOnly(wanted);
             if (!archive.publications().equals(served)) {
                 archive.record(served);
             }
+            directory.keepOnly(wanted);
             archive.keepOnly(parts);
             untidy = false;
         } catch (IOException e) {

@@ -57,6 +57,24 @@ final class TableFile implements AutoCloseable {
         return file;
     }
 
+    /** False for a file that cannot be read just now, of which nothing is known. */
+    static boolean failsItsChecks(Path path) {
+        Optional<TableFile> mapped = map(path);
+        if (mapped.isPresent()) {
+            try (TableFile file = mapped.get()) {
+                file.checkAll();
+                return file.corrupt();
+            }
+        }
+        try (Arena arena = Arena.ofConfined();
+                FileChannel channel = FileChannel.open(path)) {
+            return Footer.of(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena))
+                    .isEmpty();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     Footer footer() {
         return footer;
     }

@@ -30,22 +30,13 @@ final class TableImporter {
         this.keySecret = keySecret;
     }
 
-    /** For a folder that stays where it is. A dataset with a duplicate key is taken in, so that the site can start. */
-    List<Part> inPlace(Path folder) throws IOException {
-        List<Origin> origins = new ArrayList<>();
-        for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
-            origins.add(originOf(file.getKey(), file.getValue(), file.getValue().toString(), SchemaFile.NONE));
-        }
-        return read(origins);
+    /** A dataset with a duplicate key is taken in, so that the site can start. */
+    List<Part> first(Path folder) throws IOException {
+        return read(retain(folder));
     }
 
-    /** Reads the archive's copies, so that what is retained is exactly what was imported. */
     List<Part> retaining(Path folder) throws IOException {
-        List<Origin> origins = new ArrayList<>();
-        for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
-            origins.add(originOf(
-                    file.getKey(), file.getValue(), archive.retain(file.getValue()), servedSchema(file.getKey())));
-        }
+        List<Origin> origins = retain(folder);
         List<Part> parts = read(origins);
         for (int i = 0; i < parts.size(); i++) {
             if (hasDuplicateKey(parts.get(i))) {
@@ -78,21 +69,93 @@ final class TableImporter {
         return parts;
     }
 
-    /** Imports again whatever is missing or damaged. A part comes back with another table if its source has changed. */
-    List<Part> restored(Publication publication) throws IOException {
-        List<Part> parts = new ArrayList<>();
-        List<Origin> missing = new ArrayList<>();
-        for (Part part : publication.parts()) {
-            if (directory.find(part.table()).isPresent() && Files.exists(archive.fingerprints(part.table()))) {
-                parts.add(part);
-            } else if (part.source().isEmpty()) {
-                throw new ImportException("it is lost, and has no file to be rebuilt from").in(part.dataset());
-            } else {
-                missing.add(new Origin(part.dataset(), part.source(), archive.locate(part.source())));
+    /**
+     * The publication's own tables, of which those that are missing or damaged are imported again.
+     *
+     * @param spares a folder whose files are tried where the recorded ones do not give those tables
+     * @throws ImportException if nothing gives one of them
+     */
+    List<Part> restored(Publication publication, Optional<Path> spares) throws IOException {
+        List<Part> parts = new ArrayList<>(publication.parts());
+        List<Part> lost = parts.stream().filter(part -> !isWhole(part)).toList();
+        if (lost.size() > 1) {
+            try {
+                reimport(lost);
+            } catch (ImportException _) {
+                // One process for all is the quick way. What it has left is tried again, and reported, below.
             }
         }
-        parts.addAll(read(missing));
+        for (Part part : lost) {
+            try {
+                if (!isWhole(part)) {
+                    reimport(List.of(part));
+                }
+            } catch (ImportException e) {
+                Optional<Part> spare = spares.isPresent() ? fromSpare(part, spares.get()) : Optional.empty();
+                parts.set(parts.indexOf(part), spare.orElseThrow(() -> e.in("dataset '" + part.dataset() + "'")));
+            }
+        }
         return parts;
+    }
+
+    private boolean isWhole(Part part) {
+        return directory.find(part.table()).isPresent() && Files.exists(archive.fingerprints(part.table()));
+    }
+
+    private void reimport(List<Part> parts) throws IOException {
+        if (parts.stream().anyMatch(part -> part.source().isEmpty())) {
+            throw new ImportException("it is lost, and has no file to be rebuilt from");
+        }
+        List<Origin> origins = parts.stream()
+                .map(part -> new Origin(part.dataset(), part.source(), archive.locate(part.source())))
+                .toList();
+        List<TableId> tables = draft(origins);
+        for (int i = 0; i < parts.size(); i++) {
+            if (!tables.get(i).equals(parts.get(i).table())) {
+                throw new ImportException("it no longer gives the rows that were published")
+                        .in(origins.get(i).shownAs());
+            }
+            install(draftOf(parts.get(i).dataset()), parts.get(i));
+        }
+    }
+
+    /** Empty unless the folder has a file that gives this very table. */
+    private Optional<Part> fromSpare(Part part, Path folder) throws IOException {
+        Optional<Path> file = SourceFiles.find(folder, part.dataset());
+        if (file.isEmpty()) {
+            return Optional.empty();
+        }
+        Part spare = new Part(part.dataset(), part.table(), archive.retain(file.get()));
+        try {
+            originOf(part.dataset(), file.get(), spare.source(), recordedSchema(part));
+            reimport(List.of(spare));
+            return Optional.of(spare);
+        } catch (ImportException _) {
+            return Optional.empty();
+        } finally {
+            if (!isWhole(spare)) {
+                archive.release(spare.source());
+            }
+        }
+    }
+
+    /** If it is damaged, a schema beside the spare file will do. */
+    private SchemaFile recordedSchema(Part part) throws IOException {
+        try {
+            return SchemaFile.read(archive.schema(part.source()), SchemaFile.NONE);
+        } catch (ImportException _) {
+            return SchemaFile.NONE;
+        }
+    }
+
+    /** Imports read the archive's copies, so that what is retained is exactly what was imported. */
+    private List<Origin> retain(Path folder) throws IOException {
+        List<Origin> origins = new ArrayList<>();
+        for (Map.Entry<DatasetName, Path> file : SourceFiles.in(folder).entrySet()) {
+            origins.add(originOf(
+                    file.getKey(), file.getValue(), archive.retain(file.getValue()), servedSchema(file.getKey())));
+        }
+        return origins;
     }
 
     private Origin originOf(DatasetName dataset, Path file, String source, SchemaFile fallback) throws IOException {
@@ -114,6 +177,16 @@ final class TableImporter {
     }
 
     private List<Part> read(List<Origin> origins) throws IOException {
+        List<TableId> tables = draft(origins);
+        List<Part> parts = new ArrayList<>();
+        for (int i = 0; i < tables.size(); i++) {
+            Origin origin = origins.get(i);
+            parts.add(install(draftOf(origin.dataset()), new Part(origin.dataset(), tables.get(i), origin.source())));
+        }
+        return parts;
+    }
+
+    private List<TableId> draft(List<Origin> origins) throws IOException {
         List<ImportProcess.Task> tasks = new ArrayList<>();
         for (Origin origin : origins) {
             tasks.add(new ImportProcess.Task(
@@ -122,14 +195,7 @@ final class TableImporter {
                     origin.shownAs(),
                     draftOf(origin.dataset())));
         }
-        List<TableId> tables =
-                tasks.isEmpty() ? List.of() : ImportProcess.run(tasks, directory.draftFolder(), keySecret);
-        List<Part> parts = new ArrayList<>();
-        for (int i = 0; i < tables.size(); i++) {
-            Origin origin = origins.get(i);
-            parts.add(install(tasks.get(i).draft(), new Part(origin.dataset(), tables.get(i), origin.source())));
-        }
-        return parts;
+        return ImportProcess.run(tasks, directory.draftFolder(), keySecret);
     }
 
     private Part install(TableDraft draft, Part part) throws IOException {

@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import org.larkspur.site.source.ImportException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -42,6 +43,19 @@ final class VersionArchive {
                 : JsonFile.read(index, Index.class).publications();
     }
 
+    /** The history is written after the list, so it shows a list that is missing. */
+    void requireUnused() throws IOException {
+        if (Files.notExists(index) && Files.exists(history)) {
+            throw new IOException("%s is lost, so the site does not know which data it last published. To go on, %s"
+                    .formatted(index, howToStartAnew()));
+        }
+    }
+
+    String howToStartAnew() {
+        return "set source_dir to all the data that it is to serve, move %s away, and make an empty folder in its place"
+                .formatted(index.getParent());
+    }
+
     void record(List<Publication> publications) throws IOException {
         JsonFile.write(index, new Index(publications));
     }
@@ -68,9 +82,23 @@ final class VersionArchive {
 
     /** A copy rather than a link, since the owner may overwrite the file with next month's. */
     String retain(Path source) throws IOException {
+        if (!Files.isRegularFile(source) || !Files.isReadable(source)) {
+            throw new ImportException("it is not a file that the site can read").in(source);
+        }
         String name = UUID.randomUUID() + "-" + source.getFileName();
         Durable.copy(source, files.resolve(name));
         return name;
+    }
+
+    /** Earlier releases left the first version's files with their owner. */
+    boolean holds(String source) {
+        return locate(source).startsWith(files) && Files.isRegularFile(locate(source));
+    }
+
+    /** Takes back a copy that no publication names. */
+    void release(String source) throws IOException {
+        Files.deleteIfExists(locate(source));
+        Files.deleteIfExists(schema(source));
     }
 
     Path locate(String source) {

@@ -12,7 +12,7 @@ final class Versions {
     private final SequencedMap<DataVersion, Served> served = new LinkedHashMap<>();
 
     private static final class Served {
-        private final Publication publication;
+        private Publication publication;
         private final Snapshot snapshot;
         private long keptUntilNanos;
         private int pins;
@@ -24,10 +24,12 @@ final class Versions {
         }
     }
 
-    /** A version that is served already keeps its pins. */
+    /** A version that is served already keeps its pins, and takes the new sources. */
     synchronized void makeCurrent(Publication publication, Snapshot snapshot, Duration grace) {
         Served known = served.get(publication.version());
-        served.putLast(publication.version(), known == null ? new Served(publication, snapshot, grace) : known);
+        Served next = known == null ? new Served(publication, snapshot, grace) : known;
+        next.publication = publication;
+        served.putLast(publication.version(), next);
     }
 
     synchronized Snapshot current() {

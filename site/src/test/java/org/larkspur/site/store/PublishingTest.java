@@ -6,6 +6,8 @@ import static org.larkspur.site.store.Disks.LOANS;
 import static org.larkspur.site.store.Disks.firstCell;
 import static org.larkspur.site.store.Disks.rows;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -142,6 +144,21 @@ class PublishingTest {
                     .hasMessageStartingWith(next.resolve("margins.csv") + ": column 'rate' is not a number in line 2");
             assertThat(store.current()).isSameAs(before);
             assertThat(disks.files(disks.root())).isEqualTo(files);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".publications.json.draft", ".history.json.draft"})
+    void aPublicationThatCannotBeRecordedCountsForNothing(String draft) throws Exception {
+        try (SiteStore store = disks.open(all(1))) {
+            Path obstacle = Files.createDirectory(disks.marks().resolve(draft));
+            assertThatThrownBy(() -> store.publish(Map.of(LOANS, all(2)))).isInstanceOf(IOException.class);
+            Files.delete(obstacle);
+        }
+        try (SiteStore store = disks.open(all(1))) {
+            assertThat(firstCell(store.current(), "loans")).isEqualTo(1);
+            store.publish(Map.of(LOANS, rows(LongStream.range(0, 200), key -> key == 7 ? 5 : 2)));
+            assertThat(firstCell(store.current(), "loans")).isEqualTo(2);
         }
     }
 

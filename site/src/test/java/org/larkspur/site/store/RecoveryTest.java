@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.store.Disks.firstCell;
 
+import java.nio.file.StandardCopyOption;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.ValueLayout;
@@ -113,6 +114,7 @@ class RecoveryTest {
     void anOldVersionWhoseSourceHasChangedIsGoneRatherThanWrong() throws Exception {
         DataVersion second = publishSecond();
         disks.csv("source", "loans", 3);
+        Files.copy(source.resolve("loans.csv"), retainedLoans(0), StandardCopyOption.REPLACE_EXISTING);
         OrphanedFiles.delete(disks.state(), Set.of());
         try (SiteStore store = open(LONG_GRACE)) {
             assertThat(store.current().version()).isEqualTo(second);
@@ -125,13 +127,81 @@ class RecoveryTest {
         Path file = source.resolve("loans.csv");
         Files.writeString(file, Files.readString(file).replace("\n7,1.0", "\n7,5.0"));
         OrphanedFiles.delete(disks.state(), Set.of());
-        assertThatThrownBy(() -> open(LONG_GRACE)).hasMessageContaining("in 1 rows");
+        assertServesTheFirstVersion();
+        try (SiteStore store = open(LONG_GRACE)) {
+            assertThatThrownBy(() -> store.publish(source)).hasMessageContaining("in 1 rows");
+        }
+    }
+
+    @Test
+    void anExportThatNobodyPublishedIsNotServedAfterALostDisk() throws Exception {
+        disks.csv("source", "loans", 3);
+        OrphanedFiles.delete(disks.state(), Set.of());
+        assertServesTheFirstVersion();
+    }
+
+    @Test
+    void aRebuildThatGivesOtherRowsStopsByNameUntilThePublishedFileIsBack() throws Exception {
+        disks.csv("source", "loans", 3);
+        Files.copy(source.resolve("loans.csv"), retainedLoans(0), StandardCopyOption.REPLACE_EXISTING);
+        OrphanedFiles.delete(disks.state(), Set.of());
+        List<Path> marks = disks.files(disks.marks());
+        assertThatThrownBy(() -> open(LONG_GRACE))
+                .hasMessageContainingAll("version " + first + " cannot be rebuilt", "'loans'", "source_dir");
+        assertThat(disks.files(disks.marks())).isEqualTo(marks);
+
+        disks.csv("source", "loans", 1);
+        assertServesTheFirstVersion();
+        OrphanedFiles.delete(source, Set.of());
+        OrphanedFiles.delete(disks.state(), Set.of());
+        assertServesTheFirstVersion();
+    }
+
+    @Test
+    void aFirstVersionThatAnEarlierReleaseLeftInSourceDirIsRebuiltOnlyFromTheSameRows() throws Exception {
+        leaveLoansInSourceDir();
+        OrphanedFiles.delete(disks.state(), Set.of());
+        assertServesTheFirstVersion();
 
         disks.csv("source", "loans", 3);
-        try (SiteStore store = open(LONG_GRACE)) {
-            assertThat(firstCell(store.current(), "loans")).isEqualTo(3);
-            assertThat(store.pin(first)).isEmpty();
+        for (Path table : disks.files(disks.state())) {
+            flip(table, 7);
         }
+        assertThatThrownBy(() -> open(LONG_GRACE)).hasMessageContaining("cannot be rebuilt");
+        TableId loans = new VersionArchive(disks.marks()).history().getFirst().table();
+        assertThat(disks.state().resolve("tables/" + loans.hex() + ".table")).isNotEmptyFile();
+    }
+
+    @Test
+    void contentThatIsPublishedAgainRestsOnTheFilesThatWereNamedLast() throws Exception {
+        leaveLoansInSourceDir();
+        try (SiteStore store = open(Duration.ZERO);
+                Pin _ = store.pinCurrent()) {
+            store.publish(disks.csv("source", "loans", 2));
+            assertThat(store.publish(disks.csv("backup", "loans", 1))).isEqualTo(first);
+            store.upkeep(0);
+        }
+        OrphanedFiles.delete(disks.state(), Set.of());
+        assertServesTheFirstVersion();
+    }
+
+    @Test
+    void aSoundTableIsNotEmptiedForAWrongSecret() throws Exception {
+        Files.writeString(retainedLoans(0), "damaged");
+        disks.csv("source", "loans", 3);
+        StoreSettings settings = disks.settings(Duration.ZERO);
+        Files.writeString(settings.keyDigestSecret().file(), "another consortium's secret");
+        assertThatThrownBy(() -> SiteStore.open(settings, source)).isInstanceOf(IOException.class);
+        assertServesTheFirstVersion();
+    }
+
+    @Test
+    void aLostListOfVersionsIsNoReasonToGoBackToTheFirst() throws Exception {
+        publishSecond();
+        Files.delete(disks.marks().resolve("publications.json"));
+        List<Path> files = disks.files(disks.root());
+        assertThatThrownBy(() -> open(Duration.ZERO)).hasMessageContaining("publications.json is lost");
+        assertThat(disks.files(disks.root())).isEqualTo(files);
     }
 
     /** In the cells, in the footer, and in the footer's length. */
@@ -171,6 +241,17 @@ class RecoveryTest {
             assertThat(store.intact()).isFalse();
         }
         assertServesTheFirstVersion();
+    }
+
+    private Path retainedLoans(int version) throws IOException {
+        VersionArchive archive = new VersionArchive(disks.marks());
+        return archive.locate(archive.publications().get(version).part(Disks.LOANS).orElseThrow().source());
+    }
+
+    /** As releases did that kept no copy of the first version. */
+    private void leaveLoansInSourceDir() throws IOException {
+        Path list = disks.marks().resolve("publications.json");
+        Files.writeString(list, Files.readString(list).replaceFirst("\"[^\"]*loans\\.csv\"", "\"" + source.resolve("loans.csv") + "\""));
     }
 
     private SiteStore open(Duration grace) throws IOException {
