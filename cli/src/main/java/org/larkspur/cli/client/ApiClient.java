@@ -39,10 +39,17 @@ public final class ApiClient {
     private final List<URI> coordinators;
     private final String token;
     private final Duration patience;
+    private final Duration silence;
     private int current;
 
     /** @param patience how long to keep trying while no coordinator answers */
     public ApiClient(HttpClient http, List<URI> coordinators, String token, Duration patience) {
+        this(http, coordinators, token, patience, ANSWER_TIMEOUT);
+    }
+
+    /** @param silence how long a reply that has begun may stand still */
+    ApiClient(HttpClient http, List<URI> coordinators, String token, Duration patience, Duration silence) {
+        this.silence = silence;
         this.http = http;
         this.coordinators = new ArrayList<>(coordinators);
         this.token = token;
@@ -130,7 +137,7 @@ public final class ApiClient {
                 .header("Content-Type", "application/json")
                 .timeout(ANSWER_TIMEOUT)
                 .build();
-        return http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+        return http.send(request, _ -> new WatchedBody(silence));
     }
 
     /** A redirect may name a leader that the analyst did not list, but never takes the token to another scheme. */

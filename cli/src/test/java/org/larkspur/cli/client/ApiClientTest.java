@@ -16,8 +16,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.cli.CommandFailure;
@@ -68,6 +70,25 @@ class ApiClientTest {
                 .isInstanceOfSatisfying(
                         CommandFailure.class,
                         failure -> assertThat(failure.exit()).isEqualTo(Exit.UNAVAILABLE));
+    }
+
+    @Test
+    @Timeout(120)
+    void asksAgainWhenAReplyStopsHalfway() throws Exception {
+        AtomicBoolean stalled = new AtomicBoolean();
+        URI api = coordinator();
+        servers.getFirst().createContext("/stalls-once", exchange -> {
+            exchange.sendResponseHeaders(200, 2);
+            exchange.getResponseBody().write('4');
+            exchange.getResponseBody().flush();
+            if (stalled.getAndSet(true)) {
+                exchange.getResponseBody().write('2');
+                exchange.close();
+            }
+        });
+        ApiClient client = new ApiClient(
+                HttpClient.newHttpClient(), List.of(api), "t0k3n", Duration.ofMinutes(1), Duration.ofMillis(500));
+        assertThat(client.get("/stalls-once").asInt()).isEqualTo(42);
     }
 
     private static ApiClient client(Duration patience, URI... coordinators) {
