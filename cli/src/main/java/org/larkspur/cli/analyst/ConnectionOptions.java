@@ -6,7 +6,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.client.ApiClient;
@@ -24,7 +28,6 @@ public final class ConnectionOptions {
     @Option(
             names = "--dir",
             paramLabel = "RUN",
-            defaultValue = "${env:LARKSPUR_DIR}",
             description = "A local cluster's folder. Default: LARKSPUR_DIR, or else ./run.")
     private Path dir;
 
@@ -38,35 +41,61 @@ public final class ConnectionOptions {
             names = "--api",
             paramLabel = "URL",
             split = ",",
-            defaultValue = "${env:LARKSPUR_API}",
             description = "The coordinators, in place of a local cluster. Default: LARKSPUR_API.")
     private List<URI> api;
 
-    @Option(
-            names = "--ca",
-            paramLabel = "FILE",
-            defaultValue = "${env:LARKSPUR_CA}",
-            description = "The consortium's ca.pem. Default: LARKSPUR_CA.")
+    @Option(names = "--ca", paramLabel = "FILE", description = "The consortium's ca.pem. Default: LARKSPUR_CA.")
     private Path ca;
 
     @Option(
             names = "--token",
             paramLabel = "TOKEN",
-            defaultValue = "${env:LARKSPUR_TOKEN}",
             description = "Default: LARKSPUR_TOKEN, which keeps it out of the list of processes.")
     private String token;
 
     public ApiClient connect() throws IOException {
-        if (api == null) {
-            return connectLocally(new RunFolder(Objects.requireNonNullElse(dir, Path.of("run"))));
-        }
-        if (ca == null || token == null || !api.stream().allMatch(uri -> "https".equals(uri.getScheme()))) {
-            throw new CommandFailure(Exit.USAGE, "--api takes https:// addresses, and needs --ca and --token");
-        }
-        return new ApiClient(Https.trusting(ca), api, token, PATIENCE);
+        return connect(System.getenv());
     }
 
-    private ApiClient connectLocally(RunFolder folder) throws IOException {
+    /** An option always wins over the environment, and none is given in vain. */
+    ApiClient connect(Map<String, String> environment) throws IOException {
+        if (dir != null && api != null) {
+            throw new CommandFailure(Exit.USAGE, "give --dir or --api, but not both");
+        }
+        Function<String, Optional<String>> variable =
+                name -> Optional.ofNullable(environment.get(name)).filter(value -> !value.isEmpty());
+        Optional<String> usualApi = variable.apply("LARKSPUR_API");
+        boolean local = dir != null || (api == null && usualApi.isEmpty());
+        if (analyst != null && (!local || token != null)) {
+            throw new CommandFailure(
+                    Exit.USAGE, "--analyst takes a token from a local cluster, so it needs --dir, and no --token");
+        }
+        Optional<String> chosen = Optional.ofNullable(token);
+        if (local) {
+            // Beside LARKSPUR_API the variable holds another consortium's token, which this one must not see.
+            return connectLocally(
+                    new RunFolder(
+                            dir != null
+                                    ? dir
+                                    : Path.of(variable.apply("LARKSPUR_DIR").orElse("run"))),
+                    analyst == null && usualApi.isEmpty() ? chosen.or(() -> variable.apply("LARKSPUR_TOKEN")) : chosen);
+        }
+        List<URI> addresses = api != null
+                ? api
+                : Stream.of(usualApi.orElseThrow().split(",")).map(URI::create).toList();
+        Optional<Path> authority =
+                Optional.ofNullable(ca).or(() -> variable.apply("LARKSPUR_CA").map(Path::of));
+        chosen = chosen.or(() -> variable.apply("LARKSPUR_TOKEN"));
+        if (authority.isEmpty()
+                || chosen.isEmpty()
+                || addresses.isEmpty()
+                || !addresses.stream().allMatch(uri -> "https".equals(uri.getScheme()))) {
+            throw new CommandFailure(Exit.USAGE, "--api takes https:// addresses, and needs --ca and --token");
+        }
+        return new ApiClient(Https.trusting(authority.get()), addresses, chosen.get(), PATIENCE);
+    }
+
+    private ApiClient connectLocally(RunFolder folder, Optional<String> given) throws IOException {
         Manifest cluster = Manifest.read(folder);
         if (!LocalCluster.in(folder).isAnythingRunning()) {
             throw new CommandFailure(
@@ -74,11 +103,11 @@ public final class ConnectionOptions {
         }
         String name = Objects.requireNonNullElse(
                 analyst, Collections.min(cluster.tokens().keySet()));
-        String chosen =
-                analyst == null && token != null ? token : cluster.tokens().get(name);
+        String chosen = given.orElse(cluster.tokens().get(name));
         if (chosen == null) {
             throw new CommandFailure(Exit.USAGE, "this cluster has no token for " + analyst);
         }
-        return new ApiClient(Https.trusting(cluster.ca()), cluster.api(), chosen, PATIENCE);
+        return new ApiClient(
+                Https.trusting(Objects.requireNonNullElse(ca, cluster.ca())), cluster.api(), chosen, PATIENCE);
     }
 }
