@@ -1,5 +1,6 @@
 package org.larkspur.algebra.catalog;
 
+import java.math.BigInteger;
 import java.util.List;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -14,6 +15,16 @@ public record Holding(SiteId site, DatasetName dataset, Schema schema, long rows
     /** For columns that are all numbers. */
     public Holding(SiteId site, DatasetName dataset, List<String> columns, long rows, double meanKey, KeyDigest keys) {
         this(site, dataset, Schema.numeric(columns), rows, meanKey, keys);
+    }
+
+    /**
+     * Rounded down as coarsely as is sure to leave it within the keys' range, which is all that putting sites in order
+     * takes. Two exact means would give away a key that only one of them included.
+     */
+    public static double meanKeyOf(BigInteger sum, long count, long least) {
+        BigInteger mean = sum.divide(BigInteger.valueOf(count));
+        int digits = Math.max(0, mean.subtract(BigInteger.valueOf(least)).bitLength() - 1);
+        return mean.shiftRight(digits).shiftLeft(digits).doubleValue();
     }
 
     public boolean hasKeys() {

@@ -3,6 +3,7 @@ package org.larkspur.language.operator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowFold;
@@ -12,6 +13,7 @@ import org.larkspur.language.value.Columns;
 import org.larkspur.language.value.Diagonal;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.PooledRows;
 import org.larkspur.language.value.RowSet;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Selection;
@@ -51,7 +53,14 @@ public final class Filters {
         }
         Central source = Shapes.central(graph, target, NAME);
         int[] kept = nonZero(graph, mask, source.rows());
-        if (kept.length == 0 && neverEmpty) {
+        if (mask instanceof Central pooled) {
+            PooledRows.requireSame(source, pooled);
+        }
+        boolean isCohort = Stream.of(source, mask)
+                .anyMatch(value -> PooledRows.of(value)
+                        .filter(rows -> value == mask || !rows.transposed())
+                        .isPresent());
+        if (kept.length == 0 && neverEmpty && !isCohort) {
             return Central.of(Matrix.filled(1, source.cols(), 0));
         }
         Cellwise.Cell cell = (row, col) -> source.matrix().get(kept[row], col);

@@ -141,7 +141,9 @@ public final class Groups {
         Central[] columns = Stream.of(first, second, weights)
                 .map(column -> Shapes.central(graph, column, NAME))
                 .toArray(Central[]::new);
-        Central longest = Collections.max(List.of(columns), Comparator.comparingLong(Central::size));
+        // A single cell stands for itself in every row, even where there are none.
+        Central longest = Collections.max(
+                List.of(columns), Comparator.comparingLong(column -> column.size() == 1 ? -1 : column.size()));
         for (Central column : columns) {
             if (column.size() != 1 && (column.rows() != longest.rows() || column.cols() != longest.cols())) {
                 throw Errors.shapes(NAME, longest, column);

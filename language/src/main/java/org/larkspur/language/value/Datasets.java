@@ -1,6 +1,7 @@
 package org.larkspur.language.value;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
@@ -42,8 +43,17 @@ public sealed interface Datasets {
         }
     }
 
-    /** All the rows of a dataset. */
-    record Whole(Matrix cells, Schema schema) {}
+    /**
+     * All the rows of a dataset.
+     *
+     * @param keys equal for datasets whose rows have the same keys in the same order; empty if some have none
+     */
+    record Whole(Matrix cells, Schema schema, Optional<String> keys) {
+        /** For rows whose positions are their keys. */
+        public Whole(Matrix cells, Schema schema) {
+            this(cells, schema, Optional.of(""));
+        }
+    }
 
     /** Datasets that are ordinary matrices. */
     record Pooled(Function<DatasetName, Whole> tables) implements Datasets {
@@ -53,7 +63,9 @@ public sealed interface Datasets {
             if (whole == null) {
                 throw Errors.script("there is no dataset named '" + name + "'", "Check the name.");
             }
-            return new Labels(List.of(), whole.schema.columns()).on(Central.of(whole.cells));
+            Central rows = Central.of(whole.cells);
+            rows.cells().pooledRows = new PooledRows(name, whole.keys, false);
+            return new Labels(List.of(), whole.schema.columns()).on(rows);
         }
 
         @Override

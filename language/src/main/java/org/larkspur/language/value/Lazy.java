@@ -51,6 +51,9 @@ public final class Lazy<T> {
     /** Only in a rehearsal, and only for a central value that a plan lists. */
     Rehearsal.Origin origin;
 
+    /** Only in a pooled run, and only for a matrix with a row or a column for each borrower. */
+    PooledRows pooledRows;
+
     /** How many round trips away it is, as of the last sweep. */
     int trips;
 

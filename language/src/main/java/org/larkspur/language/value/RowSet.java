@@ -10,6 +10,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 
@@ -71,17 +72,7 @@ public record RowSet(FederationMap base, List<Lazy<RowExpr>> filters) {
     /** Fails unless row i of one set is, for every i, the same borrower as row i of the other. */
     public void requireSame(Graph graph, RowSet other) {
         if (!base.hasKeysOf(other.base)) {
-            boolean keyed = base.hasKeys() && other.base.hasKeys();
-            throw new LarkspurException(
-                    ErrorCode.KEY_MISMATCH,
-                    "'%s' and '%s' %s"
-                            .formatted(
-                                    base.dataset(),
-                                    other.base.dataset(),
-                                    keyed
-                                            ? "do not have the same keys"
-                                            : "cannot be joined, since some site's file has no column 'key'"),
-                    "Ask their owners to publish them for the same borrowers, with a key for each.");
+            throw keyMismatch(base.dataset(), other.base.dataset(), base.hasKeys() && other.base.hasKeys());
         }
         if (filters.equals(other.filters)) {
             return;
@@ -95,6 +86,15 @@ public record RowSet(FederationMap base, List<Lazy<RowExpr>> filters) {
             throw new LarkspurException(
                     ErrorCode.ROW_DATA_RELEASE, "this pairs the rows of two different cohorts by position", hint);
         }
+    }
+
+    static LarkspurException keyMismatch(DatasetName one, DatasetName other, boolean keyed) {
+        String problem =
+                keyed ? "do not have the same keys" : "cannot be joined, since some site's file has no column 'key'";
+        return new LarkspurException(
+                ErrorCode.KEY_MISMATCH,
+                "'%s' and '%s' %s".formatted(one, other, problem),
+                "Ask their owners to publish them for the same borrowers, with a key for each.");
     }
 
     private Stream<Lazy<RowExpr>> bothFilters(RowSet other) {

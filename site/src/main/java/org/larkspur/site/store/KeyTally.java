@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import javax.crypto.Cipher;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 
 /** The two things that a site says of its keys: their mean, and the sum of their encryptions under the shared secret. */
@@ -47,13 +48,7 @@ final class KeyTally {
         return digest;
     }
 
-    /**
-     * Rounded down as coarsely as is sure to leave it within the keys' range, which is all that putting sites in order
-     * takes. Two exact means would give away a key that only one of them included.
-     */
     double mean() {
-        BigInteger mean = sum.divide(BigInteger.valueOf(count));
-        int digits = Math.max(0, mean.subtract(BigInteger.valueOf(least)).bitLength() - 1);
-        return mean.shiftRight(digits).shiftLeft(digits).doubleValue();
+        return Holding.meanKeyOf(sum, count, least);
     }
 }
