@@ -1,6 +1,7 @@
 package org.larkspur.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,8 +48,10 @@ public record DataFile(String site, String dataset, Path path) {
     /**
      * How each of these files of one dataset is to be read: by the schema beside it, or in DATA itself, or else by a draft.
      * Numbers that every site has in one order need none, which leaves owners free to publish other columns later.
+     *
+     * @param owner is shown a draft that is used
      */
-    public static Map<DataFile, SchemaFile> schemas(List<DataFile> files) throws IOException {
+    public static Map<DataFile, SchemaFile> schemas(List<DataFile> files, PrintWriter owner) throws IOException {
         Map<DataFile, SchemaFile> schemas = new HashMap<>();
         for (DataFile file : files) {
             Path folder = file.path.getParent();
@@ -56,10 +59,19 @@ public record DataFile(String site, String dataset, Path path) {
             schemas.put(file, SchemaFile.in(folder, file.dataset, shared));
         }
         if (schemas.values().stream().allMatch(schema -> schema.columns().isEmpty())) {
+            List<String> skip = files.stream()
+                    .flatMap(file -> schemas.get(file).skip().stream())
+                    .distinct()
+                    .toList();
             Map<Path, SchemaFile> drafts =
-                    SchemaDraft.of(files.stream().map(DataFile::path).toList(), SitePolicy.LEAST_THRESHOLD);
-            if (isNeeded(drafts.get(files.getFirst().path), files)) {
+                    SchemaDraft.of(files.stream().map(DataFile::path).toList(), skip, SitePolicy.LEAST_THRESHOLD);
+            SchemaFile draft = drafts.get(files.getFirst().path);
+            if (!skip.isEmpty() || isNeeded(draft, files)) {
                 schemas.replaceAll((file, _) -> drafts.get(file.path));
+                owner.printf(
+                        "Drafted a schema for %1$s. If it is wrong, put a %1$s.schema.json beside the files.%n%2$s%n",
+                        files.getFirst().dataset, draft.summary());
+                owner.flush();
             }
         }
         return schemas;

@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.Optional;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.Published;
 import org.larkspur.site.store.Secret;
 
 /** The operator's side of publishing. Whoever can read the site's secret may publish; nobody else can. */
@@ -33,14 +34,14 @@ public final class SiteAdmin {
      *
      * @throws ImportException if the site refuses the folder, in which case nothing has changed
      */
-    public static DataVersion publish(SiteConfig config, Path folder) throws IOException {
+    public static Published publish(SiteConfig config, Path folder) throws IOException {
         long deadline = System.nanoTime() + TIME_TO_LISTEN.toNanos();
         while (true) {
             try {
-                Optional<DataVersion> version =
+                Optional<Published> published =
                         ask(config, folder.toAbsolutePath().normalize().toString());
-                if (version.isPresent()) {
-                    return version.get();
+                if (published.isPresent()) {
+                    return published.get();
                 }
             } catch (ConnectException e) {
                 if (System.nanoTime() - deadline > 0) {
@@ -56,7 +57,7 @@ public final class SiteAdmin {
     }
 
     /** Empty while the site is starting. */
-    private static Optional<DataVersion> ask(SiteConfig config, String folder) throws IOException {
+    private static Optional<Published> ask(SiteConfig config, String folder) throws IOException {
         URI address = URI.create(
                 "http://" + config.http().host() + ":" + config.http().port() + PATH);
         HttpURLConnection call = (HttpURLConnection) address.toURL().openConnection(Proxy.NO_PROXY);
@@ -67,7 +68,7 @@ public final class SiteAdmin {
                 request.write(folder.getBytes(UTF_8));
             }
             return switch (call.getResponseCode()) {
-                case HttpURLConnection.HTTP_OK -> Optional.of(new DataVersion(text(call.getInputStream())));
+                case HttpURLConnection.HTTP_OK -> Optional.of(published(text(call.getInputStream())));
                 case HttpURLConnection.HTTP_UNAVAILABLE -> Optional.empty();
                 case HttpURLConnection.HTTP_BAD_REQUEST -> throw new ImportException(text(call.getErrorStream()));
                 default -> throw new IOException(config.name() + " could not publish: " + text(call.getErrorStream()));
@@ -75,6 +76,12 @@ public final class SiteAdmin {
         } finally {
             call.disconnect();
         }
+    }
+
+    /** A site of an earlier release gives only the version. */
+    private static Published published(String reply) {
+        String[] parts = reply.split("\n", 2);
+        return new Published(new DataVersion(parts[0]), parts.length > 1 ? parts[1] : "");
     }
 
     private static String text(InputStream body) throws IOException {

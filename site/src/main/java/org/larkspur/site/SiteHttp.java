@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.site.OperatorPages.Reply;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.Published;
 
 /** What the site's own operator can reach: health, metrics and publication. No data passes here. */
 final class SiteHttp implements AutoCloseable {
@@ -91,10 +92,8 @@ final class SiteHttp implements AutoCloseable {
             return new Reply(HttpURLConnection.HTTP_UNAVAILABLE, TEXT, "the site is still starting");
         }
         try {
-            return new Reply(
-                    HttpURLConnection.HTTP_OK,
-                    TEXT,
-                    running.get().store().publish(Path.of(folder)).name());
+            Published published = running.get().store().publishAndReport(Path.of(folder));
+            return new Reply(HttpURLConnection.HTTP_OK, TEXT, published.version() + "\n" + published.summary());
         } catch (ImportException | InvalidPathException e) {
             return new Reply(HttpURLConnection.HTTP_BAD_REQUEST, TEXT, e.getMessage());
         } catch (IOException e) {

@@ -30,6 +30,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.Published;
 
 /** A site as its operator meets it: a process, with no coordinator in reach. */
 @Timeout(180)
@@ -78,7 +79,9 @@ class SiteMainTest {
     @Test
     void publishesAndStillServesThatVersionAfterAKillAndALostDisk() throws Exception {
         Process site = start();
-        DataVersion second = SiteAdmin.publish(config, loans("next", 2));
+        Published published = SiteAdmin.publish(config, loans("next", 2));
+        assertThat(published.summary()).isEqualTo("Replaced: loans");
+        DataVersion second = published.version();
         assertThat(get("/health")).contains(second.name());
         assertThat(get("/metrics"))
                 .containsPattern("(?m)^larkspur_site_row_memory_peak_bytes \\d")

@@ -1,7 +1,10 @@
 package org.larkspur.cli.analyst;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.DoubleBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,16 +12,22 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.DataFile;
 import org.larkspur.language.value.Datasets;
@@ -27,7 +36,7 @@ import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SchemaFile;
 import org.larkspur.site.source.SourceFiles;
 
-/** Each dataset whole: every site's rows, read as that site would read them, in the order of their keys. */
+/** Each dataset whole: every site's rows, read as that site would read them, in the order that a cluster gives them. */
 final class PooledData {
     /** The rows are held twice while they are sorted, and the script needs room too. */
     private static final long MAX_CELLS =
@@ -39,9 +48,13 @@ final class PooledData {
     private final SortedMap<String, List<DataFile>> datasets = new TreeMap<>();
     private final Map<DatasetName, Datasets.Whole> loaded = new HashMap<>();
 
+    private final PrintWriter owner;
+
     private record Row(long key, double[] cells) {}
 
-    PooledData(Path data) throws IOException {
+    /** @param owner is shown each schema that is drafted */
+    PooledData(Path data, PrintWriter owner) throws IOException {
+        this.owner = owner;
         for (DataFile file : DataFile.inDataFolder(data)) {
             datasets.computeIfAbsent(file.dataset(), _ -> new ArrayList<>()).add(file);
         }
@@ -59,46 +72,72 @@ final class PooledData {
                     "there is no dataset named " + name,
                     "The datasets are " + datasets.keySet() + ".");
         }
-        List<Row> rows = new ArrayList<>();
-        Schema schema;
+        List<Holding> holdings = new ArrayList<>();
+        Map<SiteId, List<Row>> rowsAt = new HashMap<>();
+        int height = 0;
         try {
-            Map<DataFile, SchemaFile> schemas = DataFile.schemas(files);
-            schema = collect(files.getFirst(), schemas, rows);
-            for (DataFile file : files.subList(1, files.size())) {
-                if (!collect(file, schemas, rows).equals(schema)) {
+            Map<DataFile, SchemaFile> schemas = DataFile.schemas(files, owner);
+            for (DataFile file : files) {
+                List<Row> rows = new ArrayList<>();
+                Holding holding = collect(file, schemas.get(file), rows, height);
+                holdings.add(holding);
+                if (!holding.schema().equals(holdings.getFirst().schema())) {
                     throw new CommandFailure(file.path() + ": it does not have the columns of "
                             + files.getFirst().path());
                 }
+                rowsAt.put(holding.site(), rows);
+                height += rows.size();
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        rows.sort(Comparator.comparingLong(Row::key));
-        DoubleBuffer cells = DoubleBuffer.allocate(rows.size() * schema.size());
-        rows.forEach(row -> cells.put(row.cells));
-        return new Datasets.Whole(new Matrix(rows.size(), schema.size(), cells.array()), schema);
+        FederationMap map = new FederationMap(name, holdings);
+        DoubleBuffer cells = DoubleBuffer.allocate(height * map.cols());
+        ByteBuffer keys = ByteBuffer.allocate(height * Long.BYTES);
+        for (SiteId site : map.sites()) {
+            for (Row row : rowsAt.get(site)) {
+                cells.put(row.cells);
+                keys.putLong(row.key);
+            }
+        }
+        return new Datasets.Whole(
+                new Matrix(height, map.cols(), cells.array()),
+                map.schema(),
+                map.hasKeys()
+                        ? Optional.of(HexFormat.of().formatHex(Sha256.begin().digest(keys.array())))
+                        : Optional.empty());
     }
 
-    /** Two sites may use the same key. Rows without keys stay in the order of the sites' names and of their files. */
-    private static Schema collect(DataFile file, Map<DataFile, SchemaFile> schemas, List<Row> rows) throws IOException {
+    /** Fills in one site's rows, in the order of their keys, or of the file if it has none. Two sites may use the same key. */
+    private static Holding collect(DataFile file, SchemaFile schema, List<Row> rows, long others) throws IOException {
         try {
-            RowSource source = SourceFiles.open(file.path(), schemas.get(file));
+            RowSource source = SourceFiles.open(file.path(), schema);
             int width = source.columns().size();
-            boolean keyed = source.hasKeys();
             Set<Long> keys = new HashSet<>();
             source.sendTo((key, cells, from) -> {
                 if (!keys.add(key)) {
                     throw new ImportException("a key occurs twice in " + file.dataset());
                 }
-                rows.add(new Row(keyed ? key : Long.MAX_VALUE, Arrays.copyOfRange(cells, from, from + width)));
-                if ((long) rows.size() * (width + CELLS_A_ROW) > MAX_CELLS) {
+                rows.add(new Row(key, Arrays.copyOfRange(cells, from, from + width)));
+                if ((others + rows.size()) * (width + CELLS_A_ROW) > MAX_CELLS) {
                     throw new LarkspurException(
                             ErrorCode.LIMIT_EXCEEDED,
                             file.dataset() + " is too large to pool in memory",
                             "Develop on a sample.");
                 }
             });
-            return source.schema();
+            if (rows.isEmpty()) {
+                throw new ImportException("it has no rows");
+            }
+            rows.sort(Comparator.comparingLong(Row::key));
+            BigInteger sum = keys.stream().map(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add);
+            return new Holding(
+                    new SiteId(file.site()),
+                    new DatasetName(file.dataset()),
+                    source.schema(),
+                    rows.size(),
+                    source.hasKeys() ? Holding.meanKeyOf(sum, rows.size(), rows.getFirst().key) : Double.NaN,
+                    KeyDigest.EMPTY);
         } catch (ImportException refused) {
             throw new CommandFailure(refused.in(file.path()).getMessage());
         }

@@ -74,7 +74,7 @@ public final class RunCommand extends Subcommand {
     private void runPooled(SubmitRequest request) throws IOException {
         try {
             report.finished(Script.compile(request.script())
-                    .runOn(request.args(), new Datasets.Pooled(new PooledData(pooled)::read)));
+                    .runOn(request.args(), new Datasets.Pooled(new PooledData(pooled, err())::read)));
         } catch (LarkspurException failure) {
             report.refused(failure);
             throw failure;

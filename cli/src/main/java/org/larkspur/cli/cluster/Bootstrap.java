@@ -1,6 +1,7 @@
 package org.larkspur.cli.cluster;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Locale;
@@ -33,12 +34,12 @@ public record Bootstrap(DataOrigin origin, int coordinators, int analysts) {
     }
 
     /** The layout that this returns has no ports yet. */
-    ClusterLayout prepare(RunFolder folder, ClusterSettings conditions) throws IOException {
+    ClusterLayout prepare(RunFolder folder, ClusterSettings conditions, PrintWriter progress) throws IOException {
         List<String> names = IntStream.rangeClosed(1, coordinators)
                 .mapToObj(n -> "coordinator-" + n)
                 .toList();
         List<DataFile> files = origin.files(folder.generated());
-        SortedMap<String, Double> shares = placeData(folder, files, names);
+        SortedMap<String, Double> shares = placeData(folder, files, names, progress);
         Authority authority = Authority.create();
         String keyDigestSecret = RandomSecrets.fresh();
         for (String site : shares.keySet()) {
@@ -68,7 +69,8 @@ public record Bootstrap(DataOrigin origin, int coordinators, int analysts) {
                 Set.of());
     }
 
-    private SortedMap<String, Double> placeData(RunFolder folder, List<DataFile> files, List<String> coordinatorNames)
+    private SortedMap<String, Double> placeData(
+            RunFolder folder, List<DataFile> files, List<String> coordinatorNames, PrintWriter progress)
             throws IOException {
         for (DataFile file : files) {
             checkName(file, coordinatorNames);
@@ -77,7 +79,7 @@ public record Bootstrap(DataOrigin origin, int coordinators, int analysts) {
         for (List<DataFile> dataset :
                 files.stream().collect(Collectors.groupingBy(DataFile::dataset)).values()) {
             for (Map.Entry<DataFile, SchemaFile> part :
-                    DataFile.schemas(dataset).entrySet()) {
+                    DataFile.schemas(dataset, progress).entrySet()) {
                 part.getValue()
                         .saveIn(
                                 folder.node(part.getKey().site()).source(),

@@ -9,6 +9,7 @@ import org.larkspur.cli.CommandBase;
 import org.larkspur.cli.Json;
 import org.larkspur.cli.Printing;
 import org.larkspur.cli.TextTable;
+import org.larkspur.site.store.Published;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -51,7 +52,9 @@ public final class ClusterCommand extends CommandBase {
             throws IOException, InterruptedException {
         PublishVersion publication =
                 new PublishVersion(dir.folder(), dir.cluster().layout(), site);
-        out().println(site + " now serves version " + publication.publish(source) + ".");
+        Published published = publication.publish(source);
+        out().println(site + " now serves version " + published.version() + ".");
+        out().println(published.summary());
     }
 
     @Command(description = "Prints the bytes that each site has sent and received, counted on its link, as JSON.")

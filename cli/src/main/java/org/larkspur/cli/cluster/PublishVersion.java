@@ -5,17 +5,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.cli.CommandFailure;
-import org.larkspur.cli.DataFile;
 import org.larkspur.cli.Exit;
-import org.larkspur.cli.Folders;
 import org.larkspur.cli.client.ApiClient;
 import org.larkspur.site.SiteAdmin;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.SchemaFile;
+import org.larkspur.site.store.Published;
 
 /** {@code cluster publish}: a new data version at one site. */
 record PublishVersion(RunFolder folder, ClusterLayout layout, String site) {
@@ -27,22 +24,18 @@ record PublishVersion(RunFolder folder, ClusterLayout layout, String site) {
         }
     }
 
-    /** The site imports from copies, so the caller may write its next version over the same files. */
-    DataVersion publish(Path source) throws IOException, InterruptedException {
-        RunFolder.Node node = folder.node(site);
-        List<DataFile> files = DataFile.inSiteFolder(source.toAbsolutePath().normalize());
-        Path kept = Files.createTempDirectory(Files.createDirectories(node.published()), "version-");
+    /** The site keeps copies, so the caller may write its next version over the same files. */
+    Published publish(Path source) throws IOException, InterruptedException {
+        if (!Files.isDirectory(source)) {
+            throw new CommandFailure(Exit.USAGE, source + " is not a folder");
+        }
         try {
-            for (DataFile file : files) {
-                Files.copy(file.path(), kept.resolve(file.path().getFileName()));
-                SchemaFile.in(source, file.dataset(), SchemaFile.NONE).saveIn(kept, file.dataset());
-            }
-            DataVersion version = SiteAdmin.publish(SiteConfig.read(node.config()), kept);
-            awaitAnnouncement(version);
-            return version;
+            Published published =
+                    SiteAdmin.publish(SiteConfig.read(folder.node(site).config()), source);
+            awaitAnnouncement(published.version());
+            return published;
         } catch (ImportException refused) {
-            Folders.delete(kept);
-            throw new CommandFailure(refused.getMessage().replace(kept.toString(), source.toString()));
+            throw new CommandFailure(refused.getMessage());
         }
     }
 

@@ -77,11 +77,6 @@ public record RunFolder(Path root) {
             return root.resolve("source");
         }
 
-        /** The files of its later versions. */
-        Path published() {
-            return root.resolve("published");
-        }
-
         Path output() {
             return root.resolve("output.log");
         }
@@ -123,7 +118,7 @@ public record RunFolder(Path root) {
         return root.resolve("ca.pem");
     }
 
-    /** Present until the cluster has been up once. While it is, nothing here is worth keeping. */
+    /** Present until {@code cluster up} has succeeded once. While it is, only {@link SignsOfUse} make the nodes worth keeping. */
     Path unfinished() {
         return root.resolve(".unfinished");
     }

@@ -38,9 +38,12 @@ public final class Startup {
         this.progress = progress;
     }
 
-    /** Whether a cluster has been up in this folder before. */
-    boolean exists() {
-        return Files.exists(folder.layout()) && !Files.exists(folder.unfinished());
+    /** Whether a cluster has been up in this folder before, even if the command that started it did not see that. */
+    boolean exists() throws IOException {
+        return Files.exists(folder.layout())
+                && (!Files.exists(folder.unfinished())
+                        || LocalCluster.in(folder).isAnythingRunning()
+                        || SignsOfUse.in(folder));
     }
 
     public void create(Bootstrap bootstrap, ClusterSettings conditions) throws IOException, InterruptedException {
@@ -49,7 +52,7 @@ public final class Startup {
             clearFailedBootstrap();
             Files.createFile(folder.unfinished());
             progress.println("Preparing the sites' data and keys ...");
-            ClusterLayout layout = bootstrap.prepare(folder, conditions);
+            ClusterLayout layout = bootstrap.prepare(folder, conditions, progress);
             launchOnFreePorts(layout);
             Files.delete(folder.unfinished());
         } catch (CommandFailure failure) {
@@ -72,6 +75,7 @@ public final class Startup {
             }
             progress.println("Bringing the cluster back with the data that it had. 'cluster publish' changes that.");
             launch(layout);
+            Files.deleteIfExists(folder.unfinished());
         }
     }
 
@@ -95,6 +99,11 @@ public final class Startup {
         if (Files.exists(folder.unfinished())) {
             if (Files.exists(folder.layout())) {
                 LocalCluster.in(folder).stopAll();
+            }
+            if (SignsOfUse.in(folder)) {
+                throw new CommandFailure(
+                        folder.root()
+                                + " holds jobs or publications, or files that cannot be read. Choose another --dir, or delete it yourself");
             }
             for (Path ours : List.of(folder.nodes(), folder.shaper().root(), folder.layout(), folder.unfinished())) {
                 Folders.delete(ours);

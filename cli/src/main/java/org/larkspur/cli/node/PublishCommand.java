@@ -2,10 +2,10 @@ package org.larkspur.cli.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.site.SiteAdmin;
 import org.larkspur.site.SiteConfig;
+import org.larkspur.site.store.Published;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -25,7 +25,8 @@ public final class PublishCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException {
-        DataVersion version = SiteAdmin.publish(SiteConfig.read(config), folder.toAbsolutePath());
-        out().println("Now serving version " + version + ".");
+        Published published = SiteAdmin.publish(SiteConfig.read(config), folder.toAbsolutePath());
+        out().println("Now serving version " + published.version() + ".");
+        out().println(published.summary());
     }
 }

@@ -6,8 +6,10 @@ import java.util.List;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.SchemaDraft;
 import org.larkspur.site.source.SchemaFile;
+import org.larkspur.site.source.SourceFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,16 +32,24 @@ public final class SchemaCommand extends Subcommand {
     protected void run() throws IOException {
         Path folder = file.toAbsolutePath().getParent();
         String dataset = file.getFileName().toString().replaceFirst("\\.[^.]*$", "");
-        if (!SchemaFile.in(folder, dataset, SchemaFile.NONE).columns().isEmpty()) {
-            throw new CommandFailure(folder + " already has a schema of " + dataset + "; move it away first");
+        SchemaFile own = SchemaFile.in(folder, dataset, SchemaFile.NONE);
+        if (!own.columns().isEmpty() || !own.rare().isEmpty()) {
+            throw new CommandFailure(
+                    folder + " already has a schema of " + dataset + ", or its rare values; move it away first");
         }
-        SchemaFile draft = SchemaDraft.of(List.of(file), Math.max(threshold, SitePolicy.LEAST_THRESHOLD))
+        SchemaFile draft = SchemaDraft.of(List.of(file), own.skip(), Math.max(threshold, SitePolicy.LEAST_THRESHOLD))
                 .get(file);
         List<Path> written = draft.saveIn(folder, dataset);
 
         out().println("Wrote " + written.getFirst() + ". Review it, and agree on one schema with the other sites.");
+        out().println(draft.summary());
         written.stream()
                 .skip(1)
                 .forEach(rare -> out().println("Wrote " + rare + ". Do not share it: it names the rare values."));
+        try {
+            SourceFiles.open(file, draft).sendTo((_, _, _) -> {});
+        } catch (ImportException misfit) {
+            throw new CommandFailure(misfit.in(file).getMessage());
+        }
     }
 }

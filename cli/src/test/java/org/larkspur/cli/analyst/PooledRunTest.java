@@ -10,6 +10,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Invocation;
 import org.larkspur.cli.Json;
@@ -92,6 +94,78 @@ class PooledRunTest {
     void aKeyThatOneSiteHoldsTwiceIsRefused() throws IOException {
         write("data/b/loans.csv", "x,key,y\n1,70,2\n3,70,4\n");
         run(COPY, "X=loans", "by=1", "B=b").failed(Exit.FAILED, "a key occurs twice");
+    }
+
+    @Test
+    void rowsGoSiteBySiteWhereKeysInterleave() throws IOException {
+        write("data/a/mixed.csv", "key,x\n900,4\n3,3\n");
+        write("data/b/mixed.csv", "key,x\n10,2\n2,1\n");
+        run(COPY, "X=mixed", "by=1", "B=b").succeeded();
+        assertThat(scratch.resolve("out/b.csv")).hasContent("1.0\n2.0\n3.0\n4.0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(X * Y)",
+                "sum(t(X) %*% Y)",
+                "sum(cbind(X %*% matrix(1, 2, 1), rowSums(Y)))",
+                "sum(t(X[, 1]) - t(Y))",
+                "sum(removeEmpty(target=X, margin='rows', select=Y > 1))",
+                "sum(table(X[, 1], Y))",
+                "sum(t(X) %*% diag(Y) %*% X)"
+            })
+    void rowsArePairedOnlyByTheirKeys(String value) throws IOException {
+        String script = "X = read('loans'); Y = read($Y); print(" + value + ")";
+        write("data/bureau/same.csv", "key,z\n90,3\n4,1\n70,2\n");
+        write("data/bureau/others.csv", "key,z\n91,3\n4,1\n70,2\n");
+        write("data/bureau/keyless.csv", "z\n1\n2\n3\n");
+        run(script, "Y=same").succeeded();
+        run(script, "Y=others").failed(Exit.REFUSED, "KEY_MISMATCH", "do not have the same keys");
+        run(script, "Y=keyless").failed(Exit.REFUSED, "KEY_MISMATCH", "no column 'key'");
+    }
+
+    @Test
+    void aggregatesOfDatasetsWithOtherKeysMayMeet() throws IOException {
+        write("data/bureau/others.csv", "key,u,v,w\n1,1,0,0\n2,0,2,0\n3,0,0,3\n");
+        String script = """
+                X = read('loans')[, 1]; Y = read('others')
+                b = solve(t(Y) %*% Y, t(colSums(Y)))
+                print(sum(cbind(X, X * 0, X * 0) %*% b) + sum(X - mean(Y[, 3])) + nrow(rbind(X, Y[, 1])))""";
+        assertThat(run(script).succeeded().out()).isEqualTo("21.0\n");
+    }
+
+    @Test
+    void anEmptyCohortHasNoRows() throws IOException {
+        String script = """
+                X = read('loans')
+                none = removeEmpty(target=X, margin='rows', select=X[, 1] > 9)
+                print(nrow(none))
+                print(sum(table(none[, 1], none[, 2], 2, 2)))
+                print(nrow(removeEmpty(target=matrix(0, 3, 2), margin='rows')))""";
+        assertThat(run(script).succeeded().out()).isEqualTo("0\n0.0\n1\n");
+    }
+
+    @Test
+    void theSignsOfTransposedRowsSingularVectorsAreThoseOfTheSites() throws IOException {
+        write("data/bureau/wide.csv", "key,u,v\n1,-5,-1\n2,1,-2\n3,-1,1\n");
+        String script = "X = read('wide'); [U, D, V] = svd(X); [A, E, B] = svd(t(X)); print(max(abs(A - V)) < 1e-9)";
+        assertThat(run(script).succeeded().out()).isEqualTo("TRUE\n");
+    }
+
+    @Test
+    void aDraftedSchemaIsShown() throws IOException {
+        write("data/a/homes.csv", "home,age\n" + "own,1\n".repeat(50));
+        assertThat(run("print(ncol(read('homes')))").succeeded().err()).contains("home: text, coded from 1: own");
+    }
+
+    @Test
+    void aColumnUnderSkipIsLeftOut() throws IOException {
+        write("data/a/homes.csv", "home,id\n" + "own,1\n".repeat(50));
+        write("data/homes.schema.json", "{\"skip\": [\"id\"]}");
+        assertThat(run("print(ncol(read('homes')))").succeeded().out()).isEqualTo("1\n");
+        write("data/homes.schema.json", "{\"skip\": [\"ID\"]}");
+        run("print(ncol(read('homes')))").failed(Exit.FAILED, "column 'ID' under 'skip'");
     }
 
     private Invocation run(String script, String... arguments) throws IOException {

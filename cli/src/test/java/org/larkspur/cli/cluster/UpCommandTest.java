@@ -8,8 +8,12 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Invocation;
+import org.larkspur.site.source.SchemaFile;
+import org.larkspur.site.source.SourceFiles;
 
 /** What is refused before any process starts. {@code verification/} tests clusters that run. */
 class UpCommandTest {
@@ -40,6 +44,56 @@ class UpCommandTest {
                 Files.createDirectories(scratch.resolve("run/nodes")).resolve("notes"), "mine");
         up("--rows", 1000).failed(Exit.FAILED, "in use already");
         assertThat(theirs).hasContent("mine");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            coordinator-1/state/ledger/group/sm/pack-1 | a job's script
+            bank/boundary-log-copy/0001.jsonl          | {"seq":2,"kind":"aggregate"}
+            bank/marks/store/history.json              | {"tables": [{"dataset": "d", "table": {"hex": "1"}, "source": ""}]}
+            bank/marks/store/history.json              | unreadable
+            """)
+    void keepsAFirstStartThatDidNotFinishIfItWasUsed(String file, String content) throws IOException {
+        Path used = write("run/nodes/" + file, content);
+        write("run/.unfinished", "");
+        up("--data", Files.createDirectories(scratch.resolve("data")))
+                .failed(Exit.FAILED, "holds jobs or publications");
+        assertThat(used).hasContent(content);
+    }
+
+    @Test
+    void clearsAFirstStartThatNobodyUsed() throws IOException {
+        Path log = write("run/nodes/bank/boundary-log-copy/0001.jsonl", "{\"seq\":1,\"kind\":\"control\"}");
+        write("run/.unfinished", "");
+        up("--data", Files.createDirectories(scratch.resolve("data"))).failed(Exit.FAILED, "holds no sites");
+        assertThat(log).doesNotExist();
+    }
+
+    @Test
+    void showsTheSchemaThatItDrafts() throws IOException {
+        write("data/bank/loans.csv", "home,age\n" + "own,1\n".repeat(50));
+        upToTheLaunch().failed(Exit.USAGE, "Drafted a schema for loans", "home: text, coded from 1: own");
+    }
+
+    @Test
+    void passesOnASchemaThatOnlySkips() throws IOException {
+        write("data/bank/loans.csv", "id,home\n" + "7,own\n".repeat(50));
+        write("data/loans.schema.json", "{\"skip\": [\"id\"]}");
+        upToTheLaunch();
+        SchemaFile schema = SchemaFile.in(scratch.resolve("run/nodes/bank/source"), "loans", SchemaFile.NONE);
+        assertThat(SourceFiles.open(scratch.resolve("data/bank/loans.csv"), schema)
+                        .columns())
+                .containsExactly("home");
+    }
+
+    /** The folders are prepared, and then the workers of a site that does not exist are refused. */
+    private Invocation upToTheLaunch() {
+        return up("--data", scratch.resolve("data"), "--workers", "nobody=1");
+    }
+
+    private Path write(String name, String text) throws IOException {
+        Files.createDirectories(scratch.resolve(name).getParent());
+        return Files.writeString(scratch.resolve(name), text);
     }
 
     private Invocation up(Object... options) {

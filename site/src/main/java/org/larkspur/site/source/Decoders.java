@@ -29,9 +29,11 @@ final class Decoders {
             case DATE -> text -> checked(Dates.parse(text), text, "a date such as 2024-01-31");
             case TEXT -> {
                 Map<String, Double> codes = new HashMap<>();
-                column.levels().forEach(level -> codes.put(level.strip(), codes.size() + 1.0));
+                for (int code = 1; code <= column.levels().size(); code++) {
+                    codes.put(column.levels().get(code - 1).strip(), (double) code);
+                }
                 double other = codes.getOrDefault(SchemaFile.OTHER, Double.NaN);
-                rare.forEach(value -> codes.putIfAbsent(value, other));
+                rare.forEach(value -> codes.putIfAbsent(value.strip(), other));
                 double unlisted = rare.contains(SchemaFile.ANY) ? other : Double.NaN;
                 yield text -> {
                     double code = codes.getOrDefault(text, Double.NaN);

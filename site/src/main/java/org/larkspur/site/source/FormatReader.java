@@ -94,8 +94,12 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader {
         try {
             return field.decoder.decode(text.strip());
         } catch (ImportException e) {
-            String advice =
-                    field.kind == Column.Kind.NUMBER ? ". Text and dates need a schema: see 'larkspur schema'" : "";
+            String advice = switch (field.kind) {
+                case NUMBER ->
+                    ". Text and dates need a schema: see 'larkspur schema'. If the column is text, give it that kind and its levels there";
+                case DATE, BOOLEAN -> ". If the column is text, give it that kind and its levels in the schema";
+                case TEXT -> "";
+            };
             throw new ImportException(
                     "column '%s' is not %s in %s %d%s".formatted(field.name, e.getMessage(), unit, place, advice));
         }

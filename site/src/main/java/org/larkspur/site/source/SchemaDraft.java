@@ -3,7 +3,7 @@ package org.larkspur.site.source;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.larkspur.algebra.catalog.Column;
 
 /**
@@ -32,10 +31,9 @@ public final class SchemaDraft {
     /** More rare values than this make a column free text, in which a new value is no mistake. */
     private static final int MAX_RARE_VALUES = 100;
 
-    private static final int KINDS = Column.Kind.values().length;
-
     private final int threshold;
     private final Map<Path, FormatReader> readers = new LinkedHashMap<>();
+    private final Map<String, Map<Path, KindTally>> tallies = new LinkedHashMap<>();
 
     private SchemaDraft(int threshold) {
         this.threshold = threshold;
@@ -43,24 +41,42 @@ public final class SchemaDraft {
 
     /** One schema for the files of a dataset, with each file's own rare values. */
     public static Map<Path, SchemaFile> of(List<Path> files, int threshold) throws IOException {
-        return new SchemaDraft(threshold).draft(files);
+        return of(files, List.of(), threshold);
     }
 
-    private Map<Path, SchemaFile> draft(List<Path> files) throws IOException {
-        Map<String, long[]> kinds = new LinkedHashMap<>();
+    /** @param skip the columns to leave out, each of which some file must have */
+    public static Map<Path, SchemaFile> of(List<Path> files, List<String> skip, int threshold) throws IOException {
+        return new SchemaDraft(threshold).draft(files, skip);
+    }
+
+    private Map<Path, SchemaFile> draft(List<Path> files, List<String> skip) throws IOException {
         for (Path file : files) {
             try {
                 readers.put(file, FormatReader.open(file));
-                countKinds(readers.get(file), kinds);
+                tallyText(file, skip);
             } catch (ImportException e) {
                 throw e.in(file);
             }
         }
+        try {
+            SchemaFile.requireSkipped(
+                    skip,
+                    readers.values().stream()
+                            .flatMap(reader -> reader.header().stream())
+                            .toList());
+        } catch (ImportException e) {
+            throw e.in(files.getFirst());
+        }
+        for (Path file : files) {
+            tallyTyped(file);
+        }
+        Map<String, Column.Kind> kinds = new LinkedHashMap<>();
+        tallies.forEach((name, parts) -> kinds.put(name, kindOf(parts.values())));
         Map<String, Set<String>> levels = new HashMap<>();
         Map<Path, Map<String, Set<String>>> rare = new HashMap<>();
         for (Path file : files) {
             List<String> texts = readers.get(file).columns().stream()
-                    .filter(name -> kindOf(kinds.get(name)) == Column.Kind.TEXT)
+                    .filter(name -> kinds.get(name) == Column.Kind.TEXT)
                     .toList();
             rare.put(file, findLevels(readers.get(file), texts, levels));
         }
@@ -69,56 +85,70 @@ public final class SchemaDraft {
             own.values().removeIf(Set::isEmpty);
         }
         List<Column> columns = new ArrayList<>();
-        kinds.forEach((name, counts) -> {
+        kinds.forEach((name, kind) -> {
             Set<String> named = new LinkedHashSet<>(levels.getOrDefault(name, Set.of()));
             if (rare.values().stream().anyMatch(own -> own.containsKey(name))) {
                 named.add(SchemaFile.OTHER);
             }
-            columns.add(new Column(name, kindOf(counts), List.copyOf(named)));
+            columns.add(new Column(name, kind, List.copyOf(named)));
         });
         return files.stream()
                 .collect(Collectors.toMap(
-                        file -> file, file -> new SchemaFile(columns, List.of(), rare.get(file), List.of())));
+                        file -> file, file -> new SchemaFile(columns, skip, rare.get(file), List.of())));
     }
 
-    private void countKinds(FormatReader reader, Map<String, long[]> kinds) throws IOException {
+    private void tallyText(Path file, List<String> skip) throws IOException {
+        FormatReader reader = readers.get(file);
         List<FormatReader.Field> untyped = new ArrayList<>();
         for (String name : reader.columns()) {
-            long[] counts = kinds.computeIfAbsent(name, _ -> new long[KINDS]);
-            if (reader.storedKind(name) == Column.Kind.TEXT) {
-                untyped.add(observing(
-                        name,
-                        Column.Kind.NUMBER,
-                        text -> counts[Decoders.kindOf(text).ordinal()]++));
-            } else {
-                // Its cells are not read. A column that was empty is stored as a number, so it has little weight.
-                counts[reader.storedKind(name).ordinal()] += reader.storedKind(name) == Column.Kind.NUMBER ? 1 : 2;
+            if (!skip.contains(name)) {
+                KindTally tally = new KindTally();
+                tallies.computeIfAbsent(name, _ -> new HashMap<>()).put(file, tally);
+                if (reader.storedKind(name) == Column.Kind.TEXT) {
+                    untyped.add(observing(name, Column.Kind.NUMBER, tally::add));
+                }
             }
         }
         scan(reader, untyped);
     }
 
-    /** A few cells of another kind are mistakes, which the import will point out. Many make the column text. */
-    private Column.Kind kindOf(long[] counts) {
-        long all = LongStream.of(counts).sum();
-        Column.Kind usual = Collections.max(
-                List.of(Column.Kind.values()), Comparator.comparingLong(kind -> counts[kind.ordinal()]));
-        long numeric = counts[Column.Kind.NUMBER.ordinal()] + counts[Column.Kind.BOOLEAN.ordinal()];
-        long odd = all - counts[usual.ordinal()];
-        return numeric < all && (odd >= threshold || odd * 20 > all) && counts[Column.Kind.TEXT.ordinal()] > 0
-                ? Column.Kind.TEXT
-                : usual;
+    /** A typed column's cells are read only if they must be weighed against another file's words. */
+    private void tallyTyped(Path file) throws IOException {
+        FormatReader reader = readers.get(file);
+        List<FormatReader.Field> disputed = new ArrayList<>();
+        tallies.forEach((name, parts) -> {
+            if (parts.containsKey(file) && reader.storedKind(name) != Column.Kind.TEXT) {
+                if (parts.values().stream().anyMatch(part -> part.wordCells() > 0)) {
+                    disputed.add(observing(name, Column.Kind.NUMBER, parts.get(file)::add));
+                } else {
+                    parts.get(file).addStored(reader.storedKind(name));
+                }
+            }
+        });
+        scan(reader, disputed);
+    }
+
+    /**
+     * Odd cells among numbers or dates are mistakes, however many, and the import will point out the first. As text the
+     * column would give codes to a script that expects its values. One file's words do not outvote another's values.
+     */
+    private Column.Kind kindOf(Collection<KindTally> parts) {
+        KindTally all = new KindTally();
+        parts.forEach(all::addAll);
+        boolean values =
+                all.holdsValues() || parts.stream().anyMatch(part -> part.cells() >= threshold && part.holdsValues());
+        return values && !all.holdsGroups(threshold) ? all.usualValue() : Column.Kind.TEXT;
     }
 
     /** Adds the file's common values to the levels, and returns its rare ones. */
     private Map<String, Set<String>> findLevels(
             FormatReader reader, List<String> names, Map<String, Set<String>> levels) throws IOException {
-        Map<String, Map<String, Long>> tallies = new HashMap<>();
+        Map<String, Map<String, Long>> counts = new HashMap<>();
         scan(
                 reader,
                 names.stream()
                         .map(name -> {
-                            Map<String, Long> tally = tallies.computeIfAbsent(name, _ -> new HashMap<>());
+                            Map<String, Long> tally = counts.computeIfAbsent(name, _ -> new HashMap<>());
                             return observing(
                                     name,
                                     Column.Kind.TEXT,
@@ -131,7 +161,7 @@ public final class SchemaDraft {
                         })
                         .toList());
         Map<String, Set<String>> rare = new TreeMap<>();
-        tallies.forEach((name, tally) -> {
+        counts.forEach((name, tally) -> {
             Set<String> common = tally.keySet().stream()
                     .filter(text -> tally.get(text) >= threshold
                             && text.length() <= MAX_LEVEL_LENGTH

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +32,7 @@ import org.larkspur.algebra.catalog.Schema;
  */
 public record SchemaFile(
         List<Column> columns, List<String> skip, Map<String, Set<String>> rare, List<String> usualOrder) {
-    public static final SchemaFile NONE = keepingOrder(List.of());
+    public static final SchemaFile NONE = new SchemaFile(List.of(), List.of(), Map.of(), List.of());
 
     /** The level that stands for all those too rare to be named. */
     static final String OTHER = "(other)";
@@ -39,8 +40,10 @@ public record SchemaFile(
     /** Among rare values, it stands for every one that is not a level. */
     static final String ANY = "*";
 
-    private static final String SHARED = ".schema.json";
-    private static final String RARE = ".rare.json";
+    static final String SHARED = ".schema.json";
+    static final String RARE = ".rare.json";
+
+    private static final int LEVELS_SHOWN = 12;
     private static final ObjectMapper JSON = JsonMapper.builder()
             .enable(SerializationFeature.INDENT_OUTPUT, SerializationFeature.WRITE_ENUMS_USING_TO_STRING)
             .enable(DeserializationFeature.READ_ENUMS_USING_TO_STRING)
@@ -63,8 +66,9 @@ public record SchemaFile(
         }
     }
 
-    public static SchemaFile keepingOrder(List<String> names) {
-        return new SchemaFile(List.of(), List.of(), Map.of(), names);
+    /** For the version after one whose columns were these. */
+    public SchemaFile keepingOrder(List<String> names) {
+        return columns.isEmpty() ? new SchemaFile(columns, skip, rare, names) : this;
     }
 
     /** What a folder says of a dataset, with the fallback's in place of either file that it lacks. */
@@ -79,7 +83,7 @@ public record SchemaFile(
     /** Writes the files that {@link #in} reads, and returns them. */
     public List<Path> saveIn(Path folder, String dataset) throws IOException {
         List<Path> written = new ArrayList<>();
-        if (!columns.isEmpty()) {
+        if (!columns.isEmpty() || !skip.isEmpty()) {
             written.add(Files.write(
                     folder.resolve(dataset + SHARED), withRare(Map.of()).json()));
         }
@@ -98,6 +102,31 @@ public record SchemaFile(
         return JSON.writeValueAsBytes(this);
     }
 
+    /** For an owner to check: a line for each column that is not a number. */
+    public String summary() {
+        List<String> lines = new ArrayList<>();
+        columns.stream()
+                .filter(column -> column.kind() != Column.Kind.NUMBER)
+                .forEach(column -> lines.add(column.name() + ": " + column.kind() + levelsOf(column)));
+        lines.add("columns of numbers: " + (columns.size() - lines.size()));
+        if (!skip.isEmpty()) {
+            lines.add("skipped: " + String.join(", ", skip));
+        }
+        return String.join("\n", lines).indent(2).stripTrailing();
+    }
+
+    private static String levelsOf(Column column) {
+        List<String> levels = column.levels();
+        if (levels.isEmpty()) {
+            return "";
+        } else if (levels.equals(List.of(OTHER))) {
+            return ", but no value is common enough to be named, so every cell is 1, for " + OTHER;
+        }
+        int shown = Math.min(levels.size(), LEVELS_SHOWN);
+        return ", coded from 1: " + String.join(" | ", levels.subList(0, shown)).replaceAll("\\p{Cntrl}", " ")
+                + (shown < levels.size() ? " and " + (levels.size() - shown) + " more" : "");
+    }
+
     SchemaFile withRare(Map<String, Set<String>> values) {
         return new SchemaFile(columns, skip, values, usualOrder);
     }
@@ -107,12 +136,42 @@ public record SchemaFile(
         List<String> found =
                 header.stream().filter(name -> !skip.contains(name)).toList();
         if (columns.isEmpty()) {
-            return Schema.numeric(Set.copyOf(found).equals(Set.copyOf(usualOrder)) ? usualOrder : found);
+            if (Set.copyOf(found).equals(Set.copyOf(usualOrder)) && !found.isEmpty()) {
+                return Schema.numeric(usualOrder);
+            }
+            requireSkipped(skip, header);
+            if (found.isEmpty()) {
+                throw new ImportException("all its columns are under 'skip'");
+            }
+            return Schema.numeric(found);
+        }
+        for (Column column : columns) {
+            requireDistinctLevels(column);
         }
         Schema schema = new Schema(columns);
         requireAll(schema.names(), found, "column '%s' of the schema is missing");
         requireAll(found, schema.names(), "column '%s' is not in the schema; add it there, under 'columns' or 'skip'");
         return schema;
+    }
+
+    /** Where no list of columns would catch it, a misspelt name would let its column through. */
+    static void requireSkipped(List<String> skip, List<String> header) throws ImportException {
+        requireAll(
+                skip.stream().filter(name -> !name.equals(RowSource.KEY)).toList(),
+                header,
+                "column '%s' under 'skip' is not in the file; correct the name, or list the others under 'columns'");
+    }
+
+    /** A cell loses the spaces around it, so it could be either. */
+    private static void requireDistinctLevels(Column column) throws ImportException {
+        Map<String, Integer> codes = new HashMap<>();
+        for (int code = 1; code <= column.levels().size(); code++) {
+            Integer twin = codes.putIfAbsent(column.levels().get(code - 1).strip(), code);
+            if (twin != null) {
+                throw new ImportException("column '%s' of the schema has levels %d and %d that differ only by spaces"
+                        .formatted(column.name(), twin, code));
+            }
+        }
     }
 
     private static void requireAll(List<String> names, List<String> among, String problem) throws ImportException {

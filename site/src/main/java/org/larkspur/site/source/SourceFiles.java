@@ -1,10 +1,10 @@
 package org.larkspur.site.source;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -15,12 +15,12 @@ import org.larkspur.algebra.id.DatasetName;
 
 /** The {@code <dataset>.parquet} and {@code <dataset>.csv} files of a folder. */
 public final class SourceFiles {
-    private static final String PARQUET = ".parquet";
+    static final String PARQUET = ".parquet";
     static final String CSV = ".csv";
 
     private SourceFiles() {}
 
-    /** Hidden files, and files of other kinds, are passed over. */
+    /** Hidden files are passed over, and so are those that {@link StrayFiles} finds harmless. */
     public static SortedMap<DatasetName, Path> in(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
             throw new ImportException("there is no such folder").in(folder);
@@ -34,6 +34,7 @@ public final class SourceFiles {
                 }
             }
         }
+        StrayFiles.in(folder, datasets.keySet(), Set.of());
         if (datasets.isEmpty()) {
             throw new ImportException("there is no .parquet or .csv file in it, such as <dataset>.parquet").in(folder);
         }

@@ -1,6 +1,5 @@
 package org.larkspur.site.store;
 
-import org.larkspur.site.source.ImportException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +17,10 @@ import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
+import org.larkspur.site.source.SourceFiles;
+import org.larkspur.site.source.StrayFiles;
 import org.larkspur.site.store.Publication.Part;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +60,8 @@ public final class SiteStore implements AutoCloseable {
         return open(settings, importer -> importer.fromMemory(firstVersion), Optional.empty());
     }
 
-    private static SiteStore open(StoreSettings settings, Delivery firstVersion, Optional<Path> spares) throws IOException {
+    private static SiteStore open(StoreSettings settings, Delivery firstVersion, Optional<Path> spares)
+            throws IOException {
         SiteStore store = new SiteStore(settings);
         try {
             List<Publication> recorded = store.archive.publications();
@@ -73,6 +76,13 @@ public final class SiteStore implements AutoCloseable {
             store.close();
             throw e;
         }
+    }
+
+    /** How many tables a site remembers having published, without opening its store. */
+    public static long tablesPublished(Path archiveFolder) throws IOException {
+        return Files.notExists(archiveFolder)
+                ? 0
+                : new VersionArchive(archiveFolder).history().size();
     }
 
     private SiteStore(StoreSettings settings) throws IOException {
@@ -124,7 +134,22 @@ public final class SiteStore implements AutoCloseable {
 
     /** Publishes all of a folder's datasets or none. Datasets that it lacks carry over. Running jobs notice nothing. */
     public DataVersion publish(Path folder) throws IOException {
-        return publish(importer -> importer.retaining(folder));
+        return publishAndReport(folder).version();
+    }
+
+    /** The same, with what became of each dataset. */
+    public Published publishAndReport(Path folder) throws IOException {
+        disks.lock();
+        try {
+            Publication last = versions.publications().getLast();
+            Set<DatasetName> delivered = SourceFiles.in(folder).keySet();
+            List<String> strays =
+                    StrayFiles.in(folder, delivered, current().tables().keySet());
+            publish(importer -> importer.retaining(folder));
+            return Published.of(last, versions.publications().getLast(), delivered, strays);
+        } finally {
+            disks.unlock();
+        }
     }
 
     public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
@@ -229,7 +254,8 @@ public final class SiteStore implements AutoCloseable {
 
     private void recoverOld(Publication old) {
         try {
-            if (Publication.of(importer.restored(old, Optional.empty()), settings.siteSecret()).equals(old)) {
+            if (Publication.of(importer.restored(old, Optional.empty()), settings.siteSecret())
+                    .equals(old)) {
                 versions.makeCurrent(old, snapshotOf(old), settings.grace());
             } else {
                 LOG.warn("Version {} is gone: the site has another secret", old.version());

@@ -44,7 +44,9 @@ final class TableDirectory implements AutoCloseable {
 
     /** The table's file, if it can be read and fails its own checks. One that was made under another secret is sound. */
     Optional<Path> damaged(TableId id) {
-        return find(id).isPresent() || !TableFile.failsItsChecks(pathOf(id)) ? Optional.empty() : Optional.of(pathOf(id));
+        return find(id).isPresent() || !TableFile.failsItsChecks(pathOf(id))
+                ? Optional.empty()
+                : Optional.of(pathOf(id));
     }
 
     Path draftFolder() throws IOException {

@@ -171,9 +171,8 @@ final class TableImporter {
         if (served.isEmpty()) {
             return SchemaFile.NONE;
         }
-        SchemaFile schema = SchemaFile.read(archive.schema(served.get().source()), SchemaFile.NONE);
-        List<String> names = footerOf(served.get()).schema().names();
-        return schema.columns().isEmpty() ? SchemaFile.keepingOrder(names) : schema;
+        return SchemaFile.read(archive.schema(served.get().source()), SchemaFile.NONE)
+                .keepingOrder(footerOf(served.get()).schema().names());
     }
 
     private List<Part> read(List<Origin> origins) throws IOException {

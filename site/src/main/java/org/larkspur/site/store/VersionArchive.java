@@ -1,6 +1,5 @@
 package org.larkspur.site.store;
 
-import org.larkspur.site.source.ImportException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.UUID;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.source.ImportException;
 
 /**
  * The store's part of the mark disk: the list of versions that jobs may still use, the files they came from, and their

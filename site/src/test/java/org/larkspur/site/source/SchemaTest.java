@@ -120,6 +120,56 @@ class SchemaTest {
         assertThatThrownBy(() -> read(file, draft)).hasMessageContaining("'typo' is not a number in line 9");
     }
 
+    /** So many rows in a hundred have the odd cell, from line 4 on. An @ is the row's number. */
+    @ParameterizedTest
+    @org.junit.jupiter.params.provider.CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            @.5        | "1,@.50"   | 2  | a number
+            @.5        | "1,@.50"   | 90 | a number
+            @          | $@         | 97 | a number
+            @          | -          | 80 | a number
+            @          | >100       | 10 | a number
+            3          | unknown    | 30 | a number
+            2020-01-31 | 31/01/2020 | 70 | a date such as 2024-01-31
+            2020-01-31 | soon       | 10 | a date such as 2024-01-31
+            true       | unknown    | 10 | true or false
+            """)
+    void oddCellsDoNotMakeTextOfNumbersOrDates(String usual, String odd, int share, String expected) throws Exception {
+        Path file = write(
+                "a.csv",
+                IntStream.range(0, 3000)
+                        .mapToObj(i -> (i % 100 >= 2 && i % 100 < 2 + share ? odd : usual).replace("@", "" + i) + "\n")
+                        .collect(Collectors.joining("", "amount\n", "")));
+        SchemaFile draft = SchemaDraft.of(List.of(file), 50).get(file);
+        assertThatThrownBy(() -> read(file, draft)).hasMessageContaining("'amount' is not " + expected + " in line 4");
+    }
+
+    @Test
+    void oneSitesWordsDoNotMakeTextOfAnothersNumbers() throws Exception {
+        Path words = write("a.csv", "amount\n" + "withheld\n".repeat(500));
+        Path numbers = folder.resolve("b.parquet");
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            statement.execute("COPY (SELECT range % 3 AS amount FROM range(200)) TO '" + numbers + "'");
+        }
+        SchemaFile draft = SchemaDraft.of(List.of(words, numbers), 50).get(words);
+        assertThatThrownBy(() -> read(words, draft)).hasMessageContaining("'amount' is not a number in line 2");
+    }
+
+    @Test
+    void levelsThatDifferOnlyBySpacesAreRefused() throws Exception {
+        Path file = write("loans.csv", "home,opened,paid,income\nown,,,\n");
+        SchemaFile schema = schema(SCHEMA.replace("\"own\"", "\"own\", \"own \""));
+        assertThatThrownBy(() -> read(file, schema))
+                .hasMessageContaining("column 'home' of the schema has levels 1 and 2 that differ only by spaces");
+    }
+
+    @Test
+    void aMisspeltNameUnderSkipLetsNoColumnThrough() throws Exception {
+        Path file = write("loans.csv", "income,National_ID\n1,2\n");
+        assertThatThrownBy(() -> read(file, schema("{\"skip\": [\"national_id\"]}")))
+                .hasMessageContaining("column 'national_id' under 'skip' is not in the file");
+    }
+
     private SchemaFile schema(String json) throws Exception {
         write("loans.schema.json", json);
         return SchemaFile.in(folder, "loans", SchemaFile.NONE);

@@ -168,6 +168,26 @@ class SourceFilesTest {
         assertThat(folder.resolve("runs")).doesNotExist();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "labels.CSV",
+                "labels.csv.gz",
+                "labels.parq",
+                "labels.csv.part",
+                "loans.CSV",
+                "Loans.schema.json",
+                "loans.csv.schema.json"
+            })
+    void aFileThatLooksLikeDataOrItsSchemaIsNotPassedOver(String name) throws Exception {
+        csv("key,a\n1,2\n");
+        Files.writeString(folder.resolve("loans.csv.sha256"), "");
+        Files.writeString(folder.resolve("others.schema.json"), "");
+        assertThat(SourceFiles.in(folder)).hasSize(1);
+        Files.writeString(folder.resolve(name), "");
+        assertThatThrownBy(() -> SourceFiles.in(folder)).hasMessageContaining(name + ": it would be passed over");
+    }
+
     private Path csv(String text) throws IOException {
         return Files.writeString(folder.resolve("loans.csv"), text);
     }

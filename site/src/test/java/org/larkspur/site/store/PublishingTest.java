@@ -6,7 +6,6 @@ import static org.larkspur.site.store.Disks.LOANS;
 import static org.larkspur.site.store.Disks.firstCell;
 import static org.larkspur.site.store.Disks.rows;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.ImportException;
@@ -159,6 +159,55 @@ class PublishingTest {
             assertThat(firstCell(store.current(), "loans")).isEqualTo(1);
             store.publish(Map.of(LOANS, rows(LongStream.range(0, 200), key -> key == 7 ? 5 : 2)));
             assertThat(firstCell(store.current(), "loans")).isEqualTo(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"loans.txt", "LOANS", "loans.schema.json"})
+    void aFileWithTheNameOfADatasetThatWouldStayAsItIsIsRefused(String name) throws Exception {
+        try (SiteStore store = disks.open(all(1))) {
+            Path next = disks.csv("next", "labels", 2);
+            Files.writeString(next.resolve(name), "{}");
+            assertThatThrownBy(() -> store.publish(next)).hasMessageContaining(name + ": it would be passed over");
+        }
+    }
+
+    @Test
+    void aColumnUnderSkipStaysOutOfLaterVersions() throws Exception {
+        Path first = Files.createDirectories(disks.root().resolve("first"));
+        Files.writeString(first.resolve("loans.csv"), "a,id\n" + "1,7\n".repeat(60));
+        Files.writeString(first.resolve("loans.schema.json"), "{\"skip\": [\"id\"]}");
+        try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), first)) {
+            Files.delete(first.resolve("loans.schema.json"));
+            for (String rows : List.of("a\n" + "2\n".repeat(60), "id,a\n" + "7,3\n".repeat(60))) {
+                Files.writeString(first.resolve("loans.csv"), rows);
+                store.publish(first);
+                assertThat(store.current()
+                                .tables()
+                                .get(LOANS)
+                                .holding()
+                                .schema()
+                                .names())
+                        .containsExactly("a");
+            }
+        }
+    }
+
+    @Test
+    void aPublicationSaysWhatBecameOfEachDataset() throws Exception {
+        disks.csv("first", "ages", 1);
+        disks.csv("first", "labels", 1);
+        try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), disks.csv("first", "loans", 1))) {
+            disks.csv("next", "labels", 1);
+            disks.csv("next", "loans", 2);
+            Path next = disks.csv("next", "margins", 1);
+            Files.writeString(next.resolve("notes.txt"), "");
+            assertThat(store.publishAndReport(next).summary()).isEqualTo("""
+                    Not in the folder, and served as before: ages
+                    The same rows as before: labels
+                    Replaced: loans
+                    Added: margins
+                    Not read: notes.txt""");
         }
     }
 

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.store.Disks.firstCell;
 
-import java.nio.file.StandardCopyOption;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
@@ -245,13 +245,20 @@ class RecoveryTest {
 
     private Path retainedLoans(int version) throws IOException {
         VersionArchive archive = new VersionArchive(disks.marks());
-        return archive.locate(archive.publications().get(version).part(Disks.LOANS).orElseThrow().source());
+        return archive.locate(archive.publications()
+                .get(version)
+                .part(Disks.LOANS)
+                .orElseThrow()
+                .source());
     }
 
     /** As releases did that kept no copy of the first version. */
     private void leaveLoansInSourceDir() throws IOException {
         Path list = disks.marks().resolve("publications.json");
-        Files.writeString(list, Files.readString(list).replaceFirst("\"[^\"]*loans\\.csv\"", "\"" + source.resolve("loans.csv") + "\""));
+        Files.writeString(
+                list,
+                Files.readString(list)
+                        .replaceFirst("\"[^\"]*loans\\.csv\"", "\"" + source.resolve("loans.csv") + "\""));
     }
 
     private SiteStore open(Duration grace) throws IOException {

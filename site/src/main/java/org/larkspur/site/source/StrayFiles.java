@@ -1,0 +1,61 @@
+package org.larkspur.site.source;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.larkspur.algebra.id.DatasetName;
+
+/** What a folder holds besides its datasets and their schemas. None of it is read, so none of it may seem meant to be. */
+public final class StrayFiles {
+    private static final String TABLES =
+            "csv|tsv|psv|parquet|parq|pq|xlsx?|ods|feather|arrow|orc|avro|sas7bdat|dta|sav";
+    private static final Pattern DATA = Pattern.compile(".*\\.(" + TABLES + "|gz|bz2|xz|zst|zip|7z|tar|tgz)");
+    private static final Pattern DATA_AND_MORE = Pattern.compile(".*\\.(" + TABLES + ")[^a-z].*");
+
+    private StrayFiles() {}
+
+    /**
+     * Their names. Hidden ones do not count.
+     *
+     * @param datasets those that the folder has
+     * @param others those that the site has, and would keep as they are
+     * @throws ImportException if one looks like data or like a dataset's schema, or is named after one of the others
+     */
+    public static List<String> in(Path folder, Set<DatasetName> datasets, Set<DatasetName> others) throws IOException {
+        List<String> strays;
+        try (Stream<Path> entries = Files.list(folder)) {
+            strays = entries.map(entry -> entry.getFileName().toString())
+                    .filter(name -> !name.startsWith(".") && datasets.stream().noneMatch(own -> isRead(name, own)))
+                    .sorted()
+                    .toList();
+        }
+        for (String stray : strays) {
+            String name = stray.toLowerCase(Locale.ROOT);
+            boolean besideItsDataset = isNamedAfter(name, datasets);
+            boolean suspect = besideItsDataset
+                    ? name.endsWith(SchemaFile.SHARED) || name.endsWith(SchemaFile.RARE)
+                    : DATA_AND_MORE.matcher(name).matches() || isNamedAfter(name, others);
+            if (suspect || DATA.matcher(name).matches()) {
+                throw new ImportException(
+                                "it would be passed over. Only <dataset>.parquet or <dataset>.csv is read, with the <dataset>.schema.json and <dataset>.rare.json beside it. Rename or convert it, or move it away")
+                        .in(folder.resolve(stray));
+            }
+        }
+        return strays;
+    }
+
+    private static boolean isRead(String name, DatasetName dataset) {
+        return Stream.of(SourceFiles.PARQUET, SourceFiles.CSV, SchemaFile.SHARED, SchemaFile.RARE)
+                .anyMatch(suffix -> name.equals(dataset + suffix));
+    }
+
+    private static boolean isNamedAfter(String name, Set<DatasetName> datasets) {
+        return datasets.stream()
+                .anyMatch(dataset -> (name + ".").startsWith(dataset.name().toLowerCase(Locale.ROOT) + "."));
+    }
+}
