@@ -2,10 +2,10 @@ package org.larkspur.cli.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.site.SiteAdmin;
 import org.larkspur.site.SiteConfig;
+import org.larkspur.site.store.Published;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -20,12 +20,13 @@ public final class PublishCommand extends Subcommand {
     @Parameters(
             index = "1",
             paramLabel = "FOLDER",
-            description = "All of its datasets. Keep them: a lost disk is rebuilt from here.")
+            description = "The datasets to add or replace. The site keeps a copy of their files.")
     private Path folder;
 
     @Override
     protected void run() throws IOException {
-        DataVersion version = SiteAdmin.publish(SiteConfig.read(config), folder.toAbsolutePath());
-        out().println("Now serving version " + version + ".");
+        Published published = SiteAdmin.publish(SiteConfig.read(config), folder.toAbsolutePath());
+        out().println("Now serving version " + published.version() + ".");
+        out().println(published.summary());
     }
 }
