@@ -6,6 +6,8 @@ import org.larkspur.kernels.scan.Magnitudes;
 
 /** One cell's sum, and all that the rules ask about its terms, counted exactly. */
 public final class CellEvidence {
+    private static final int BYTES_BESIDE_VARIETY = 192;
+
     private final Variety variety;
     private final Magnitudes tile = new Magnitudes();
     private final CompensatedSum sum = new CompensatedSum();
@@ -20,6 +22,11 @@ public final class CellEvidence {
 
     public CellEvidence(int threshold) {
         variety = new Variety(threshold);
+    }
+
+    /** The most heap that one takes. */
+    public static long mostBytes(Rules rules) {
+        return BYTES_BESIDE_VARIETY + Variety.mostBytes(rules);
     }
 
     /** Adds the first {@code count} terms, and returns their plain sum. */

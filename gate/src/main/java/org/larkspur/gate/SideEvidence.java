@@ -9,6 +9,9 @@ import org.larkspur.kernels.scan.RowPanel;
  * dataset it is the same in every iteration, so it is gathered once.
  */
 public final class SideEvidence {
+    /** A column's range and its count of zeros. */
+    public static final long BYTES_OF_A_RANGE = 32;
+
     private final ColumnRanges ranges;
     private final Variety[] varieties;
     private long rows;
@@ -19,8 +22,24 @@ public final class SideEvidence {
         Arrays.setAll(varieties, _ -> new Variety(rules.threshold()));
     }
 
-    /** @param ofTile the ranges of these very rows */
-    public void add(RowPanel panel, int[] panelRows, int count, ColumnRanges ofTile) {
+    /** The most heap that one of so many columns takes. */
+    public static long mostBytes(Rules rules, int cols) {
+        return cols * (BYTES_OF_A_RANGE + Variety.mostBytes(rules));
+    }
+
+    /** The heap that it takes now. */
+    public long bytes() {
+        return Arrays.stream(varieties)
+                .mapToLong(variety -> BYTES_OF_A_RANGE + variety.bytes())
+                .sum();
+    }
+
+    /**
+     * All the threads of a pass add to the same one, since one each would multiply its memory.
+     *
+     * @param ofTile the ranges of these very rows
+     */
+    public synchronized void add(RowPanel panel, int[] panelRows, int count, ColumnRanges ofTile) {
         rows += count;
         ranges.merge(ofTile);
         for (int col = 0; col < varieties.length; col++) {

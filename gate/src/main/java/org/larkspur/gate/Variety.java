@@ -7,6 +7,9 @@ import java.util.Arrays;
  * stops once it reaches the threshold, which for most vectors takes little more than that many rows.
  */
 public final class Variety {
+    /** The object and the headers of its arrays. */
+    private static final int FIXED_BYTES = 80;
+
     private final int threshold;
     private long[] values = new long[4];
     private long[] counts = new long[4];
@@ -16,6 +19,16 @@ public final class Variety {
 
     public Variety(int threshold) {
         this.threshold = threshold;
+    }
+
+    /** The most heap that one takes. It is varied at the latest when it has met one value more than the threshold. */
+    public static long mostBytes(Rules rules) {
+        return FIXED_BYTES + 2L * Long.BYTES * (rules.threshold() + 1L);
+    }
+
+    /** The heap that it takes now. */
+    long bytes() {
+        return FIXED_BYTES + (values == null ? 0 : 2L * Long.BYTES * values.length);
     }
 
     /** Adds {@code count} cells that lie {@code stride} apart. */
@@ -49,8 +62,9 @@ public final class Variety {
         }
         if (slot == distinct) {
             if (distinct == values.length) {
-                values = Arrays.copyOf(values, 4 * distinct);
-                counts = Arrays.copyOf(counts, 4 * distinct);
+                int room = (int) Math.max(distinct + 1, Math.min(4L * distinct, threshold + 1L));
+                values = Arrays.copyOf(values, room);
+                counts = Arrays.copyOf(counts, room);
             }
             values[distinct++] = bits;
         }

@@ -110,8 +110,7 @@ final class BatchDispatcher implements AutoCloseable {
     }
 
     private boolean fits(WaitingConsumer<?> waitingConsumer) {
-        return consumersUnderWay == 0
-                || bytesUnderWay + waitingConsumer.consumer().bytesPerAccumulator() <= mostBytes;
+        return consumersUnderWay == 0 || bytesUnderWay + waitingConsumer.bytes() <= mostBytes;
     }
 
     private void sendBatch() {
@@ -119,7 +118,7 @@ final class BatchDispatcher implements AutoCloseable {
         long before = bytesUnderWay;
         while (!waiting.isEmpty() && batch.size() < mostConsumers && fits(waiting.peek())) {
             batch.add(waiting.remove());
-            bytesUnderWay += batch.getLast().consumer().bytesPerAccumulator();
+            bytesUnderWay += batch.getLast().bytes();
             consumersUnderWay++;
         }
         underWay++;

@@ -35,6 +35,11 @@ record WaitingConsumer<F>(
                 ObjectCodec.pack(new PassRequest.ConsumerSpec(cohort, consumer.shardPlan())));
     }
 
+    /** The memory of one copy, with which the size of its findings goes. */
+    long bytes() {
+        return consumer.sharedBytes() + consumer.bytesPerAccumulator();
+    }
+
     /** Ends the pass with one outcome from each shard, none of them unfinished. The consumer is given all or none. */
     void completeWith(List<ShardOutcome> outcomes) {
         try {

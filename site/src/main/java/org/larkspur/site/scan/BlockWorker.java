@@ -15,6 +15,9 @@ import org.larkspur.site.store.Table;
  */
 final class BlockWorker implements AutoCloseable {
 
+    /** Any more are paid for by their consumers, and must not outlast them. */
+    private static final int TILES_KEPT = 32;
+
     private final ScanMeter meter;
     private final TileCache cache = new TileCache();
     private final Tile allRows = new Tile(cache);
@@ -54,6 +57,7 @@ final class BlockWorker implements AutoCloseable {
     /** Lets go of the last consumers, whose memory is given back when their passes end. */
     void forgetConsumers() {
         sections.clear();
+        tiles.subList(Math.min(tiles.size(), TILES_KEPT), tiles.size()).clear();
         arranged = List.of();
     }
 

@@ -15,7 +15,6 @@ import org.larkspur.kernels.scan.VectorFunctions;
 /** Cells of {@code t(wide) %*% narrow} whose every term is shown to the gate. It is for few cells, or doubtful ones. */
 final class ExactSum implements Summation {
     private static final int FLOPS_PER_CELL = 32;
-    private static final int BYTES_PER_CELL = 1280;
 
     private final Rules rules;
     private final Operand wide;
@@ -48,15 +47,15 @@ final class ExactSum implements Summation {
 
     private Evidence newEvidence() {
         CellEvidence[] ofCells = new CellEvidence[cells.length];
-        Variety[] ofColumns = new Variety[judgesColumns() ? wide.cols() + narrow.cols() : 0];
+        Variety[] ofColumns = new Variety[judgedColumns()];
         Arrays.setAll(ofCells, _ -> new CellEvidence(rules.threshold()));
         Arrays.setAll(ofColumns, _ -> new Variety(rules.threshold()));
         return new Evidence(ofCells, ofColumns);
     }
 
     /** A plain sum's terms are its operand. */
-    private boolean judgesColumns() {
-        return layout.released() && !plain();
+    private int judgedColumns() {
+        return layout.released() && !plain() ? wide.cols() + narrow.cols() : 0;
     }
 
     private boolean plain() {
@@ -77,7 +76,9 @@ final class ExactSum implements Summation {
 
     @Override
     public long bytesPerAccumulator() {
-        return (long) BYTES_PER_CELL * cells.length + 3L * Tile.ROWS * Double.BYTES;
+        return CellEvidence.mostBytes(rules) * cells.length
+                + Variety.mostBytes(rules) * judgedColumns()
+                + 3L * Tile.ROWS * Double.BYTES;
     }
 
     @Override
@@ -102,6 +103,8 @@ final class ExactSum implements Summation {
     @Override
     public List<Summation> present(ReleaseGate gate) {
         Evidence evidence = findings();
+        // The pass has given its memory back, and the summation may be held until the last doubt is settled.
+        total = null;
         for (Variety column : evidence.ofColumns) {
             gate.operand(column);
         }

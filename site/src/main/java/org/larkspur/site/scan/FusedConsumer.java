@@ -12,6 +12,9 @@ import org.larkspur.gate.filter.FilterTallies;
 
 /** The summations of one step on one cohort, as one consumer, so that what their operands share is computed once. */
 final class FusedConsumer implements Shardable<FusedConsumer.Found> {
+    /** What a thread needs to tell one cohort's rows from another's. */
+    private static final int BYTES_OF_A_TILE = 8 << 10;
+
     private final RowProgram program;
     private final List<Summation> sums;
     private final Plan plan;
@@ -55,8 +58,14 @@ final class FusedConsumer implements Shardable<FusedConsumer.Found> {
 
     @Override
     public long bytesPerAccumulator() {
-        return program.bytesPerFrame()
+        return BYTES_OF_A_TILE
+                + program.bytesPerFrame()
                 + sums.stream().mapToLong(Summation::bytesPerAccumulator).sum();
+    }
+
+    @Override
+    public long sharedBytes() {
+        return sums.stream().mapToLong(Summation::sharedBytes).sum();
     }
 
     @Override

@@ -30,15 +30,15 @@ final class ScanAdmission {
     }
 
     /** @throws Declined if no consumer may be so large */
-    static void checkLimits(long flopsPerRow, long bytesPerAccumulator) {
-        if (flopsPerRow > MOST_FLOPS_PER_ROW || bytesPerAccumulator > WorkMemory.LARGEST_CONSUMER) {
+    static void checkLimits(long flopsPerRow, long bytes) {
+        if (flopsPerRow > MOST_FLOPS_PER_ROW || bytes > WorkMemory.LARGEST_CONSUMER) {
             throw Declined.because(Refusal.TOO_LARGE);
         }
     }
 
     /** How many threads may work for a consumer at once. */
-    static int accumulatorsFor(long bytesPerAccumulator, int threads) {
-        return Math.clamp(WorkMemory.LARGEST_CONSUMER / Math.max(1, bytesPerAccumulator), 1, threads);
+    static int accumulatorsFor(long sharedBytes, long bytesPerAccumulator, int threads) {
+        return Math.clamp((WorkMemory.LARGEST_CONSUMER - sharedBytes) / Math.max(1, bytesPerAccumulator), 1, threads);
     }
 
     /** @throws Declined if the queue is full */

@@ -15,6 +15,11 @@ public interface ScanConsumer {
     /** The memory that one accumulator holds, by which consumers wait their turn. */
     long bytesPerAccumulator();
 
+    /** The memory that its accumulators have in common. None of it may be allocated before the first of them is. */
+    default long sharedBytes() {
+        return 0;
+    }
+
     /** Consumers that name the same table here are taken together on each tile, while its rows are in the cache. */
     default Optional<DerivedTable> derivedTable() {
         return Optional.empty();

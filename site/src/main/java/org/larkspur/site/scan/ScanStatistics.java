@@ -12,13 +12,13 @@ import org.larkspur.site.memory.CohortName;
 
 /** What earlier passes showed that saves later ones work. Nothing here grows with the rows, and all of it may be lost. */
 final class ScanStatistics {
-    private static final int MOST_COLUMNS = 1 << 17;
+    private static final int MOST_BYTES_OF_SIDES = 16 << 20;
     private static final int MOST_WATCHED_WORDS = 1 << 20;
     private static final int ENTRY_WORDS = 64;
 
     private final Cache<Side, SideEvidence> sides = Caffeine.newBuilder()
-            .maximumWeight(MOST_COLUMNS)
-            .<Side, SideEvidence>weigher((side, _) -> side.cols())
+            .maximumWeight(MOST_BYTES_OF_SIDES)
+            .<Side, SideEvidence>weigher((_, evidence) -> (int) Math.min(Integer.MAX_VALUE, evidence.bytes()))
             .executor(Runnable::run)
             .build();
     private final Cache<RepeatedProduct, BitSet> watched = Caffeine.newBuilder()

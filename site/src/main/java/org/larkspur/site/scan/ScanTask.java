@@ -21,6 +21,7 @@ final class ScanTask {
     private final ScanConsumer consumer;
     private final Slot[] slots;
     private final long bytesPerAccumulator;
+    private final long sharedBytes;
     private int blocksToGo;
     private int occupied;
     private volatile boolean cutShort;
@@ -77,8 +78,9 @@ final class ScanTask {
                 ServiceClass.isUrgent(request, flopsPerRow, readFlops));
         bytesPerAccumulator = consumer.bytesPerAccumulator()
                 + filters.map(RowProgram::bytesPerFrame).orElse(0L);
-        ScanAdmission.checkLimits(flopsPerRow, bytesPerAccumulator);
-        slots = new Slot[ScanAdmission.accumulatorsFor(bytesPerAccumulator, threads)];
+        sharedBytes = consumer.sharedBytes();
+        ScanAdmission.checkLimits(flopsPerRow, sharedBytes + bytesPerAccumulator);
+        slots = new Slot[ScanAdmission.accumulatorsFor(sharedBytes, bytesPerAccumulator, threads)];
         Arrays.setAll(slots, _ -> new Slot());
         blocksToGo = blocks();
     }
@@ -88,7 +90,7 @@ final class ScanTask {
     }
 
     long bytes() {
-        return bytesPerAccumulator * slots.length;
+        return sharedBytes + bytesPerAccumulator * slots.length;
     }
 
     boolean hasFreeSlot() {
@@ -144,6 +146,11 @@ final class ScanTask {
 
     /** Merges the accumulators and tells the consumer's owner. No thread reads the tables for this task any more. */
     void finish() {
+        finish(() -> {});
+    }
+
+    /** @param merged is run once the accumulators are gone, and before the owner hears of it */
+    void finish(Runnable merged) {
         PassResult pass = null;
         try {
             if (failure == null) {
@@ -155,6 +162,7 @@ final class ScanTask {
         }
         Arrays.fill(slots, null);
         membership.release();
+        merged.run();
         if (failure == null) {
             done.complete(pass);
         } else {

@@ -166,7 +166,18 @@ public final class SharedScan implements Scan {
                 }
                 await(pause);
             }
-            return Optional.of(ended.remove()::finish);
+            ScanTask task = ended.remove();
+            return Optional.of(() -> task.finish(() -> leave(task)));
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void leave(ScanTask task) {
+        lock.lock();
+        try {
+            admission.leave(task);
+            changed.signal();
         } finally {
             lock.unlock();
         }
@@ -218,7 +229,6 @@ public final class SharedScan implements Scan {
             for (ScanTask.Slot slot : turn.slots()) {
                 ScanTask task = slot.task();
                 if (task.release(slot)) {
-                    admission.leave(task);
                     absentJobs.passEnded(task.request.kept(), now);
                     ended.add(task);
                     changed.signal();

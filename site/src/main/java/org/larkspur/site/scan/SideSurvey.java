@@ -9,9 +9,6 @@ import org.larkspur.gate.SideEvidence;
  * an earlier pass, or else the first of those sums gathers it.
  */
 final class SideSurvey {
-    /** In each accumulator, once most columns have shown their variety. */
-    static final long BYTES_PER_COLUMN = 96;
-
     private final Rules rules;
     private final int cols;
     private final boolean wanted;
@@ -42,14 +39,14 @@ final class SideSurvey {
         return known.map(SideEvidence::rows);
     }
 
-    SideEvidence newShare() {
-        return new SideEvidence(rules, cols);
+    long mostBytes() {
+        return SideEvidence.mostBytes(rules, cols);
     }
 
-    /** Of the accumulators that have finished. Nothing is allocated until the consumer has been granted its memory. */
-    SideEvidence gathered() {
+    /** Of the rows so far. Nothing is allocated until the consumer has been granted its memory. */
+    synchronized SideEvidence gathered() {
         if (gathered == null) {
-            gathered = newShare();
+            gathered = new SideEvidence(rules, cols);
         }
         return gathered;
     }

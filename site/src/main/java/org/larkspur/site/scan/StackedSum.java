@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.CellEvidence;
 import org.larkspur.gate.Certificate;
 import org.larkspur.gate.ReleaseGate;
 import org.larkspur.gate.Rules;
@@ -26,13 +27,13 @@ final class StackedSum implements Summation {
     private static final int ARRAYS_PER_EVIDENCE = 6;
 
     /** A step has paid for so many numbers of evidence for each of its cells. */
-    private static final int PAID_PER_CELL = 8;
+    private static final int PAID_PER_CELL = 6;
 
     /** A cohort of unknown size is taken to be one row in so many. */
     private static final int SMALL_COHORT = 8;
 
-    /** Exact evidence takes a kilobyte a cell. */
-    private static final int MOST_EXACT_AT_ONCE = 1 << 13;
+    /** Exact evidence takes a kilobyte a cell at the usual threshold, and more at a higher one. */
+    private static final long MOST_EXACT_BYTES_AT_ONCE = 9L << 20;
 
     private final Rules rules;
     private final transient ScanStatistics statistics;
@@ -80,11 +81,15 @@ final class StackedSum implements Summation {
     private List<Summation> exactly(BitSet cells) {
         int[] all = cells.stream().toArray();
         List<Summation> sums = new ArrayList<>();
-        for (int from = 0; from < all.length; from += MOST_EXACT_AT_ONCE) {
-            int[] some = Arrays.copyOfRange(all, from, Math.min(all.length, from + MOST_EXACT_AT_ONCE));
+        for (int from = 0; from < all.length; from += mostExactAtOnce()) {
+            int[] some = Arrays.copyOfRange(all, from, Math.min(all.length, from + mostExactAtOnce()));
             sums.addAll(wide.exactly(rules, narrow, layout, some));
         }
         return sums;
+    }
+
+    private int mostExactAtOnce() {
+        return (int) Math.max(1, MOST_EXACT_BYTES_AT_ONCE / CellEvidence.mostBytes(rules));
     }
 
     private int wideCols() {
@@ -107,9 +112,19 @@ final class StackedSum implements Summation {
     public long bytesPerAccumulator() {
         long stride = wide.columns().shifts().length;
         long copied = wide instanceof WideSide.Copied ? 2 * stride * Tile.ROWS : 0;
-        long unpaid = Math.max(0, ARRAYS_PER_EVIDENCE * stride - (long) PAID_PER_CELL * wideCols());
-        long side = gathersSide ? SideSurvey.BYTES_PER_COLUMN * stride : 0;
-        return side + (copied + (stride + unpaid + Tile.ROWS) * narrow.cols()) * Double.BYTES;
+        long ranges = gathersSide ? SideEvidence.BYTES_OF_A_RANGE * stride : 0;
+        long vectors = narrow instanceof Operand.Computed ? Tile.ROWS : 2L * Tile.ROWS;
+        return ranges
+                + (copied + (stride + vectors) * narrow.cols()) * Double.BYTES
+                + CellEvidence.mostBytes(rules) * narrow.cols();
+    }
+
+    @Override
+    public long sharedBytes() {
+        long paid = layout.released() ? (long) PAID_PER_CELL * wideCols() : 0;
+        long unpaid = Math.max(0, (long) ARRAYS_PER_EVIDENCE * wide.columns().shifts().length - paid);
+        return (gathersSide ? survey.mostBytes() : 0)
+                + (unpaid * Double.BYTES + CellEvidence.mostBytes(rules)) * narrow.cols();
     }
 
     @Override
@@ -163,7 +178,7 @@ final class StackedSum implements Summation {
                 doubtful.set(cell, !watched.get(cell) && !proved(gate, certificate, column, k));
             }
         }
-        statistics.watch(product, hard.cardinality() <= MOST_EXACT_AT_ONCE ? hard : new BitSet());
+        statistics.watch(product, hard.cardinality() <= mostExactAtOnce() ? hard : new BitSet());
         return exactly(doubtful);
     }
 
@@ -185,7 +200,7 @@ final class StackedSum implements Summation {
     private final class Accumulator implements ScanConsumer.Accumulator {
         private final Function<Tile, double[]> narrowValues;
         private final Function<Tile, double[]> wideValues;
-        private final SideEvidence seen = gathersSide ? survey.newShare() : null;
+        private final SideEvidence seen = gathersSide ? survey.gathered() : null;
         private final StackedEvidence.PartialSum[] partials = new StackedEvidence.PartialSum[narrow.cols()];
         private final double[][] weights = new double[narrow.cols()][];
         private final double[][] batches = new double[narrow.cols()][];
@@ -258,9 +273,7 @@ final class StackedSum implements Summation {
 
         @Override
         public void finish() {
-            if (seen != null) {
-                survey.gathered().merge(seen);
-            }
+
             for (StackedEvidence.PartialSum partial : partials) {
                 partial.finish();
             }

@@ -14,6 +14,11 @@ interface Summation {
 
     long bytesPerAccumulator();
 
+    /** See {@link ScanConsumer#sharedBytes}. */
+    default long sharedBytes() {
+        return 0;
+    }
+
     /** The one that its sums are taken on, if any. Its arithmetic is not in {@link #flopsPerRow}. */
     default Optional<DerivedTable> derivedTable() {
         return Optional.empty();
