@@ -37,6 +37,6 @@ public final class Declined extends RuntimeException {
             LoggerFactory.getLogger(Declined.class)
                     .error("A fragment failed: {} at {}", cause.getClass().getName(), List.of(cause.getStackTrace()));
         }
-        return new Verdict.Refused(Refusal.MALFORMED);
+        return new Verdict.Refused(cause instanceof OutOfMemoryError ? Refusal.TOO_LARGE : Refusal.MALFORMED);
     }
 }

@@ -2,6 +2,9 @@ package org.larkspur.gate;
 
 /** How a vector divides the rows, for as long as it may turn out to be a narrow filter. */
 public final class FilterEvidence {
+    /** The heap that one takes. */
+    public static final long BYTES = 104;
+
     private final int threshold;
     private final boolean condition;
     private final double[] values = new double[2];

@@ -1,6 +1,7 @@
 package org.larkspur.protocol;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,7 @@ public final class FatalErrors {
     private static final Logger LOG = LoggerFactory.getLogger(FatalErrors.class);
 
     private static volatile boolean installed;
+    private static volatile Consumer<Throwable> beforeExit = _ -> {};
 
     private FatalErrors() {}
 
@@ -42,8 +44,23 @@ public final class FatalErrors {
                 .uncaughtExceptionHandler((thread, cause) -> died(thread, cause, true));
     }
 
-    private static void died(Thread thread, Throwable cause, boolean fatal) {
+    /** For an error that a library would swallow if it were left to end the thread. */
+    public static void cannotGoOn(Error cause) {
+        died(Thread.currentThread(), cause, true);
+    }
+
+    /** Replaces what is done with the cause just before the process exits. */
+    public static void beforeExit(Consumer<Throwable> action) {
+        beforeExit = action;
+    }
+
+    private static void died(Thread thread, Throwable failure, boolean fatal) {
+        // The JVM's spare OutOfMemoryError cannot suppress itself, so a try with resources wraps it.
+        Throwable cause = failure.getCause() instanceof VirtualMachineError error ? error : failure;
         try {
+            if (fatal && installed) {
+                beforeExit.accept(cause);
+            }
             // An exception's message might quote a site's data.
             LOG.error(
                     "The thread {} died of {}{}, at {}",

@@ -11,6 +11,7 @@ import java.util.ServiceLoader;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
@@ -80,6 +81,7 @@ public record SiteNode(
                 log,
                 Math.max(2, config.scanThreads())));
         Gateway gateway = new Gateway(config.markDir(), store, policy, log, evaluator, joins, Scheduler.system());
+        FatalErrors.beforeExit(gateway::dying);
         ProtocolVersion protocol = new ProtocolVersion();
         gateway.dial(
                 new LinkDialer(credentials, protocol),

@@ -32,6 +32,17 @@ public record InnerFilter(RowExpr vector, boolean condition) {
         return filters;
     }
 
+    /** The most heap that it takes to find the filters among some nodes, and to hold one tally of each. */
+    public static long mostBytes(List<RowExpr> nodes) {
+        long columns = nodes.stream()
+                .flatMap(node -> suspects(node, Map.of()).stream())
+                .filter(filter -> !(filter.vector.op() instanceof RowOp.Constant) || filter.condition)
+                .distinct()
+                .mapToLong(filter -> filter.vector.cols())
+                .sum();
+        return FilterEvidence.BYTES * columns + Piecewise.mostBytes(nodes);
+    }
+
     /** The filters anywhere inside one aggregate's operands. */
     static Stream<InnerFilter> in(List<RowExpr> operands, Rules rules, DatasetStatistics datasets) {
         List<RowExpr> nodes = RowExpr.inputsFirst(operands);

@@ -96,6 +96,27 @@ final class Piecewise {
         return joints;
     }
 
+    /** The most heap that {@link #jointsIn} takes at one time, for operands with these nodes. */
+    static long mostBytes(List<RowExpr> nodes) {
+        Map<Integer, Integer> nodesOfWidth = new HashMap<>();
+        Map<RowExpr, Integer> pointsOfAColumn = new HashMap<>();
+        for (RowExpr node : nodes) {
+            if (!isConstant(node)) {
+                nodesOfWidth.merge(node.cols(), 1, Integer::sum);
+            }
+            Threshold.of(node)
+                    .ifPresent(test -> pointsOfAColumn.merge(test.subject(), test.ofMagnitude() ? 2 : 1, Integer::sum));
+        }
+        long most = 0;
+        for (Map.Entry<RowExpr, Integer> subject : pointsOfAColumn.entrySet()) {
+            int cols = subject.getKey().cols();
+            long cases = (long) CASES * cols * Math.min(subject.getValue(), 2 * MOST_THRESHOLDS);
+            long values = Math.min(MOST_VALUES, nodesOfWidth.getOrDefault(cols, 0));
+            most = Math.max(most, cases * values * (Double.BYTES + 1));
+        }
+        return most;
+    }
+
     private List<RowExpr> joints() {
         Deque<RowExpr> waiting = new ArrayDeque<>(uses.of(subject));
         while (!waiting.isEmpty() && folded.size() < MOST_VALUES) {

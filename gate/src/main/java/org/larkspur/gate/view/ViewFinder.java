@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
@@ -48,7 +49,7 @@ public final class ViewFinder {
     }
 
     private void visit(RowExpr node) {
-        if (!mayBeView(node)) {
+        if (!mayBeView(node, found.keySet())) {
             return;
         }
         boolean worthRemembering = node.cols() > 1;
@@ -64,12 +65,13 @@ public final class ViewFinder {
         }
     }
 
-    private boolean mayBeView(RowExpr node) {
+    /** Whether it takes memory to find out, given the earlier nodes that are views. */
+    public static boolean mayBeView(RowExpr node, Set<RowExpr> views) {
         if (node.op() instanceof RowOp.Product || node.op() instanceof RowOp.Recall) {
             return false;
         }
         for (RowExpr input : node.inputs()) {
-            if (!found.containsKey(input)) {
+            if (!views.contains(input)) {
                 return false;
             }
         }

@@ -10,6 +10,8 @@ import org.larkspur.protocol.Wire;
 public final class EncodedWork {
     public static final int MAX_BYTES = 32 << 20;
     public static final int MAX_FRAGMENTS = 16_384;
+    /** A site decodes a step before it can tell what to charge for it, and has no room to compile more than these. */
+    static final int MAX_NODES = 1 << 18;
 
     private final ByteString tail;
     private final List<DictionaryEntry> dictionaryEntries;
@@ -23,11 +25,20 @@ public final class EncodedWork {
                             .formatted(MAX_BYTES >> 20, MAX_FRAGMENTS),
                     "Multiply by smaller matrices, or carry a vector through fewer iterations.");
         }
+        if (work.getNodesCount() > MAX_NODES) {
+            throw beyond(
+                    "one round trip would send a site more than " + MAX_NODES + " operations",
+                    "Carry a vector through fewer iterations.");
+        }
         this.tail = Wire.ToSite.newBuilder()
                 .setStep(Wire.Step.newBuilder().setWork(work.toByteString()))
                 .build()
                 .toByteString();
         this.dictionaryEntries = List.copyOf(dictionaryEntries);
+    }
+
+    static LarkspurException beyond(String limit, String hint) {
+        return new LarkspurException(ErrorCode.LIMIT_EXCEEDED, limit, hint);
     }
 
     /**

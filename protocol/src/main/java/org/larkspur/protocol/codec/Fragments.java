@@ -21,6 +21,11 @@ final class Fragments {
     private Fragments() {}
 
     static Wire.Fragment.Builder encode(Fragment fragment, ToLongFunction<RowExpr> position) {
+        if (fragment.cohort().filters().size() > MAX_FILTERS) {
+            throw EncodedWork.beyond(
+                    "an aggregate is over rows that more than " + MAX_FILTERS + " filters choose",
+                    "Use fewer filters.");
+        }
         Wire.Fragment.Builder wire =
                 Wire.Fragment.newBuilder().setBase(fragment.cohort().base().name());
         fragment.cohort().filters().forEach(filter -> wire.addFilters(position.applyAsLong(filter)));

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -26,6 +27,19 @@ final class Nodes {
     private static final int MAX_DATASETS = 32;
 
     private Nodes() {}
+
+    /** @throws LarkspurException if no site would decode the node */
+    static void checkLimits(RowExpr node) {
+        if (node.datasets().size() > MAX_DATASETS) {
+            throw EncodedWork.beyond(
+                    "one value at the sites reads more than " + MAX_DATASETS + " datasets",
+                    "Aggregate fewer datasets at a time.");
+        } else if (node.inputs().size() > MAX_INPUTS || node.cols() > MAX_COLS) {
+            throw EncodedWork.beyond(
+                    "one value at the sites has more than %d parts or %d columns".formatted(MAX_INPUTS, MAX_COLS),
+                    "Use fewer columns.");
+        }
+    }
 
     /** The caller adds the inputs. */
     static Wire.Node.Builder encode(RowOp op) {

@@ -26,6 +26,7 @@ public final class WorkDecoder {
         require(step.getWork().size() <= EncodedWork.MAX_BYTES, "too large a work");
         Wire.Work work = Messages.parse(Wire.Work.getDefaultInstance(), step.getWork());
         require(work.getFragmentsCount() <= EncodedWork.MAX_FRAGMENTS, "too many fragments");
+        require(work.getNodesCount() <= EncodedWork.MAX_NODES, "too many nodes");
 
         List<RowExpr> nodes = new ArrayList<>(work.getNodesCount());
         LongFunction<RowExpr> earlier = position -> {
@@ -46,10 +47,12 @@ public final class WorkDecoder {
     }
 
     /**
-     * A bad definition is passed over, not thrown. Those after it may be sound and another job's, and only work that
+     * Takes only the step's dictionary entries.
+     *
+     * <p>A bad definition is passed over, not thrown. Those after it may be sound and another job's, and only work that
      * uses the bad one should be refused.
      */
-    private void learn(Wire.Step step) {
+    public void learn(Wire.Step step) {
         if (step.getForgetDictionaryEntries()) {
             dictionary.clear();
             weight = 0;

@@ -66,6 +66,7 @@ public final class WorkEncoder {
         }
 
         private void classify(RowExpr node) {
+            Nodes.checkLimits(node);
             if (!(node.op() instanceof RowOp.Keep || node.op() instanceof RowOp.Recall)
                     && plain.containsAll(node.inputs())) {
                 plain.add(node);

@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.Wire;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,6 +95,10 @@ abstract class GrpcLink implements Link {
             }
         } catch (RuntimeException e) {
             LOG.warn("Closing the link to {} over a message that could not be handled", peer, e);
+            close();
+        } catch (Error e) {
+            // gRPC would swallow it, and leave the node with whatever was half done.
+            FatalErrors.cannotGoOn(e);
             close();
         }
     }

@@ -97,7 +97,7 @@ public final class ShardedScan implements Scan {
             ServiceClass service = shardable.brief() ? ServiceClass.HEAVY : ServiceClass.of(request, cohort, consumer);
             RemoteAttempts.Registration registration = registrations.admit(request.kept(), balance.cut());
             dispatchers.get(service).add(new WaitingConsumer<>(registration, request, cohort, shardable, done));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             done.completeExceptionally(e);
         }
         return done;
@@ -163,7 +163,7 @@ public final class ShardedScan implements Scan {
     private List<ShardOutcome.Report> reportsOrNone(List<WaitingConsumer<?>> batch) {
         try {
             return reportsOn(batch);
-        } catch (RuntimeException | OutOfMemoryError e) {
+        } catch (RuntimeException | Error e) {
             LOG.error(
                     "A batch could not be sent or read: {} at {}", e.getClass().getName(), List.of(e.getStackTrace()));
             return List.of();

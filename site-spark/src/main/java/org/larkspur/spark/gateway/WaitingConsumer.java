@@ -44,7 +44,7 @@ record WaitingConsumer<F>(
     void completeWith(List<ShardOutcome> outcomes) {
         try {
             done.complete(addUp(outcomes.stream().map(WaitingConsumer::found).toList()));
-        } catch (RuntimeException | OutOfMemoryError e) {
+        } catch (RuntimeException | Error e) {
             done.completeExceptionally(e);
         }
     }

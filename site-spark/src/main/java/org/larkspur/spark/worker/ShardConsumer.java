@@ -58,7 +58,7 @@ final class ShardConsumer {
         cohort = spec.cohort();
         try {
             consumer.complete(spec.shardPlan().consumer(request));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             consumer.completeExceptionally(e);
         }
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -40,6 +41,8 @@ import org.larkspur.site.store.Snapshot;
 
 /** A site's executor: it runs the steps of all attempts in one shared scan, and returns only what the gate has judged. */
 public final class Evaluator implements AutoCloseable {
+    private static final Verdict TOO_LARGE = new Verdict.Refused(Refusal.TOO_LARGE);
+
     private final RowMemory memory;
     private final SharedScan scan;
     private final Scan passes;
@@ -67,19 +70,28 @@ public final class Evaluator implements AutoCloseable {
         moments = new MomentService(passes, plain, memory.work());
     }
 
+    /** For a step that nothing has been charged for. */
+    public CompletableFuture<List<Verdict>> evaluate(
+            AttemptId attempt, AnalystId analyst, Snapshot snapshot, int threshold, Work work) {
+        return evaluate(attempt, analyst, snapshot, threshold, work, PlanMemory.roomFor(work, WorkMemory.LARGEST_STEP));
+    }
+
     /**
      * One verdict for each fragment, in order. The future may be completed on a scan thread, so hand long work on. It
      * fails only by cancellation, when the attempt is discarded. Keep the snapshot pinned until it is done.
+     *
+     * @param planBytes what the step has paid for its plans. The fragments of a larger one are refused
      */
     public CompletableFuture<List<Verdict>> evaluate(
-            AttemptId attempt, AnalystId analyst, Snapshot snapshot, int threshold, Work work) {
+            AttemptId attempt, AnalystId analyst, Snapshot snapshot, int threshold, Work work, long planBytes) {
         KeptValues kept = attempts.computeIfAbsent(attempt, _ -> new KeptValues(memory));
         Request request = new Request(attempt, analyst, snapshot, new Rules(threshold), kept, kept.newDrafts(), true);
         List<Inspection> inspections = work.fragments().stream()
                 .map(fragment -> Inspection.of(request, fragment))
                 .toList();
         Verdict[] verdicts = new Verdict[inspections.size()];
-        return start(request, work.fragments(), inspections, verdicts).handle((_, failure) -> {
+        PlanQueue plans = new PlanQueue(planBytes, () -> request.cancelled() || closed);
+        return start(request, work.fragments(), inspections, verdicts, plans).handle((_, failure) -> {
             Set<KeptName> cleared = new HashSet<>();
             for (int i = 0; i < verdicts.length; i++) {
                 if (verdicts[i] == null) {
@@ -98,9 +110,13 @@ public final class Evaluator implements AutoCloseable {
 
     /** Sends each fragment on its way. The plain aggregates of one cohort go together. */
     private CompletableFuture<Void> start(
-            Request request, List<Fragment> fragments, List<Inspection> inspections, Verdict[] verdicts) {
+            Request request,
+            List<Fragment> fragments,
+            List<Inspection> inspections,
+            Verdict[] verdicts,
+            PlanQueue plans) {
         Map<Cohort, List<Integer>> byCohort = new LinkedHashMap<>();
-        List<CompletableFuture<?>> running = new ArrayList<>();
+
         for (int i = 0; i < verdicts.length; i++) {
             int index = i;
             Fragment fragment = fragments.get(i);
@@ -108,26 +124,38 @@ public final class Evaluator implements AutoCloseable {
                     inspections.get(i).objection().or(() -> BoundProof.settle(request.rules(), request, fragment));
             if (atOnce.isPresent()) {
                 verdicts[i] = atOnce.get();
-            } else if (fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct) {
-                running.add(fromMoments(request, fragment).thenAccept(verdict -> verdicts[index] = verdict));
+            } else if (PlanMemory.restsOnMoments(fragment)) {
+                if (!plans.add(
+                        PlanMemory.of(List.of(fragment)),
+                        () -> fromMoments(request, fragment).thenAccept(verdict -> verdicts[index] = verdict))) {
+                    verdicts[i] = TOO_LARGE;
+                }
             } else {
                 byCohort.computeIfAbsent(fragment.cohort(), _ -> new ArrayList<>())
                         .add(i);
             }
         }
-        byCohort.forEach((cohort, indices) -> running.add(aggregates
-                .evaluate(
-                        request,
-                        cohort,
-                        indices.stream()
-                                .map(i -> BoundProof.simplify(request, fragments.get(i)))
-                                .toList())
-                .thenAccept(found -> {
-                    for (int i = 0; i < indices.size(); i++) {
-                        verdicts[indices.get(i)] = found.get(i);
-                    }
-                })));
-        return CompletableFuture.allOf(running.toArray(CompletableFuture[]::new));
+        byCohort.forEach((cohort, indices) -> {
+            List<Fragment> own = indices.stream().map(fragments::get).toList();
+            boolean fits = plans.add(
+                    PlanMemory.of(own),
+                    () -> aggregates
+                            .evaluate(
+                                    request,
+                                    cohort,
+                                    own.stream()
+                                            .map(fragment -> BoundProof.simplify(request, fragment))
+                                            .toList())
+                            .thenAccept(found -> {
+                                for (int i = 0; i < indices.size(); i++) {
+                                    verdicts[indices.get(i)] = found.get(i);
+                                }
+                            }));
+            if (!fits) {
+                indices.forEach(i -> verdicts[i] = TOO_LARGE);
+            }
+        });
+        return plans.run();
     }
 
     private CompletableFuture<Verdict> fromMoments(Request request, Fragment fragment) {

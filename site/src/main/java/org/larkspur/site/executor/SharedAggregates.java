@@ -2,11 +2,15 @@ package org.larkspur.site.executor;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -26,6 +30,8 @@ final class SharedAggregates {
     private static final int MOST_CELLS = 1 << 19;
     private static final int MOST_CELLS_OF_ONE = 1 << 13;
     private static final int CELLS_OF_AN_ENTRY = 64;
+    /** Only ever seen by jobs that waited, which then take a pass of their own. */
+    private static final Verdict FAILED = new Verdict.Refused(Refusal.MALFORMED);
 
     private final PlainAggregates plain;
 
@@ -44,47 +50,58 @@ final class SharedAggregates {
 
     /** As {@link PlainAggregates#evaluate}. */
     CompletableFuture<List<Verdict>> evaluate(Request request, Cohort cohort, List<Fragment> fragments) {
-        List<Slot> slots =
-                fragments.stream().map(fragment -> slotFor(request, fragment)).toList();
-        CompletableFuture<Void> own = inOnePass(
-                request, cohort, slots.stream().filter(slot -> slot.own).toList());
+        List<Slot> slots = fragments.stream()
+                .map(fragment -> new Slot(fragment, keyOf(request, fragment)))
+                .toList();
+        CompletableFuture<Void> own = inOnePass(request, cohort, slots, this::claim);
         CompletableFuture<?>[] everyVerdict =
                 slots.stream().map(slot -> slot.verdict).toArray(CompletableFuture[]::new);
         // Another job's pass may have been cancelled, or refused for something else that it asked.
         return own.thenCompose(_ -> CompletableFuture.allOf(everyVerdict))
-                .thenCompose(_ -> inOnePass(
-                        request,
-                        cohort,
-                        slots.stream().filter(Slot::takeOverUnlessCleared).toList()))
+                .thenCompose(_ -> inOnePass(request, cohort, slots, Slot::takeOverUnlessCleared))
                 .thenApply(_ -> slots.stream().map(slot -> slot.verdict.join()).toList());
     }
 
-    private Slot slotFor(Request request, Fragment fragment) {
-        Slot slot = new Slot(fragment, keyOf(request, fragment));
+    /** Publishes the slot's verdict, unless an earlier one is there to wait for. */
+    private boolean claim(Slot slot) {
         slot.key.map(key -> known.asMap().putIfAbsent(key, slot.verdict)).ifPresent(earlier -> {
             slot.verdict = earlier;
             slot.own = false;
         });
-        return slot;
+        return slot.own;
     }
 
-    private CompletableFuture<Void> inOnePass(Request request, Cohort cohort, List<Slot> slots) {
-        if (slots.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return plain.evaluate(
-                        request,
-                        cohort,
-                        slots.stream().map(slot -> slot.fragment).toList())
-                .thenAccept(verdicts -> {
-                    for (int i = 0; i < slots.size(); i++) {
-                        Slot slot = slots.get(i);
-                        if (!(verdicts.get(i) instanceof Cleared)) {
-                            slot.key.ifPresent(key -> known.asMap().remove(key, slot.verdict));
-                        }
-                        slot.verdict.complete(verdicts.get(i));
+    /** Whatever fails, each slot that was taken gets a verdict, since other jobs may be waiting for it. */
+    private CompletableFuture<Void> inOnePass(Request request, Cohort cohort, List<Slot> slots, Predicate<Slot> takes) {
+        List<Slot> taken = new ArrayList<>(slots.size());
+        return CompletableFuture.completedFuture(null)
+                .thenCompose(_ -> {
+                    slots.stream().filter(takes).forEach(taken::add);
+                    return taken.isEmpty()
+                            ? CompletableFuture.completedFuture(List.<Verdict>of())
+                            : plain.evaluate(
+                                    request,
+                                    cohort,
+                                    taken.stream().map(slot -> slot.fragment).toList());
+                })
+                .handle((verdicts, failure) -> {
+                    for (int i = 0; i < taken.size(); i++) {
+                        settle(taken.get(i), failure == null ? verdicts.get(i) : FAILED);
                     }
+                    if (failure != null) {
+                        throw failure instanceof CompletionException wrapped
+                                ? wrapped
+                                : new CompletionException(failure);
+                    }
+                    return null;
                 });
+    }
+
+    private void settle(Slot slot, Verdict verdict) {
+        if (!(verdict instanceof Cleared)) {
+            slot.key.ifPresent(key -> known.asMap().remove(key, slot.verdict));
+        }
+        slot.verdict.complete(verdict);
     }
 
     /** Empty if the fragment depends on a model, which no other job has, or on its attempt's kept values. */

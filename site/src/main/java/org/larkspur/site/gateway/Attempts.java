@@ -60,6 +60,7 @@ final class Attempts {
     record Fenced<T>() implements Outcome<T> {}
 
     private final Fence fence;
+    private final Suspects suspects;
 
     private final SiteStore store;
     private final PolicyFile policy;
@@ -72,9 +73,11 @@ final class Attempts {
     private final WorkMemory memory;
     private final Admission admission;
 
-    Attempts(Fence fence, SiteStore store, PolicyFile policy, Evaluator evaluator, AwakeClock clock) {
+    Attempts(
+            Fence fence, Suspects suspects, SiteStore store, PolicyFile policy, Evaluator evaluator, AwakeClock clock) {
 
         this.fence = fence;
+        this.suspects = suspects;
 
         this.store = store;
         this.policy = policy;
@@ -90,6 +93,10 @@ final class Attempts {
 
     long fence() {
         return fence.term();
+    }
+
+    Suspects suspects() {
+        return suspects;
     }
 
     SitePolicy policy() {
@@ -159,7 +166,7 @@ final class Attempts {
         if (!terms.admits(purpose.analyst()) || !request.datasets().stream().allMatch(terms::admits)) {
             return new Refused<>(Refusal.NOT_ADMITTED);
         }
-        if (request.resultCells() > MAX_REPLY_CELLS) {
+        if (request.resultCells() > MAX_REPLY_CELLS || request.bytes() > WorkMemory.LARGEST_STEP) {
             return new Refused<>(Refusal.TOO_LARGE);
         }
         AttemptId attempt = purpose.stamp().attempt();
@@ -192,7 +199,7 @@ final class Attempts {
             return new Granted<>(lease, known.get());
         }
         Admission.Need need = request.needOn(lease.snapshot());
-        return admission.tryEnter(attempt, need, clock.nanos())
+        return !suspects.mustWait(attempt.job()) && admission.tryEnter(attempt, need, clock.nanos())
                 ? new Granted<>(lease, evaluate(attempt, lease, question, request, need))
                 : new Busy<>();
     }
@@ -298,17 +305,27 @@ final class Attempts {
     private CompletableFuture<List<Verdict>> evaluate(
             AttemptId attempt, Lease lease, Lease.Question question, DecodedWork request, Admission.Need need) {
         Pin reading = store.pin(lease.snapshot().version()).orElseThrow();
+        suspects.begin(attempt.job());
         CompletableFuture<List<Verdict>> verdicts;
         try {
             ScreenedWork screening = ScreenedWork.of(request.work(), policy.approvals(), lease.subject());
             verdicts = screening.completed(evaluator.evaluate(
-                    attempt, lease.analyst(), reading.snapshot(), question.threshold(), screening.admitted()));
-        } catch (RuntimeException e) {
+                    attempt,
+                    lease.analyst(),
+                    reading.snapshot(),
+                    question.threshold(),
+                    screening.admitted(),
+                    request.planBytes()));
+        } catch (RuntimeException | Error e) {
             verdicts = CompletableFuture.failedFuture(e);
         }
-        var _ = verdicts.whenComplete((_, _) -> {
+        var _ = verdicts.whenComplete((found, failure) -> {
             reading.close();
             admission.finish(need);
+            suspects.end(attempt.job());
+            if (failure == null && found.stream().noneMatch(Verdict.Forgotten.class::isInstance)) {
+                suspects.acquit(attempt.job());
+            }
         });
         if (request.resultCells() <= MAX_REMEMBERED_CELLS) {
             lease.remember(question, verdicts, request.resultCells() * Double.BYTES);

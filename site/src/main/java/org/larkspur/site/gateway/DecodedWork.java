@@ -10,6 +10,7 @@ import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.site.executor.PlanMemory;
 import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.store.Snapshot;
@@ -20,6 +21,7 @@ import org.larkspur.site.store.Table;
  *
  * @param lineages one for each fragment
  * @param bytes the heap that it takes until its verdicts are there, apart from its consumers and builds
+ * @param planBytes the part of that which is for its plans
  * @param keptColumns of all the values that it keeps
  * @param recalls whether it goes on from kept values
  */
@@ -29,18 +31,18 @@ record DecodedWork(
         Set<DatasetName> datasets,
         long resultCells,
         long bytes,
+        long planBytes,
         long keptColumns,
         boolean recalls) {
     private static final int BYTES_OF_A_STEP = 32 << 10;
 
-    /** Its recipe, and its part of a compiled program. */
-    private static final int BYTES_OF_A_NODE = 512;
+    private static final int BYTES_OF_A_NODE = 256;
 
-    /** A product's factor is held as it came, as a matrix, and packed for the kernel. */
-    private static final int COPIES_OF_THE_WIRE = 3;
+    /** A product's factor is held as it came, and as a matrix. */
+    private static final int COPIES_OF_THE_WIRE = 2;
 
-    /** The evidence, which outlives the pass, and then the cell in the verdict and in the reply. */
-    private static final int BYTES_OF_A_CELL = 96;
+    /** The cell in the verdict, and the size of its terms. */
+    private static final int BYTES_OF_A_CELL = 16;
 
     static DecodedWork of(Work work, int wireBytes) {
         List<Lineage> lineages = new ArrayList<>();
@@ -69,8 +71,8 @@ record DecodedWork(
             keptColumns += node.op() instanceof RowOp.Keep ? node.cols() : 0;
             recalls |= node.op() instanceof RowOp.Recall;
         }
-        return new DecodedWork(
-                work, lineages, datasets, cells, Math.min(bytes, WorkMemory.LARGEST_STEP), keptColumns, recalls);
+        long plans = bytes > WorkMemory.LARGEST_STEP ? 0 : PlanMemory.roomFor(work, WorkMemory.LARGEST_STEP - bytes);
+        return new DecodedWork(work, lineages, datasets, cells, bytes + plans, plans, keptColumns, recalls);
     }
 
     /** A carried value and its successor are both held during a step. A filter may leave them far fewer rows. */

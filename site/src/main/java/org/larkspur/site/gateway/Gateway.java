@@ -50,7 +50,7 @@ public final class Gateway implements AutoCloseable {
         this.unsent = evaluator.workMemory().unsent;
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
-        this.attempts = new Attempts(new Fence(markFolder), store, policy, evaluator, clock);
+        this.attempts = new Attempts(new Fence(markFolder), new Suspects(markFolder), store, policy, evaluator, clock);
         this.status = new SiteStatus(store, log, evaluator);
         store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
     }
@@ -63,6 +63,11 @@ public final class Gateway implements AutoCloseable {
             ticking.cancel();
             dialer.close();
         };
+    }
+
+    /** Call it if the process is about to exit of this failure. */
+    public void dying(Throwable cause) {
+        attempts.suspects().died(cause);
     }
 
     public boolean hasJobs() {

@@ -11,6 +11,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.gate.Verdict;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.WorkDecoder;
@@ -41,8 +42,22 @@ final class Steps {
     }
 
     void take(Wire.Step step) {
-        Optional<DecodedWork> decoded = decode(step);
         Stamp stamp = Identifiers.decode(step.getStamp());
+        attempts.suspects().begin(stamp.attempt().job());
+        try {
+            take(step, stamp);
+        } catch (Error e) {
+            // Here, while the job is still in hand.
+            FatalErrors.cannotGoOn(e);
+            throw e;
+        } finally {
+            attempts.suspects().end(stamp.attempt().job());
+        }
+    }
+
+    private void take(Wire.Step step, Stamp stamp) {
+        boolean barred = attempts.suspects().isBarred(stamp.attempt().job());
+        Optional<DecodedWork> decoded = decode(step, barred);
         Purpose purpose;
         try {
             purpose = new Purpose(new AnalystId(step.getAnalyst()), stamp, new DataVersion(step.getVersion()));
@@ -51,7 +66,7 @@ final class Steps {
             return;
         }
         if (decoded.isEmpty()) {
-            refusals.refuse(purpose, Refusal.MALFORMED);
+            refusals.refuse(purpose, barred ? Refusal.TOO_LARGE : Refusal.MALFORMED);
             return;
         }
         Work work = decoded.get().work();
@@ -85,8 +100,12 @@ final class Steps {
                         }));
     }
 
-    private Optional<DecodedWork> decode(Wire.Step step) {
+    private Optional<DecodedWork> decode(Wire.Step step, boolean barred) {
         try {
+            if (barred) {
+                decoder.learn(step);
+                return Optional.empty();
+            }
             return Optional.of(
                     DecodedWork.of(decoder.decode(step), step.getWork().size()));
         } catch (IllegalArgumentException malformed) {
@@ -125,7 +144,7 @@ final class Steps {
                     purpose.stamp().step(),
                     failure.getClass().getName(),
                     List.of(failure.getStackTrace()));
-            refusals.refuse(purpose, Refusal.MALFORMED);
+            refusals.refuse(purpose, failure instanceof OutOfMemoryError ? Refusal.TOO_LARGE : Refusal.MALFORMED);
         }
     }
 }

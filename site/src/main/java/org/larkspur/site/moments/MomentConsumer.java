@@ -19,4 +19,9 @@ abstract class MomentConsumer<F> implements Shardable<F> {
     public long bytesPerAccumulator() {
         return rows.bytesPerAccumulator();
     }
+
+    @Override
+    public long sharedBytes() {
+        return rows.sharedBytes();
+    }
 }

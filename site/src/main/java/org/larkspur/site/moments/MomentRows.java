@@ -59,6 +59,10 @@ final class MomentRows {
                 + (long) Double.BYTES * Panel.ROWS * (moments.resultRows() + moments.resultCols());
     }
 
+    long sharedBytes() {
+        return program.sharedBytes();
+    }
+
     /** What the gate says of the row filters inside the operands, once a whole pass is over. */
     Optional<Refusal> refusal() {
         return program.refusal(judged);

@@ -65,7 +65,8 @@ final class FusedConsumer implements Shardable<FusedConsumer.Found> {
 
     @Override
     public long sharedBytes() {
-        return sums.stream().mapToLong(Summation::sharedBytes).sum();
+        return program.sharedBytes()
+                + sums.stream().mapToLong(Summation::sharedBytes).sum();
     }
 
     @Override

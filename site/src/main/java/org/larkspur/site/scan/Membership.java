@@ -41,7 +41,7 @@ final class Membership {
         try {
             CohortSurvey survey = new CohortSurvey(request, cohort, fresh.map(CohortCache.Entry::bits));
             return new Membership(cache, fresh, Optional.of(survey), Optional.empty());
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             fresh.ifPresent(cache::release);
             throw e;
         }

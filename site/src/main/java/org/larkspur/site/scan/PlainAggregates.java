@@ -36,7 +36,7 @@ public final class PlainAggregates {
         try {
             verdicts = firstPass(request, cohort, fragments)
                     .thenCompose(pending -> furtherPasses(request, cohort, pending));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             verdicts = CompletableFuture.failedFuture(e);
         }
         return verdicts.exceptionally(failure -> Collections.nCopies(fragments.size(), Declined.verdictOf(failure)));

@@ -9,6 +9,8 @@ import org.larkspur.kernels.scan.VectorStack;
 /** A product with some rows of a broadcast factor: stacked with other consumers' for a folded view, and alone otherwise. */
 final class ProductStep implements Step {
     private static final int FEWEST_COLUMNS_FOR_PANEL = 8;
+    /** Headers and references. */
+    private static final int BYTES_OF_A_COLUMN = 96;
 
     private final Source source;
     private final Factor factor;
@@ -37,30 +39,42 @@ final class ProductStep implements Step {
         return source instanceof Stacked && factor.weights.length == 1 && !factor.adds;
     }
 
-    /** For each accumulator. The step has paid for the factor, but not for the zeros that pad it to the panel's width. */
-    static long bytes(int panelCols, Matrix factor) {
-        int padding = Math.max(0, RowPanel.strideFor(panelCols) - 2 * factor.rows());
-        return (long) factor.cols() * (padding + Tile.ROWS) * Double.BYTES;
+    /** For each accumulator: a column of the product on a tile, and its place in the stack. */
+    static long bytes(Matrix factor) {
+        return (long) factor.cols() * (Tile.ROWS * Double.BYTES + BYTES_OF_A_COLUMN);
+    }
+
+    /** For all accumulators: the factor's columns, padded to the panel's width, and so many of their rows as they came. */
+    static long sharedBytes(int panelCols, int rowsKept, Matrix factor) {
+        return factor.cols() * ((long) (RowPanel.strideFor(panelCols) + rowsKept) * Double.BYTES + BYTES_OF_A_COLUMN);
     }
 
     static Step.Unbound stacked(FoldedView view, Matrix factor, int[] factorRows, int out, boolean adds) {
-        double[][] weights = new double[factor.cols()][];
-        FoldedProduct[] products = new FoldedProduct[factor.cols()];
-        Arrays.setAll(products, col -> new FoldedProduct(view, factor, factorRows, col));
-        Arrays.setAll(weights, col -> products[col].weights());
-        Factor folded = new Factor(weights, adds);
-        return registers -> new ProductStep(new Stacked(view, products), folded, registers[out]);
+        Lazy<FoldedProduct[]> folded = new Lazy<>(() -> {
+            FoldedProduct[] products = new FoldedProduct[factor.cols()];
+            Arrays.setAll(products, col -> new FoldedProduct(view, factor, factorRows, col));
+            return products;
+        });
+        return registers -> {
+            FoldedProduct[] products = folded.get();
+            double[][] weights = new double[products.length][];
+            Arrays.setAll(weights, col -> products[col].weights());
+            return new ProductStep(new Stacked(view, products), new Factor(weights, adds), registers[out]);
+        };
     }
 
     static Step.Unbound ofRegister(int in, Matrix factor, int[] factorRows, int out, boolean adds) {
-        double[][] weights = new double[factor.cols()][RowPanel.strideFor(factorRows.length)];
-        for (int row = 0; row < factorRows.length; row++) {
-            for (int col = 0; col < factor.cols(); col++) {
-                weights[col][row] = factor.get(factorRows[row], col);
+        Lazy<Factor> turned = new Lazy<>(() -> {
+            double[][] weights = new double[factor.cols()][RowPanel.strideFor(factorRows.length)];
+            for (int row = 0; row < factorRows.length; row++) {
+                for (int col = 0; col < factor.cols(); col++) {
+                    weights[col][row] = factor.get(factorRows[row], col);
+                }
             }
-        }
-        Factor turned = new Factor(weights, adds);
-        return registers -> new ProductStep(new Register(registers[in], factorRows.length), turned, registers[out]);
+            return new Factor(weights, adds);
+        });
+        return registers ->
+                new ProductStep(new Register(registers[in], factorRows.length), turned.get(), registers[out]);
     }
 
     @Override

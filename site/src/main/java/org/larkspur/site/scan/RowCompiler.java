@@ -32,6 +32,8 @@ import org.larkspur.site.store.Table;
 final class RowCompiler {
     /** What a cell of element-wise work costs, in the flops of a stacked product. */
     private static final int FLOPS_PER_CELL = 8;
+    /** A step in one frame, and its place in a thread's schedule. */
+    private static final int BYTES_OF_A_STEP = 64;
 
     interface Mapping {
         void map(UnaryOp function, double[] in, double[] out, int count);
@@ -50,6 +52,7 @@ final class RowCompiler {
     private long flops;
     private long bufferBytes;
     private long scratchBytes;
+    private long sharedBytes;
 
     RowCompiler(Request request, CohortName cohort, RowGraph graph, Mapping mapping) {
         this.mapping = mapping;
@@ -67,13 +70,15 @@ final class RowCompiler {
         int[] outputs = new int[roots.size()];
         Arrays.setAll(outputs, i -> registerOf.get(graph.of(roots.get(i))));
         RowProgram.Code code = new RowProgram.Code(steps, registers, constants(), roots, outputs, derived);
-        return new RowProgram(request, code, filters, flops, bytes());
+        return new RowProgram(request, code, filters, flops, bytes(), sharedBytes);
     }
 
-    private Map<Integer, double[]> constants() {
-        Map<Integer, double[]> filled = new HashMap<>();
-        constants.forEach((register, value) -> filled.put(register, Registers.constant(value)));
-        return filled;
+    private Lazy<Map<Integer, double[]>> constants() {
+        return new Lazy<>(() -> {
+            Map<Integer, double[]> filled = new HashMap<>();
+            constants.forEach((register, value) -> filled.put(register, Registers.constant(value)));
+            return filled;
+        });
     }
 
     private void compile(Value value) {
@@ -99,6 +104,7 @@ final class RowCompiler {
             keep(value.node, out);
         }
         for (InnerFilter filter : value.filters) {
+            charge(0, FilterEvidence.BYTES * cols);
             List<FilterEvidence> total = filter.newEvidence(request.rules());
             filters.put(filter, total);
             steps.add(r -> new FilterStep(r[out], filter.newEvidence(request.rules()), total));
@@ -245,7 +251,7 @@ final class RowCompiler {
         boolean adds = false;
         for (Split.Folded part : split.folded()) {
             PanelSource source = part.view().source();
-            chargeProduct(source.cols(), factor);
+            chargeProduct(source.cols(), part.at().length, factor);
             if (source instanceof DerivedTable table) {
                 derived.add(table);
             }
@@ -264,15 +270,16 @@ final class RowCompiler {
                     yield borrowed;
                 }
             };
-            chargeProduct(cols, factor);
+            chargeProduct(cols, 0, factor);
             scratchBytes = Math.max(scratchBytes, (long) Tile.ROWS * cols * Double.BYTES);
             steps.add(ProductStep.ofRegister(in, factor, piece.at(), out, adds));
             adds = true;
         }
     }
 
-    private void chargeProduct(int inputCols, Matrix factor) {
-        charge(2L * inputCols * factor.cols(), ProductStep.bytes(inputCols, factor));
+    private void chargeProduct(int inputCols, int rowsKept, Matrix factor) {
+        sharedBytes += ProductStep.sharedBytes(inputCols, rowsKept, factor);
+        charge(2L * inputCols * factor.cols(), ProductStep.bytes(factor));
     }
 
     private void recall(RowExpr node, int out) {
@@ -298,13 +305,13 @@ final class RowCompiler {
     }
 
     private long bytes() {
-        return registers.bytes() + bufferBytes + scratchBytes;
+        return registers.bytes() + bufferBytes + scratchBytes + (long) BYTES_OF_A_STEP * steps.size();
     }
 
     /** Counts a cost before anything is allocated for it. */
     private void charge(long moreFlops, long moreBytes) {
         flops += moreFlops;
         bufferBytes += moreBytes;
-        ScanAdmission.checkLimits(flops, bytes());
+        ScanAdmission.checkLimits(flops, sharedBytes + bytes());
     }
 }

@@ -22,12 +22,13 @@ public final class RowProgram {
     private final Map<InnerFilter, List<FilterEvidence>> filters;
     private final long flopsPerRow;
     private final long bytesPerFrame;
+    private final long sharedBytes;
 
     /** @param constants registers that hold one number throughout, and are shared by all frames */
     record Code(
             List<Step.Unbound> steps,
             Registers registers,
-            Map<Integer, double[]> constants,
+            Lazy<Map<Integer, double[]>> constants,
             List<RowExpr> roots,
             int[] outputs,
             SequencedSet<DerivedTable> derived) {}
@@ -37,12 +38,14 @@ public final class RowProgram {
             Code code,
             Map<InnerFilter, List<FilterEvidence>> filters,
             long flopsPerRow,
-            long bytesPerFrame) {
+            long bytesPerFrame,
+            long sharedBytes) {
         this.request = request;
         this.code = code;
         this.filters = filters;
         this.flopsPerRow = flopsPerRow;
         this.bytesPerFrame = bytesPerFrame;
+        this.sharedBytes = sharedBytes;
     }
 
     /** @throws Declined if the program is too large, or recalls a value that is not held */
@@ -77,6 +80,11 @@ public final class RowProgram {
         return bytesPerFrame;
     }
 
+    /** What the first frame allocates for them all. */
+    public long sharedBytes() {
+        return sharedBytes;
+    }
+
     public Frame newFrame() {
         return new Frame();
     }
@@ -95,7 +103,8 @@ public final class RowProgram {
 
     /** One accumulator's registers. */
     public final class Frame {
-        private final double[][] registers = code.registers().allocate(code.constants());
+        private final double[][] registers =
+                code.registers().allocate(code.constants().get());
         private final Step[] steps = new Step[code.steps().size()];
 
         private Frame() {

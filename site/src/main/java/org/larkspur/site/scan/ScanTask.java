@@ -78,7 +78,8 @@ final class ScanTask {
                 ServiceClass.isUrgent(request, flopsPerRow, readFlops));
         bytesPerAccumulator = consumer.bytesPerAccumulator()
                 + filters.map(RowProgram::bytesPerFrame).orElse(0L);
-        sharedBytes = consumer.sharedBytes();
+        sharedBytes =
+                consumer.sharedBytes() + filters.map(RowProgram::sharedBytes).orElse(0L);
         ScanAdmission.checkLimits(flopsPerRow, sharedBytes + bytesPerAccumulator);
         slots = new Slot[ScanAdmission.accumulatorsFor(sharedBytes, bytesPerAccumulator, threads)];
         Arrays.setAll(slots, _ -> new Slot());

@@ -67,7 +67,7 @@ public final class SharedScan implements Scan {
                 enqueue(task);
             }
             return task.done;
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             if (membership != null) {
                 membership.release();
             }

@@ -1,0 +1,95 @@
+package org.larkspur.site.executor;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.filter.InnerFilter;
+import org.larkspur.gate.view.ViewFinder;
+
+/**
+ * The heap that a step's plans take, worked out before any is made. A plan is what is compiled for the plain aggregates of
+ * one cohort, or for one table of moments, and is held until their verdicts are there. Its consumers are charged by the scan.
+ */
+public final class PlanMemory {
+    /** A step whose plans take more than this together makes them in turn. */
+    private static final long MOST_AT_ONCE = 32L << 20;
+
+    private static final int BYTES_OF_A_PLAN = 4 << 10;
+    private static final int BYTES_OF_A_FRAGMENT = 1 << 10;
+    private static final int BYTES_OF_A_NODE = 256;
+    /** A column of a view, which the planner and the compiler may each derive. */
+    private static final int BYTES_OF_A_COLUMN = 40;
+    /** A column of an operand that is folded: its view again, its place, and its shifts in a computed table. */
+    private static final int BYTES_OF_A_FOLDED_COLUMN = 96;
+    /** The evidence of a stacked sum, which outlives the pass, and the cell's number if it is in doubt. */
+    private static final int BYTES_OF_A_CELL = 56;
+
+    private PlanMemory() {}
+
+    /** What a step is charged for its plans: enough for the largest, unless that is more than is {@code available}. */
+    public static long roomFor(Work work, long available) {
+        List<List<Fragment>> plans = new ArrayList<>();
+        Map<Cohort, List<Fragment>> plain = new HashMap<>();
+        for (Fragment fragment : work.fragments()) {
+            if (restsOnMoments(fragment)) {
+                plans.add(List.of(fragment));
+            } else {
+                plain.computeIfAbsent(fragment.cohort(), _ -> new ArrayList<>()).add(fragment);
+            }
+        }
+        plans.addAll(plain.values());
+        var sizes = plans.stream().mapToLong(PlanMemory::of).summaryStatistics();
+        return Math.clamp(Math.max(sizes.getMax(), Math.min(sizes.getSum(), MOST_AT_ONCE)), 0, Math.max(0, available));
+    }
+
+    static boolean restsOnMoments(Fragment fragment) {
+        return fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct;
+    }
+
+    /** For one plan. */
+    static long of(List<Fragment> fragments) {
+        long bytes = BYTES_OF_A_PLAN;
+        List<RowExpr> roots = new ArrayList<>();
+        Set<RowExpr> folded = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (Fragment fragment : fragments) {
+            roots.addAll(fragment.roots());
+            folded.addAll(fragment.operands());
+            long cells =
+                    fragment instanceof Fragment.Moments ? 0 : (long) fragment.resultRows() * fragment.resultCols();
+            bytes += BYTES_OF_A_FRAGMENT + BYTES_OF_A_CELL * cells;
+        }
+        List<RowExpr> nodes = RowExpr.inputsFirst(roots);
+        Set<RowExpr> views = Collections.newSetFromMap(new IdentityHashMap<>());
+        long widestDataset = 0;
+        for (RowExpr node : nodes) {
+            if (ViewFinder.mayBeView(node, views)) {
+                views.add(node);
+            }
+            bytes += BYTES_OF_A_NODE + (long) (views.contains(node) ? BYTES_OF_A_COLUMN : Double.BYTES) * node.cols();
+            if (node.op() instanceof RowOp.Source) {
+                widestDataset = Math.max(widestDataset, node.cols());
+            } else if (node.op().unperturbed() instanceof RowOp.Product product) {
+                folded.add(node.input(0));
+                // A perturbed product may be taken with a copy of its factor.
+                bytes += node.op() instanceof RowOp.Perturbed
+                        ? (long) Double.BYTES * product.factor().values().length
+                        : 0;
+            }
+        }
+        for (RowExpr operand : folded) {
+            bytes += operand.cols() > 1
+                    ? (long) BYTES_OF_A_FOLDED_COLUMN * operand.cols() + Double.BYTES * widestDataset
+                    : 0;
+        }
+        return bytes + InnerFilter.mostBytes(nodes);
+    }
+}
