@@ -24,6 +24,7 @@ import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.scan.Footprint;
 import org.larkspur.site.scan.Tile;
 import org.larkspur.site.store.Pin;
 import org.slf4j.Logger;
@@ -113,7 +114,18 @@ public final class MaskedJoins implements MaskedExchange {
         if (bytes > WorkMemory.LARGEST_MASKED_PRODUCT) {
             return CompletableFuture.failedFuture(Declined.because(Refusal.TOO_LARGE));
         }
-        if (!buffers.tryTake(bytes)) {
+        Optional<Runnable> cursors;
+        try {
+            // A host has two at once.
+            cursors = here.site()
+                    .evaluator()
+                    .roomForCursors(
+                            2 * Footprint.mostBytesOfCursor(assignment.side().roots()));
+        } catch (Declined tooLarge) {
+            return CompletableFuture.failedFuture(tooLarge);
+        }
+        if (cursors.isEmpty() || !buffers.tryTake(bytes)) {
+            cursors.ifPresent(Runnable::run);
             return CompletableFuture.failedFuture(new CancellationException());
         }
         CompletableFuture<AdditiveShare> share = new CompletableFuture<>();
@@ -131,6 +143,7 @@ public final class MaskedJoins implements MaskedExchange {
                 share.completeExceptionally(e);
             } finally {
                 buffers.giveBack(bytes);
+                cursors.get().run();
             }
         });
         return share;

@@ -46,6 +46,11 @@ public final class RowPanel implements AutoCloseable {
         return Math.ceilDiv(cols, whole) * whole;
     }
 
+    /** What a panel of that shape takes outside the heap. */
+    public static long bytesFor(int rows, int cols) {
+        return (long) rows * strideFor(cols) * Double.BYTES + SLACK_BYTES;
+    }
+
     /** Makes ready for rows of another width. What the panel held is lost. */
     public void reshape(int newCols) {
         if (newCols == cols) {

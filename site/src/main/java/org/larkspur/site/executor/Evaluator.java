@@ -184,6 +184,11 @@ public final class Evaluator implements AutoCloseable {
         return scan.cursor(request, base, roots, firstRow, rows);
     }
 
+    /** See {@link SharedScan#roomForCursors}. */
+    public Optional<Runnable> roomForCursors(long bytes) {
+        return scan.roomForCursors(bytes);
+    }
+
     public WorkerGauges workerGauges() {
         return passes.workerGauges();
     }

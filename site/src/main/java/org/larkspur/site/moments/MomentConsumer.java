@@ -1,5 +1,6 @@
 package org.larkspur.site.moments;
 
+import org.larkspur.site.scan.Footprint;
 import org.larkspur.site.scan.Shardable;
 
 /** A pass over the operands of a table of moments. Unless it says otherwise, it costs what reading them costs. */
@@ -23,5 +24,10 @@ abstract class MomentConsumer<F> implements Shardable<F> {
     @Override
     public long sharedBytes() {
         return rows.sharedBytes();
+    }
+
+    @Override
+    public Footprint footprint() {
+        return rows.footprint();
     }
 }

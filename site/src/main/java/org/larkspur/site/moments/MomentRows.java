@@ -11,6 +11,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.filter.FilterTallies;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.scan.DerivedTable;
+import org.larkspur.site.scan.Footprint;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowProgram;
 import org.larkspur.site.scan.Tile;
@@ -57,6 +58,10 @@ final class MomentRows {
                         .mapToLong(DerivedTable::bytesPerReader)
                         .sum()
                 + (long) Double.BYTES * Panel.ROWS * (moments.resultRows() + moments.resultCols());
+    }
+
+    Footprint footprint() {
+        return program.footprint();
     }
 
     long sharedBytes() {

@@ -61,6 +61,12 @@ final class BlockWorker implements AutoCloseable {
         arranged = List.of();
     }
 
+    /** See {@link TileCache#fit}. */
+    void fit(Footprint needed, long limit) {
+        cache.fit(needed, limit);
+    }
+
+    /** Frees its buffers, until it next needs them. */
     @Override
     public void close() {
         cache.close();

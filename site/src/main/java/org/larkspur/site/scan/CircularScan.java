@@ -24,9 +24,15 @@ final class CircularScan {
     /** More than the costliest block usually takes. Delays beyond this are not made up. */
     private static final long MOST_LATENESS = Duration.ofMillis(500).toNanos();
 
+    /** Consumers share a pass while their footprints together are within this, or are little more than the newcomer's own. */
+    private static final long MOST_BYTES_SHARED = 32L << 20;
+
     private final Name name;
     private final List<ScanTask> tasks = new ArrayList<>();
     private final LastTurn[] lastTurns;
+    /** Of all the tasks. Null if one has left since it was worked out. */
+    private Footprint footprint;
+
     private int next;
     private long served;
 
@@ -69,7 +75,27 @@ final class CircularScan {
         return tasks.isEmpty();
     }
 
+    Footprint footprint() {
+        if (footprint == null) {
+            footprint = new Footprint();
+            tasks.forEach(task -> footprint.addAll(task.footprint));
+        }
+        return footprint;
+    }
+
+    /** @param mostBytes the largest footprint that a thread can hold */
+    boolean accepts(ScanTask task, long mostBytes) {
+        if (!name.equals(task.circularScan)) {
+            return false;
+        }
+        Footprint together = new Footprint();
+        together.addAll(footprint());
+        together.addAll(task.footprint);
+        return together.bytes() <= Math.min(mostBytes, Math.max(MOST_BYTES_SHARED, task.footprint.bytes() * 5 / 4));
+    }
+
     void add(ScanTask task) {
+        footprint().addAll(task.footprint);
         tasks.add(task);
     }
 
@@ -109,7 +135,9 @@ final class CircularScan {
         }
         int block = name.rows().shard().firstBlock(name.rows().rows()) + next;
         next = (next + 1) % blocks;
-        tasks.removeIf(task -> !task.hasBlocksToGo());
+        if (tasks.removeIf(task -> !task.hasBlocksToGo())) {
+            footprint = null;
+        }
         return new Turn(this, block, slots, lateness);
     }
 

@@ -18,6 +18,14 @@ final class DerivedPanel implements AutoCloseable {
         return other == table || other.equals(table);
     }
 
+    boolean isFree() {
+        return table == null;
+    }
+
+    long bytes() {
+        return panel.bytes();
+    }
+
     void hold(DerivedTable other) {
         table = other;
         reader = other.new Reader();

@@ -82,6 +82,12 @@ final class ExactSum implements Summation {
     }
 
     @Override
+    public void addTo(Footprint footprint) {
+        footprint.add(wide);
+        footprint.add(narrow);
+    }
+
+    @Override
     public ScanConsumer.Accumulator newAccumulator(RowProgram.Frame frame) {
         return new Accumulator(wide.bindColumns(frame), narrow.bindColumns(frame));
     }

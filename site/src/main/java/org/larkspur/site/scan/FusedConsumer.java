@@ -70,6 +70,14 @@ final class FusedConsumer implements Shardable<FusedConsumer.Found> {
     }
 
     @Override
+    public Footprint footprint() {
+        Footprint footprint = new Footprint();
+        footprint.addAll(program.footprint());
+        sums.forEach(sum -> sum.addTo(footprint));
+        return footprint;
+    }
+
+    @Override
     public Accumulator newAccumulator() {
         RowProgram.Frame frame = program.newFrame();
         Accumulator[] accumulators = new Accumulator[sums.size()];

@@ -49,6 +49,11 @@ final class ProductStep implements Step {
         return factor.cols() * ((long) (RowPanel.strideFor(panelCols) + rowsKept) * Double.BYTES + BYTES_OF_A_COLUMN);
     }
 
+    /** The width of the panel that a register of so many columns is copied to, or 0. */
+    static int panelColsFor(int cols) {
+        return cols >= FEWEST_COLUMNS_FOR_PANEL ? cols : 0;
+    }
+
     static Step.Unbound stacked(FoldedView view, Matrix factor, int[] factorRows, int out, boolean adds) {
         Lazy<FoldedProduct[]> folded = new Lazy<>(() -> {
             FoldedProduct[] products = new FoldedProduct[factor.cols()];

@@ -49,9 +49,10 @@ final class RowCompiler {
     private final Map<Integer, Double> constants = new HashMap<>();
     private final Map<InnerFilter, List<FilterEvidence>> filters = new HashMap<>();
     private final SequencedSet<DerivedTable> derived = new LinkedHashSet<>();
+    private final Footprint footprint = new Footprint();
     private long flops;
     private long bufferBytes;
-    private long scratchBytes;
+
     private long sharedBytes;
 
     RowCompiler(Request request, CohortName cohort, RowGraph graph, Mapping mapping) {
@@ -63,13 +64,16 @@ final class RowCompiler {
 
     RowProgram compile(List<RowExpr> roots) {
         for (Value value : graph.inputsFirst()) {
+            if (value.node.op() instanceof RowOp.Source source) {
+                footprint.read(request.table(source.dataset()));
+            }
             if (value.needed()) {
                 compile(value);
             }
         }
         int[] outputs = new int[roots.size()];
         Arrays.setAll(outputs, i -> registerOf.get(graph.of(roots.get(i))));
-        RowProgram.Code code = new RowProgram.Code(steps, registers, constants(), roots, outputs, derived);
+        RowProgram.Code code = new RowProgram.Code(steps, registers, constants(), roots, outputs, derived, footprint);
         return new RowProgram(request, code, filters, flops, bytes(), sharedBytes);
     }
 
@@ -172,6 +176,7 @@ final class RowCompiler {
             }
             case RowOp.RandomFold fold -> {
                 Table hashes = request.snapshot().keyHashes().get(cohort.keys());
+                Optional.ofNullable(hashes).ifPresent(footprint::read);
                 steps.add(r -> CellSteps.randomFold(fold, hashes, r[out]));
             }
             case RowOp.Perturbed(RowOp op, Perturbation how) -> perturb(value, op, how, in, out);
@@ -251,6 +256,7 @@ final class RowCompiler {
         boolean adds = false;
         for (Split.Folded part : split.folded()) {
             PanelSource source = part.view().source();
+            footprint.add(part.view());
             chargeProduct(source.cols(), part.at().length, factor);
             if (source instanceof DerivedTable table) {
                 derived.add(table);
@@ -271,7 +277,7 @@ final class RowCompiler {
                 }
             };
             chargeProduct(cols, 0, factor);
-            scratchBytes = Math.max(scratchBytes, (long) Tile.ROWS * cols * Double.BYTES);
+            footprint.copy(ProductStep.panelColsFor(cols));
             steps.add(ProductStep.ofRegister(in, factor, piece.at(), out, adds));
             adds = true;
         }
@@ -305,7 +311,7 @@ final class RowCompiler {
     }
 
     private long bytes() {
-        return registers.bytes() + bufferBytes + scratchBytes + (long) BYTES_OF_A_STEP * steps.size();
+        return registers.bytes() + bufferBytes + (long) BYTES_OF_A_STEP * steps.size();
     }
 
     /** Counts a cost before anything is allocated for it. */

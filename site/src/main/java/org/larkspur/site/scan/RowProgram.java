@@ -31,7 +31,8 @@ public final class RowProgram {
             Lazy<Map<Integer, double[]>> constants,
             List<RowExpr> roots,
             int[] outputs,
-            SequencedSet<DerivedTable> derived) {}
+            SequencedSet<DerivedTable> derived,
+            Footprint footprint) {}
 
     RowProgram(
             Request request,
@@ -83,6 +84,11 @@ public final class RowProgram {
     /** What the first frame allocates for them all. */
     public long sharedBytes() {
         return sharedBytes;
+    }
+
+    /** With a block of every dataset that its expressions name. Read it only. */
+    public Footprint footprint() {
+        return code.footprint();
     }
 
     public Frame newFrame() {

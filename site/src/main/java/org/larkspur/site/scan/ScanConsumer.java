@@ -20,6 +20,11 @@ public interface ScanConsumer {
         return 0;
     }
 
+    /** What a thread holds outside the heap to show it a tile. Read it only. */
+    default Footprint footprint() {
+        return new Footprint();
+    }
+
     /** Consumers that name the same table here are taken together on each tile, while its rows are in the cache. */
     default Optional<DerivedTable> derivedTable() {
         return Optional.empty();

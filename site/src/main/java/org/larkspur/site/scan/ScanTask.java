@@ -12,6 +12,7 @@ final class ScanTask {
     final CohortName cohort;
     final CircularScan.Name circularScan;
     final Membership membership;
+    final Footprint footprint = new Footprint();
     final long flopsPerRow;
     final boolean countsFlopsExactly;
     final Optional<DerivedTable> derivedTable;
@@ -72,6 +73,8 @@ final class ScanTask {
                 consumer.flopsPerRow() + filters.map(RowProgram::flopsPerRow).orElse(0L);
         countsFlopsExactly = consumer.countsFlopsExactly();
         derivedTable = consumer.derivedTable();
+        footprint.addAll(consumer.footprint());
+        filters.map(RowProgram::footprint).ifPresent(footprint::addAll);
         circularScan = new CircularScan.Name(
                 cohort.unfiltered(),
                 ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()),

@@ -1,19 +1,20 @@
 package org.larkspur.site.scan;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Declined;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.RowMemory;
@@ -28,13 +29,16 @@ public final class SharedScan implements Scan {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
     private final ScanAdmission admission;
-    private final Map<CircularScan.Name, CircularScan> circularScans = new LinkedHashMap<>();
+    private final ReadBuffers buffers;
+    private final List<CircularScan> circularScans = new ArrayList<>();
     private final Deque<ScanTask> ended = new ArrayDeque<>();
     private final AbsentJobs absentJobs = new AbsentJobs();
     private final ScanMeter meter = new ScanMeter();
     private final CohortCache cohorts;
     private final List<Thread> threads;
     private boolean closed;
+    /** The threads that have a block to scan, and no room to hold it. */
+    private int wantingRoom;
 
     /** The time that the circular scan that went last had had. A new one starts from here. */
     private long virtualTime;
@@ -42,6 +46,7 @@ public final class SharedScan implements Scan {
     /** @param memory pays for the consumers and the cohorts' bitmaps */
     public SharedScan(int threadCount, RowMemory memory) {
         admission = new ScanAdmission(memory.work());
+        buffers = new ReadBuffers(threadCount);
         cohorts = new CohortCache(memory.budget());
         threads = IntStream.range(0, threadCount)
                 .mapToObj(index -> FatalErrors.essential("scan-" + index).unstarted(() -> work(index)))
@@ -63,6 +68,8 @@ public final class SharedScan implements Scan {
                     .isPresent();
             if (pointless || task.blocks() == 0) {
                 task.finish();
+            } else if (task.footprint.bytes() > buffers.limit()) {
+                throw Declined.because(Refusal.TOO_LARGE);
             } else {
                 enqueue(task);
             }
@@ -108,6 +115,35 @@ public final class SharedScan implements Scan {
         return new RowCursor(request, base, roots, firstRow, rows, meter);
     }
 
+    /**
+     * Takes room outside the heap for some cursors, if there is any now.
+     *
+     * @return what gives it back
+     * @throws Declined if there will never be so much
+     */
+    public Optional<Runnable> roomForCursors(long bytes) {
+        if (bytes > buffers.mostForCursors()) {
+            throw Declined.because(Refusal.TOO_LARGE);
+        }
+        lock.lock();
+        try {
+            changed.signalAll();
+            return buffers.tryTakeForCursors(bytes) ? Optional.of(() -> cursorsClosed(bytes)) : Optional.empty();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void cursorsClosed(long bytes) {
+        lock.lock();
+        try {
+            buffers.giveBackFromCursors(bytes);
+            changed.signalAll();
+        } finally {
+            lock.unlock();
+        }
+    }
+
     private void enqueue(ScanTask task) {
         lock.lock();
         try {
@@ -146,7 +182,7 @@ public final class SharedScan implements Scan {
                 long now = System.nanoTime();
                 long pause = Long.MAX_VALUE;
                 CircularScan next = null;
-                for (CircularScan circularScan : circularScans.values()) {
+                for (CircularScan circularScan : circularScans) {
                     int absent = absentJobs.count(circularScan.name().service(), now);
                     long pauseLeft = circularScan.pauseLeft(thread, absent, now);
                     if (pauseLeft > 0) {
@@ -155,21 +191,67 @@ public final class SharedScan implements Scan {
                         next = circularScan;
                     }
                 }
-                if (next != null) {
+                if (next != null && makeRoom(worker, thread, next.footprint())) {
                     Turn turn = nextTurn(next, thread, now);
                     return Optional.of(() -> scan(worker, thread, turn));
                 } else if (closed && admission.consumers() == 0) {
                     changed.signalAll();
                     return Optional.empty();
-                } else if (pause == Long.MAX_VALUE) {
-                    worker.forgetConsumers();
+                } else if (next != null) {
+                    awaitRoom(worker, thread, pause);
+                } else {
+                    rest(worker, thread, pause);
                 }
-                await(pause);
             }
             ScanTask task = ended.remove();
             return Optional.of(() -> task.finish(() -> leave(task)));
         } finally {
             lock.unlock();
+        }
+    }
+
+    private boolean makeRoom(BlockWorker worker, int thread, Footprint footprint) {
+        long before = buffers.heldBy(thread);
+        long bytes = Math.max(ReadBuffers.SHARE, footprint.bytes());
+        if (!buffers.tryHold(thread, bytes)) {
+            return false;
+        }
+        worker.fit(footprint, bytes);
+        if (bytes < before) {
+            changed.signalAll();
+        }
+        return true;
+    }
+
+    /** It holds nothing meanwhile, and has the threads that rest give up what they hold, so that one of them can go ahead. */
+    private void awaitRoom(BlockWorker worker, int thread, long nanos) {
+        worker.forgetConsumers();
+        freeBuffers(worker, thread);
+        if (wantingRoom++ == 0) {
+            changed.signalAll();
+        }
+        await(nanos);
+        wantingRoom--;
+    }
+
+    private void rest(BlockWorker worker, int thread, long nanos) {
+        boolean idle = nanos == Long.MAX_VALUE;
+        if (idle) {
+            worker.forgetConsumers();
+        }
+        if (wantingRoom > 0
+                || buffers.used() > buffers.limit()
+                || (idle && buffers.heldBy(thread) > ReadBuffers.SHARE)) {
+            freeBuffers(worker, thread);
+        }
+        await(nanos);
+    }
+
+    private void freeBuffers(BlockWorker worker, int thread) {
+        if (buffers.heldBy(thread) > 0) {
+            worker.close();
+            buffers.release(thread);
+            changed.signalAll();
         }
     }
 
@@ -193,12 +275,14 @@ public final class SharedScan implements Scan {
     }
 
     private void join(ScanTask task) {
-        CircularScan circularScan = circularScans.get(task.circularScan);
-        if (circularScan == null) {
-            circularScan = new CircularScan(task.circularScan, threads.size(), virtualTime);
-            circularScans.put(circularScan.name(), circularScan);
+        for (CircularScan circularScan : circularScans) {
+            if (circularScan.accepts(task, buffers.limit())) {
+                circularScan.add(task);
+                return;
+            }
         }
-        circularScan.add(task);
+        circularScans.add(new CircularScan(task.circularScan, threads.size(), virtualTime));
+        circularScans.getLast().add(task);
     }
 
     private Turn nextTurn(CircularScan circularScan, int thread, long now) {
@@ -209,7 +293,7 @@ public final class SharedScan implements Scan {
         Turn turn = circularScan.nextTurn(
                 thread, absentJobs.count(circularScan.name().service(), now), now);
         if (circularScan.isEmpty()) {
-            circularScans.remove(circularScan.name());
+            circularScans.remove(circularScan);
         }
         if (!circularScans.isEmpty()) {
             changed.signal();

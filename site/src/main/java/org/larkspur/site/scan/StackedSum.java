@@ -111,7 +111,7 @@ final class StackedSum implements Summation {
     @Override
     public long bytesPerAccumulator() {
         long stride = wide.columns().shifts().length;
-        long copied = wide instanceof WideSide.Copied ? 2 * stride * Tile.ROWS : 0;
+        long copied = wide instanceof WideSide.Copied ? stride * Tile.ROWS : 0;
         long ranges = gathersSide ? SideEvidence.BYTES_OF_A_RANGE * stride : 0;
         long vectors = narrow instanceof Operand.Computed ? Tile.ROWS : 2L * Tile.ROWS;
         return ranges
@@ -125,6 +125,18 @@ final class StackedSum implements Summation {
         long unpaid = Math.max(0, (long) ARRAYS_PER_EVIDENCE * wide.columns().shifts().length - paid);
         return (gathersSide ? survey.mostBytes() : 0)
                 + (unpaid * Double.BYTES + CellEvidence.mostBytes(rules)) * narrow.cols();
+    }
+
+    @Override
+    public void addTo(Footprint footprint) {
+        footprint.add(narrow);
+        switch (wide) {
+            case WideSide.Folded(FoldedView view) -> footprint.add(view);
+            case WideSide.Copied copied -> {
+                footprint.add(copied.operand());
+                footprint.copy(copied.panelCols());
+            }
+        }
     }
 
     @Override

@@ -19,6 +19,9 @@ interface Summation {
         return 0;
     }
 
+    /** Adds what it reads otherwise than through the pass's program. */
+    default void addTo(Footprint footprint) {}
+
     /** The one that its sums are taken on, if any. Its arithmetic is not in {@link #flopsPerRow}. */
     default Optional<DerivedTable> derivedTable() {
         return Optional.empty();

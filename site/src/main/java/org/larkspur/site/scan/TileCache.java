@@ -3,6 +3,7 @@ package org.larkspur.site.scan;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.larkspur.kernels.scan.PanelRows;
@@ -12,16 +13,16 @@ import org.larkspur.site.store.Table;
 
 /** One thread's panels for the stretch of rows that it is on. A row is copied in when a cohort first needs it. */
 final class TileCache implements AutoCloseable {
-    /** A larger scratch panel is paid for by the consumer that needs it, and so must not outlast the block. */
-    private static final long SCRATCH_BYTES_KEPT = 2L << 20;
+    /** A job and two perturbed runs may each have a table, and one is for a fallback. */
+    static final int DERIVED_PANELS = 4;
 
     /** Asking for more columns means copying the tile again, so the range grows in steps. */
     private static final int COLUMN_STEP = 40;
 
     private final List<Slot> slots = new ArrayList<>();
-    /** The most recently used first. A job and two perturbed runs may each have a table, and one is for a fallback. */
-    private final List<DerivedPanel> derived =
-            new ArrayList<>(Stream.generate(DerivedPanel::new).limit(4).toList());
+    /** The most recently used first. */
+    private final List<DerivedPanel> derived = new ArrayList<>(
+            Stream.generate(DerivedPanel::new).limit(DERIVED_PANELS).toList());
 
     private final RowPanel scratch = new RowPanel(Tile.ROWS);
     private final int[] missing = new int[Tile.ROWS];
@@ -33,7 +34,9 @@ final class TileCache implements AutoCloseable {
 
     private long copyNanos;
 
+    /** For tables of one width, so that it is never larger than they need. */
     private static final class Slot {
+        final int cols;
         final RowPanel panel = new RowPanel(Tile.ROWS);
         final long[] loaded = new long[Tile.WORDS];
         final BlockBuffer buffer = new BlockBuffer();
@@ -45,6 +48,55 @@ final class TileCache implements AutoCloseable {
         int firstCol;
 
         int endCol;
+
+        Slot(int cols) {
+            this.cols = cols;
+        }
+
+        void close() {
+            panel.close();
+            buffer.close();
+        }
+    }
+
+    /** Between blocks: frees enough of what it holds beyond the footprint that the two together stay within the limit. */
+    void fit(Footprint needed, long limit) {
+        long spare = limit - needed.bytes();
+        List<Integer> widths = new ArrayList<>(needed.widths());
+        for (Iterator<Slot> each = slots.iterator(); each.hasNext(); ) {
+            Slot slot = each.next();
+            if (!widths.remove((Integer) slot.cols)) {
+                spare = keepOrFree(Footprint.blockBytes(slot.cols) + slot.panel.bytes(), spare, () -> {
+                    slot.close();
+                    each.remove();
+                });
+            } else if (!needed.hasPanel(slot.cols)) {
+                spare = keepOrFree(slot.panel.bytes(), spare, slot.panel::close);
+            }
+        }
+        for (int i = 0; i < derived.size(); i++) {
+            long paid = i < needed.derivedPanels() ? needed.bytesOfADerivedPanel() : 0;
+            spare = keepOrFree(derived.get(i).bytes() - paid, spare, derived.get(i)::close);
+        }
+        keepOrFree(scratch.bytes() - needed.scratchBytes(), spare, scratch::close);
+    }
+
+    /** Returns what is then spare. */
+    private static long keepOrFree(long surplus, long spare, Runnable free) {
+        if (surplus > spare) {
+            free.run();
+            return spare;
+        }
+        return spare - Math.max(0, surplus);
+    }
+
+    /** The most that it holds outside the heap. */
+    long bytes() {
+        return slots.stream()
+                        .mapToLong(slot -> Footprint.blockBytes(slot.cols) + slot.panel.bytes())
+                        .sum()
+                + derived.stream().mapToLong(DerivedPanel::bytes).sum()
+                + scratch.bytes();
     }
 
     void startBlock(int index) {
@@ -71,9 +123,7 @@ final class TileCache implements AutoCloseable {
         }
         derived.forEach(DerivedPanel::letGo);
         meter.read(bytes, copyNanos);
-        if (scratch.bytes() > SCRATCH_BYTES_KEPT) {
-            scratch.close();
-        }
+
         inUse = 0;
         copyNanos = 0;
         return bytes;
@@ -120,7 +170,9 @@ final class TileCache implements AutoCloseable {
 
     DerivedPanel derived(DerivedTable table) {
         int index = 0;
-        while (index < derived.size() - 1 && !derived.get(index).holds(table)) {
+        while (index < derived.size() - 1
+                && !derived.get(index).holds(table)
+                && !derived.get(index).isFree()) {
             index++;
         }
         DerivedPanel panel = derived.remove(index);
@@ -163,10 +215,11 @@ final class TileCache implements AutoCloseable {
         return slot.panel;
     }
 
+    /** It may be used again. */
     @Override
     public void close() {
-        slots.forEach(slot -> slot.panel.close());
-        slots.forEach(slot -> slot.buffer.close());
+        slots.forEach(Slot::close);
+        slots.clear();
         derived.forEach(DerivedPanel::close);
         scratch.close();
     }
@@ -186,10 +239,12 @@ final class TileCache implements AutoCloseable {
                 return slots.get(i);
             }
         }
-        if (inUse == slots.size()) {
-            slots.add(new Slot());
+        int free = inUse;
+        while (free < slots.size() && slots.get(free).cols != table.cols()) {
+            free++;
         }
-        Slot slot = slots.get(inUse);
+        Slot slot = free < slots.size() ? slots.remove(free) : new Slot(table.cols());
+        slots.add(inUse, slot);
         long start = System.nanoTime();
         slot.cells = table.read(block, slot.buffer);
         copyNanos += System.nanoTime() - start;

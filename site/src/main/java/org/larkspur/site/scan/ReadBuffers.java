@@ -1,0 +1,67 @@
+package org.larkspur.site.scan;
+
+import java.util.Arrays;
+
+/**
+ * The account of the memory outside the heap in which scan threads and cursors hold their {@link Footprint}s. Where those
+ * are large, fewer threads work at once. It is guarded by the scan's lock.
+ */
+final class ReadBuffers {
+    /** What a thread may hold whatever it works on, so that it need not allocate again for each pass. */
+    static final long SHARE = 12L << 20;
+
+    /** So many fit in what a site may use beyond its budget. */
+    private static final int LEAST_SHARES = 11;
+
+    private final long limit;
+    private final long[] ofThreads;
+    private long ofCursors;
+
+    ReadBuffers(int threads) {
+        limit = SHARE * Math.max(LEAST_SHARES, threads);
+        ofThreads = new long[threads];
+    }
+
+    long limit() {
+        return limit;
+    }
+
+    long used() {
+        return ofCursors + Arrays.stream(ofThreads).sum();
+    }
+
+    long heldBy(int thread) {
+        return ofThreads[thread];
+    }
+
+    /** Replaces what the thread holds. One thread may always work, since a cursor's owner may be waiting for a pass. */
+    boolean tryHold(int thread, long bytes) {
+        long others = used() - ofThreads[thread];
+        if (others > ofCursors && others + bytes > limit) {
+            return false;
+        }
+        ofThreads[thread] = bytes;
+        return true;
+    }
+
+    void release(int thread) {
+        ofThreads[thread] = 0;
+    }
+
+    long mostForCursors() {
+        return limit - SHARE;
+    }
+
+    /** Cursors wait for a network, so several together leave half to the threads, which give way to them. */
+    boolean tryTakeForCursors(long bytes) {
+        if (ofCursors > 0 && ofCursors + bytes > limit / 2) {
+            return false;
+        }
+        ofCursors += bytes;
+        return true;
+    }
+
+    void giveBackFromCursors(long bytes) {
+        ofCursors -= bytes;
+    }
+}
