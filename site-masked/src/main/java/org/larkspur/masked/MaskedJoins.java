@@ -2,6 +2,7 @@ package org.larkspur.masked;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +13,10 @@ import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Declined;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Variety;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.kernels.ring.RingMatrix;
@@ -187,15 +191,21 @@ public final class MaskedJoins implements MaskedExchange {
         }
     }
 
-    /** Each of the two passes has a tile of rows for every node of the operand. */
-    private static long buffersOf(ProductAssignment assignment) {
-        long columns = RowExpr.inputsFirst(assignment.side().roots()).stream()
-                .mapToLong(RowExpr::cols)
+    /** Each of the two passes has a tile of rows for every node of the operand, and its factors padded to a panel's width. */
+    private long buffersOf(ProductAssignment assignment) {
+        List<RowExpr> nodes = RowExpr.inputsFirst(assignment.side().roots());
+        long columns = nodes.stream().mapToLong(RowExpr::cols).sum();
+        long widest = nodes.stream().mapToLong(RowExpr::cols).max().orElse(0);
+        long weights = nodes.stream()
+                .filter(node -> node.op().unperturbed() instanceof RowOp.Product)
+                .mapToLong(node -> (widest + node.input(0).cols()) * node.cols())
                 .sum();
+        Rules rules = new Rules(here.site().policy().current().threshold());
         MaskedProductShape shape = assignment.shape();
         long cells = (long) BLOCKS_HELD * MaskedProductShape.BLOCK_CELLS
                 + (long) PRODUCTS_HELD * shape.callerCols() * shape.hostCols();
-        return 2 * columns * Tile.ROWS * Double.BYTES
+        return 2 * (columns * Tile.ROWS + weights) * Double.BYTES
+                + Variety.mostBytes(rules) * assignment.side().resultRows()
                 + cells * RingMatrix.CELL_BYTES
                 + (long) SUPPLIES_HELD * assignment.suppliesBytes();
     }

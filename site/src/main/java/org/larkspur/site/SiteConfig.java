@@ -94,7 +94,7 @@ public record SiteConfig(
                 .startsWith(within.toAbsolutePath().normalize());
     }
 
-    /** Each holds 7 to 15 MB outside the heap, in its copies of blocks and tiles. A site with little memory has room for few. */
+    /** Each has a share of 12 MiB outside the heap, for its copies of blocks and tiles. A site with little memory has room for few. */
     int affordableScanThreads() {
         return (int) Math.min(scanThreads, 9 + memoryBytes / (32 << 20));
     }

@@ -73,6 +73,18 @@ class GatewayTest {
     }
 
     @Test
+    void aJobThatHasKilledTheSiteThreeTimesIsRefusedByNameAndOthersAreServed() throws Exception {
+        Files.writeString(site.root.resolve("marks/suspects"), "3 killer\n1 bystander\n");
+        world.restart(site);
+        world.advance(2);
+
+        assertThat(world.ask(world.open("killer", LOANS), Questions.scoreOf(LOANS)))
+                .containsExactly(Refusal.TOO_LARGE, SUM);
+        assertThat(world.ask(world.open("bystander", LOANS), Questions.scoreOf(LOANS)))
+                .containsOnly(SUM);
+    }
+
+    @Test
     void theBytesOnTheLinksAreExactlyThoseThatTheLogVouchesFor() throws Exception {
         Federation job = world.open("job", LOANS);
         Cohort all = Cohort.allOf(LOANS);

@@ -24,6 +24,9 @@ import org.larkspur.gate.view.ViewFinder;
  * @param condition whether any value but zero takes a row, and not only a one
  */
 public record InnerFilter(RowExpr vector, boolean condition) {
+    /** A proof is over before its thread does anything else, so a small one does not grow with the work in hand. */
+    private static final long BYTES_OF_ANY_THREAD = 1 << 20;
+
     /** The inputs of a node that may filter it. */
     public static List<InnerFilter> of(
             RowExpr node, Map<RowExpr, ColumnView> views, Rules rules, DatasetStatistics datasets) {
@@ -32,7 +35,7 @@ public record InnerFilter(RowExpr vector, boolean condition) {
         return filters;
     }
 
-    /** The most heap that it takes to find the filters among some nodes, and to hold one tally of each. */
+    /** The heap to charge for what it takes to find the filters among some nodes, and to hold one tally of each. */
     public static long mostBytes(List<RowExpr> nodes) {
         long columns = nodes.stream()
                 .flatMap(node -> suspects(node, Map.of()).stream())
@@ -40,7 +43,7 @@ public record InnerFilter(RowExpr vector, boolean condition) {
                 .distinct()
                 .mapToLong(filter -> filter.vector.cols())
                 .sum();
-        return FilterEvidence.BYTES * columns + Piecewise.mostBytes(nodes);
+        return FilterEvidence.BYTES * columns + Math.max(0, Piecewise.mostBytes(nodes) - BYTES_OF_ANY_THREAD);
     }
 
     /** The filters anywhere inside one aggregate's operands. */

@@ -11,7 +11,7 @@ import org.larkspur.algebra.id.AttemptId;
  * own, and never wait behind large ones.
  */
 public final class Admission {
-    /** A gradient with its perturbed run's takes a tenth of this. */
+    /** A gradient with its perturbed run's takes about a quarter of this. */
     private static final long LARGEST_SMALL_STEP = 1 << 20;
 
     /** A coordinator asks again every few seconds, unless it is gone. */

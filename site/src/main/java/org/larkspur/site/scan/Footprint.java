@@ -56,7 +56,7 @@ public final class Footprint {
         add(view.asWritten());
     }
 
-    private void add(PanelSource source) {
+    void add(PanelSource source) {
         switch (source) {
             case PanelSource.Stored(Table table) -> {
                 read(table);
