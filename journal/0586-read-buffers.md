@@ -4,7 +4,7 @@
 
 **Cause.** Each scan thread and each cursor kept a block and a panel for every dataset, outside the heap. They only grew, and no account knew of them.
 
-**Fix.** Each consumer states its `Footprint`. A thread takes that of a pass from `ReadBuffers` before it takes a block, and frees what then no longer fits. Without room it waits, and
+**Fix.** Each consumer states its `BufferNeeds`. A thread takes that of a pass from `ReadBuffers` before it takes a block, and frees what then no longer fits. Without room it waits, and
 threads that rest give theirs up. Consumers whose footprints together are large get separate passes. Masked products take their cursors' room from the same account.
 What can never fit is `LIMIT_EXCEEDED`. One thread may always work, since a masked product waits for a pass, so the account can be overdrawn by at most what cursors hold.
 

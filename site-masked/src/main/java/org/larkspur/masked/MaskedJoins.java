@@ -28,7 +28,7 @@ import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.scan.Footprint;
+import org.larkspur.site.scan.BufferNeeds;
 import org.larkspur.site.scan.Tile;
 import org.larkspur.site.store.Pin;
 import org.slf4j.Logger;
@@ -124,7 +124,7 @@ public final class MaskedJoins implements MaskedExchange {
             cursors = here.site()
                     .evaluator()
                     .roomForCursors(
-                            2 * Footprint.mostBytesOfCursor(assignment.side().roots()));
+                            2 * BufferNeeds.mostBytesOfCursor(assignment.side().roots()));
         } catch (Declined tooLarge) {
             return CompletableFuture.failedFuture(tooLarge);
         }

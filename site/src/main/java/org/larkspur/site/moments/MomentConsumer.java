@@ -1,6 +1,6 @@
 package org.larkspur.site.moments;
 
-import org.larkspur.site.scan.Footprint;
+import org.larkspur.site.scan.BufferNeeds;
 import org.larkspur.site.scan.Shardable;
 
 /** A pass over the operands of a table of moments. Unless it says otherwise, it costs what reading them costs. */
@@ -27,7 +27,7 @@ abstract class MomentConsumer<F> implements Shardable<F> {
     }
 
     @Override
-    public Footprint footprint() {
+    public BufferNeeds footprint() {
         return rows.footprint();
     }
 }

@@ -10,8 +10,8 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.filter.FilterTallies;
 import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.scan.BufferNeeds;
 import org.larkspur.site.scan.DerivedTable;
-import org.larkspur.site.scan.Footprint;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowProgram;
 import org.larkspur.site.scan.Tile;
@@ -60,7 +60,7 @@ final class MomentRows {
                 + (long) Double.BYTES * Panel.ROWS * (moments.resultRows() + moments.resultCols());
     }
 
-    Footprint footprint() {
+    BufferNeeds footprint() {
         return program.footprint();
     }
 

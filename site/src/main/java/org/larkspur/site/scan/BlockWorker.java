@@ -62,7 +62,7 @@ final class BlockWorker implements AutoCloseable {
     }
 
     /** See {@link TileCache#fit}. */
-    void fit(Footprint needed, long limit) {
+    void fit(BufferNeeds needed, long limit) {
         cache.fit(needed, limit);
     }
 

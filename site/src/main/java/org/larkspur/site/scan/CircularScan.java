@@ -31,7 +31,7 @@ final class CircularScan {
     private final List<ScanTask> tasks = new ArrayList<>();
     private final LastTurn[] lastTurns;
     /** Of all the tasks. Null if one has left since it was worked out. */
-    private Footprint footprint;
+    private BufferNeeds footprint;
 
     private int next;
     private long served;
@@ -75,9 +75,9 @@ final class CircularScan {
         return tasks.isEmpty();
     }
 
-    Footprint footprint() {
+    BufferNeeds footprint() {
         if (footprint == null) {
-            footprint = new Footprint();
+            footprint = new BufferNeeds();
             tasks.forEach(task -> footprint.addAll(task.footprint));
         }
         return footprint;
@@ -88,7 +88,7 @@ final class CircularScan {
         if (!name.equals(task.circularScan)) {
             return false;
         }
-        Footprint together = new Footprint();
+        BufferNeeds together = new BufferNeeds();
         together.addAll(footprint());
         together.addAll(task.footprint);
         return together.bytes() <= Math.min(mostBytes, Math.max(MOST_BYTES_SHARED, task.footprint.bytes() * 5 / 4));

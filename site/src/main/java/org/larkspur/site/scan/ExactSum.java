@@ -82,7 +82,7 @@ final class ExactSum implements Summation {
     }
 
     @Override
-    public void addTo(Footprint footprint) {
+    public void addTo(BufferNeeds footprint) {
         footprint.add(wide);
         footprint.add(narrow);
     }

@@ -70,8 +70,8 @@ final class FusedConsumer implements Shardable<FusedConsumer.Found> {
     }
 
     @Override
-    public Footprint footprint() {
-        Footprint footprint = new Footprint();
+    public BufferNeeds footprint() {
+        BufferNeeds footprint = new BufferNeeds();
         footprint.addAll(program.footprint());
         sums.forEach(sum -> sum.addTo(footprint));
         return footprint;

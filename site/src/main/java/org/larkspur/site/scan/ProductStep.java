@@ -55,7 +55,7 @@ final class ProductStep implements Step {
     }
 
     static Step.Unbound stacked(FoldedView view, Matrix factor, int[] factorRows, int out, boolean adds) {
-        Lazy<FoldedProduct[]> folded = new Lazy<>(() -> {
+        LazyPart<FoldedProduct[]> folded = new LazyPart<>(() -> {
             FoldedProduct[] products = new FoldedProduct[factor.cols()];
             Arrays.setAll(products, col -> new FoldedProduct(view, factor, factorRows, col));
             return products;
@@ -69,7 +69,7 @@ final class ProductStep implements Step {
     }
 
     static Step.Unbound ofRegister(int in, Matrix factor, int[] factorRows, int out, boolean adds) {
-        Lazy<Factor> turned = new Lazy<>(() -> {
+        LazyPart<Factor> turned = new LazyPart<>(() -> {
             double[][] weights = new double[factor.cols()][RowPanel.strideFor(factorRows.length)];
             for (int row = 0; row < factorRows.length; row++) {
                 for (int col = 0; col < factor.cols(); col++) {

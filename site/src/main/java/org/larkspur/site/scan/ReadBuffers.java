@@ -3,7 +3,7 @@ package org.larkspur.site.scan;
 import java.util.Arrays;
 
 /**
- * The account of the memory outside the heap in which scan threads and cursors hold their {@link Footprint}s. Where those
+ * The account of the memory outside the heap in which scan threads and cursors hold their {@link BufferNeeds}. Where those
  * are large, fewer threads work at once. It is guarded by the scan's lock.
  */
 final class ReadBuffers {

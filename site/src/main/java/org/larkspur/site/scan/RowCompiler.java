@@ -49,7 +49,7 @@ final class RowCompiler {
     private final Map<Integer, Double> constants = new HashMap<>();
     private final Map<InnerFilter, List<FilterEvidence>> filters = new HashMap<>();
     private final SequencedSet<DerivedTable> derived = new LinkedHashSet<>();
-    private final Footprint footprint = new Footprint();
+    private final BufferNeeds footprint = new BufferNeeds();
     private long flops;
     private long bufferBytes;
 
@@ -77,8 +77,8 @@ final class RowCompiler {
         return new RowProgram(request, code, filters, flops, bytes(), sharedBytes);
     }
 
-    private Lazy<Map<Integer, double[]>> constants() {
-        return new Lazy<>(() -> {
+    private LazyPart<Map<Integer, double[]>> constants() {
+        return new LazyPart<>(() -> {
             Map<Integer, double[]> filled = new HashMap<>();
             constants.forEach((register, value) -> filled.put(register, Registers.constant(value)));
             return filled;

@@ -28,11 +28,11 @@ public final class RowProgram {
     record Code(
             List<Step.Unbound> steps,
             Registers registers,
-            Lazy<Map<Integer, double[]>> constants,
+            LazyPart<Map<Integer, double[]>> constants,
             List<RowExpr> roots,
             int[] outputs,
             SequencedSet<DerivedTable> derived,
-            Footprint footprint) {}
+            BufferNeeds footprint) {}
 
     RowProgram(
             Request request,
@@ -87,7 +87,7 @@ public final class RowProgram {
     }
 
     /** With a block of every dataset that its expressions name. Read it only. */
-    public Footprint footprint() {
+    public BufferNeeds footprint() {
         return code.footprint();
     }
 

@@ -21,8 +21,8 @@ public interface ScanConsumer {
     }
 
     /** What a thread holds outside the heap to show it a tile. Read it only. */
-    default Footprint footprint() {
-        return new Footprint();
+    default BufferNeeds footprint() {
+        return new BufferNeeds();
     }
 
     /** Consumers that name the same table here are taken together on each tile, while its rows are in the cache. */

@@ -12,7 +12,7 @@ final class ScanTask {
     final CohortName cohort;
     final CircularScan.Name circularScan;
     final Membership membership;
-    final Footprint footprint = new Footprint();
+    final BufferNeeds footprint = new BufferNeeds();
     final long flopsPerRow;
     final boolean countsFlopsExactly;
     final Optional<DerivedTable> derivedTable;

@@ -210,7 +210,7 @@ public final class SharedScan implements Scan {
         }
     }
 
-    private boolean makeRoom(BlockWorker worker, int thread, Footprint footprint) {
+    private boolean makeRoom(BlockWorker worker, int thread, BufferNeeds footprint) {
         long before = buffers.heldBy(thread);
         long bytes = Math.max(ReadBuffers.SHARE, footprint.bytes());
         if (!buffers.tryHold(thread, bytes)) {

@@ -128,7 +128,7 @@ final class StackedSum implements Summation {
     }
 
     @Override
-    public void addTo(Footprint footprint) {
+    public void addTo(BufferNeeds footprint) {
         footprint.add(narrow);
         switch (wide) {
             case WideSide.Folded(FoldedView view) -> footprint.add(view);

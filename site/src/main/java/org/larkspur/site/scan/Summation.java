@@ -20,7 +20,7 @@ interface Summation {
     }
 
     /** Adds what it reads otherwise than through the pass's program. */
-    default void addTo(Footprint footprint) {}
+    default void addTo(BufferNeeds footprint) {}
 
     /** The one that its sums are taken on, if any. Its arithmetic is not in {@link #flopsPerRow}. */
     default Optional<DerivedTable> derivedTable() {

@@ -60,13 +60,13 @@ final class TileCache implements AutoCloseable {
     }
 
     /** Between blocks: frees enough of what it holds beyond the footprint that the two together stay within the limit. */
-    void fit(Footprint needed, long limit) {
+    void fit(BufferNeeds needed, long limit) {
         long spare = limit - needed.bytes();
         List<Integer> widths = new ArrayList<>(needed.widths());
         for (Iterator<Slot> each = slots.iterator(); each.hasNext(); ) {
             Slot slot = each.next();
             if (!widths.remove((Integer) slot.cols)) {
-                spare = keepOrFree(Footprint.blockBytes(slot.cols) + slot.panel.bytes(), spare, () -> {
+                spare = keepOrFree(BufferNeeds.blockBytes(slot.cols) + slot.panel.bytes(), spare, () -> {
                     slot.close();
                     each.remove();
                 });
@@ -93,7 +93,7 @@ final class TileCache implements AutoCloseable {
     /** The most that it holds outside the heap. */
     long bytes() {
         return slots.stream()
-                        .mapToLong(slot -> Footprint.blockBytes(slot.cols) + slot.panel.bytes())
+                        .mapToLong(slot -> BufferNeeds.blockBytes(slot.cols) + slot.panel.bytes())
                         .sum()
                 + derived.stream().mapToLong(DerivedPanel::bytes).sum()
                 + scratch.bytes();

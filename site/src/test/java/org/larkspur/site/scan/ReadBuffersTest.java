@@ -65,7 +65,7 @@ class ReadBuffersTest {
         try (TileCache cache = new TileCache()) {
             for (int turn = 0; turn < 36; turn++) {
                 List<Table> read = List.of(tables.get(turn % 6), tables.get(turn / 6));
-                Footprint footprint = new Footprint();
+                BufferNeeds footprint = new BufferNeeds();
                 footprint.read(read.getFirst());
                 footprint.add(new PanelSource.Stored(read.getLast()));
                 long limit = Math.max(ReadBuffers.SHARE, footprint.bytes());
@@ -98,7 +98,7 @@ class ReadBuffersTest {
     @Test
     void cursorsOnWideTablesTakeTurns() {
         long bytes = 2
-                * Footprint.mostBytesOfCursor(
+                * BufferNeeds.mostBytesOfCursor(
                         List.of(RowExpr.source(LOANS, WIDE).select(0)));
         try (Lender lender = new Lender(Map.of(LOANS, table(100, 1, (row, _) -> row)), spill)) {
             Runnable first = lender.evaluator().roomForCursors(bytes).orElseThrow();

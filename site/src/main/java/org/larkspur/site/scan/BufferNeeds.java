@@ -14,7 +14,7 @@ import org.larkspur.site.store.Table;
  * What one thread's {@link TileCache} holds outside the heap for some consumers: a block of each table that they read, and
  * the panels of their products. Consumers that read the same tables share these.
  */
-public final class Footprint {
+public final class BufferNeeds {
     private final Set<Table> tables = Collections.newSetFromMap(new IdentityHashMap<>(4));
     /** Tables of one width take each other's buffers, so if one has a panel then all may. */
     private final Set<Integer> widthsWithPanels = new HashSet<>();
@@ -75,7 +75,7 @@ public final class Footprint {
         scratchCols = Math.max(scratchCols, cols);
     }
 
-    void addAll(Footprint other) {
+    void addAll(BufferNeeds other) {
         tables.addAll(other.tables);
         widthsWithPanels.addAll(other.widthsWithPanels);
         other.derived.stream().limit(TileCache.DERIVED_PANELS).forEach(derived::add);

@@ -3,11 +3,11 @@ package org.larkspur.site.scan;
 import java.util.function.Supplier;
 
 /** A part of a program that all its frames share. The first frame makes it, once the consumer has been granted its memory. */
-final class Lazy<T> {
+final class LazyPart<T> {
     private final Supplier<T> maker;
     private T value;
 
-    Lazy(Supplier<T> maker) {
+    LazyPart(Supplier<T> maker) {
         this.maker = maker;
     }
 
