@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -41,7 +40,6 @@ import org.larkspur.site.store.Snapshot;
 
 /** A site's executor: it runs the steps of all attempts in one shared scan, and returns only what the gate has judged. */
 public final class Evaluator implements AutoCloseable {
-    private static final Verdict TOO_LARGE = new Verdict.Refused(Refusal.TOO_LARGE);
 
     private final RowMemory memory;
     private final SharedScan scan;
@@ -116,6 +114,7 @@ public final class Evaluator implements AutoCloseable {
             Verdict[] verdicts,
             PlanQueue plans) {
         Map<Cohort, List<Integer>> byCohort = new LinkedHashMap<>();
+        List<CompletableFuture<?>> running = new ArrayList<>();
 
         for (int i = 0; i < verdicts.length; i++) {
             int index = i;
@@ -125,11 +124,10 @@ public final class Evaluator implements AutoCloseable {
             if (atOnce.isPresent()) {
                 verdicts[i] = atOnce.get();
             } else if (PlanMemory.restsOnMoments(fragment)) {
-                if (!plans.add(
-                        PlanMemory.of(List.of(fragment)),
-                        () -> fromMoments(request, fragment).thenAccept(verdict -> verdicts[index] = verdict))) {
-                    verdicts[i] = TOO_LARGE;
-                }
+                running.add(plans.add(
+                                List.of(fragment),
+                                () -> fromMoments(request, fragment).thenAccept(verdict -> verdicts[index] = verdict))
+                        .exceptionally(failure -> decline(List.of(index), failure, verdicts)));
             } else {
                 byCohort.computeIfAbsent(fragment.cohort(), _ -> new ArrayList<>())
                         .add(i);
@@ -137,8 +135,8 @@ public final class Evaluator implements AutoCloseable {
         }
         byCohort.forEach((cohort, indices) -> {
             List<Fragment> own = indices.stream().map(fragments::get).toList();
-            boolean fits = plans.add(
-                    PlanMemory.of(own),
+            CompletableFuture<Void> done = plans.add(
+                    own,
                     () -> aggregates
                             .evaluate(
                                     request,
@@ -151,11 +149,17 @@ public final class Evaluator implements AutoCloseable {
                                     verdicts[indices.get(i)] = found.get(i);
                                 }
                             }));
-            if (!fits) {
-                indices.forEach(i -> verdicts[i] = TOO_LARGE);
-            }
+            running.add(done.exceptionally(failure -> decline(indices, failure, verdicts)));
         });
-        return plans.run();
+        CompletableFuture<Void> all = CompletableFuture.allOf(running.toArray(CompletableFuture[]::new));
+        plans.run();
+        return all;
+    }
+
+    private static Void decline(List<Integer> indices, Throwable failure, Verdict[] verdicts) {
+        Verdict verdict = Declined.verdictOf(failure);
+        indices.forEach(i -> verdicts[i] = verdict);
+        return null;
     }
 
     private CompletableFuture<Verdict> fromMoments(Request request, Fragment fragment) {

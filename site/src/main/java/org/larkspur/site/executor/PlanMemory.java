@@ -47,8 +47,23 @@ public final class PlanMemory {
             }
         }
         plans.addAll(plain.values());
-        var sizes = plans.stream().mapToLong(PlanMemory::of).summaryStatistics();
-        return Math.clamp(Math.max(sizes.getMax(), Math.min(sizes.getSum(), MOST_AT_ONCE)), 0, Math.max(0, available));
+        long sum = 0;
+        long largest = 0;
+        int next = 0;
+        for (; next < plans.size() && sum < MOST_AT_ONCE; next++) {
+            long bytes = of(plans.get(next));
+            sum += bytes;
+            largest = Math.max(largest, bytes);
+        }
+        if (next < plans.size()) {
+            // One walk bounds all the rest. A walk for each would hold up the link, whenever the step is asked again.
+            largest = Math.max(
+                    largest,
+                    of(plans.subList(next, plans.size()).stream()
+                            .flatMap(List::stream)
+                            .toList()));
+        }
+        return Math.min(available, Math.max(largest, Math.min(sum, MOST_AT_ONCE)));
     }
 
     static boolean restsOnMoments(Fragment fragment) {
