@@ -15,5 +15,5 @@ on the link's thread, past the return of the pin and the reservation, and left u
 
 **Tests.** `StepMemoryTest`, `SuspectsTest`, and the barred job in `GatewayTest`.
 
-**Cost.** Steps are charged more, so more of them wait, and one with over 32 MiB of plans takes several passes. One cohort's plain aggregates may have about 1.4 million cells, where
+**Cost.** Steps are charged more, so more of them wait, and one with over 32 MiB of plans takes several passes. One product that is not a table of moments may have about 2 million cells, where
 up to 4.2 million were tried. A new file, `suspects`, may appear in `mark_dir`. No change of protocol.

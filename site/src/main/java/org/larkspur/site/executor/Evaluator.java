@@ -133,7 +133,7 @@ public final class Evaluator implements AutoCloseable {
                         .add(i);
             }
         }
-        byCohort.forEach((cohort, indices) -> {
+        byCohort.forEach((cohort, all) -> PlanMemory.divide(all, fragments).forEach(indices -> {
             List<Fragment> own = indices.stream().map(fragments::get).toList();
             CompletableFuture<Void> done = plans.add(
                     own,
@@ -150,10 +150,10 @@ public final class Evaluator implements AutoCloseable {
                                 }
                             }));
             running.add(done.exceptionally(failure -> decline(indices, failure, verdicts)));
-        });
-        CompletableFuture<Void> all = CompletableFuture.allOf(running.toArray(CompletableFuture[]::new));
+        }));
+        CompletableFuture<Void> over = CompletableFuture.allOf(running.toArray(CompletableFuture[]::new));
         plans.run();
-        return all;
+        return over;
     }
 
     private static Void decline(List<Integer> indices, Throwable failure, Verdict[] verdicts) {

@@ -30,8 +30,12 @@ public final class PlanMemory {
     private static final int BYTES_OF_A_COLUMN = 40;
     /** A column of an operand that is folded: its view again, its place, and its shifts in a computed table. */
     private static final int BYTES_OF_A_FOLDED_COLUMN = 96;
-    /** The evidence of a stacked sum, which outlives the pass, and the cell's number if it is in doubt. */
-    private static final int BYTES_OF_A_CELL = 56;
+    /** The number of a cell that is in doubt. */
+    private static final int BYTES_OF_A_CELL = 8;
+
+    private static final int BYTES_OF_AN_EXTREME = 48;
+    /** The evidence of more than so many would leave one consumer too little room for its accumulators. */
+    private static final long MOST_CELLS_TOGETHER = 1 << 20;
 
     private PlanMemory() {}
 
@@ -66,6 +70,23 @@ public final class PlanMemory {
         return Math.min(available, Math.max(largest, Math.min(sum, MOST_AT_ONCE)));
     }
 
+    /** Divides some plain aggregates of one cohort among plans. Nearly always there is one. */
+    static List<List<Integer>> divide(List<Integer> indices, List<Fragment> fragments) {
+        List<List<Integer>> plans = new ArrayList<>();
+        long cells = 0;
+        for (int index : indices) {
+            long own = (long) fragments.get(index).resultRows()
+                    * fragments.get(index).resultCols();
+            if (plans.isEmpty() || cells + own > MOST_CELLS_TOGETHER) {
+                plans.add(new ArrayList<>());
+                cells = 0;
+            }
+            plans.getLast().add(index);
+            cells += own;
+        }
+        return plans;
+    }
+
     static boolean restsOnMoments(Fragment fragment) {
         return fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct;
     }
@@ -80,7 +101,8 @@ public final class PlanMemory {
             folded.addAll(fragment.operands());
             long cells =
                     fragment instanceof Fragment.Moments ? 0 : (long) fragment.resultRows() * fragment.resultCols();
-            bytes += BYTES_OF_A_FRAGMENT + BYTES_OF_A_CELL * cells;
+            bytes += BYTES_OF_A_FRAGMENT
+                    + (fragment instanceof Fragment.Extremes ? BYTES_OF_AN_EXTREME : BYTES_OF_A_CELL) * cells;
         }
         List<RowExpr> nodes = RowExpr.inputsFirst(roots);
         Set<RowExpr> views = Collections.newSetFromMap(new IdentityHashMap<>());

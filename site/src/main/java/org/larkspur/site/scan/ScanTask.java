@@ -8,6 +8,9 @@ import org.larkspur.site.memory.CohortName;
 
 /** One consumer's pass. The counts of blocks and the slots' occupancy are guarded by the scan's lock. */
 final class ScanTask {
+    /** Each thread may hold so much while the owner of a pass judges it. */
+    private static final long LARGEST_UNPAID_EVIDENCE = 1 << 20;
+
     final Request request;
     final CohortName cohort;
     final CircularScan.Name circularScan;
@@ -97,6 +100,11 @@ final class ScanTask {
         return sharedBytes + bytesPerAccumulator * slots.length;
     }
 
+    /** Its owner may then judge it only while it is admitted, even if there are no rows. */
+    boolean hasLargeEvidence() {
+        return sharedBytes > LARGEST_UNPAID_EVIDENCE;
+    }
+
     boolean hasFreeSlot() {
         return occupied < slots.length;
     }
@@ -153,8 +161,8 @@ final class ScanTask {
         finish(() -> {});
     }
 
-    /** @param merged is run once the accumulators are gone, and before the owner hears of it */
-    void finish(Runnable merged) {
+    /** @param leave gives the pass's memory back: once the accumulators are gone, or large evidence has been judged */
+    void finish(Runnable leave) {
         PassResult pass = null;
         try {
             if (failure == null) {
@@ -166,11 +174,17 @@ final class ScanTask {
         }
         Arrays.fill(slots, null);
         membership.release();
-        merged.run();
+        boolean heldForOwner = hasLargeEvidence();
+        if (!heldForOwner) {
+            leave.run();
+        }
         if (failure == null) {
             done.complete(pass);
         } else {
             done.completeExceptionally(failure);
+        }
+        if (heldForOwner) {
+            leave.run();
         }
     }
 

@@ -64,7 +64,8 @@ public final class SharedScan implements Scan {
             ScanTask task = new ScanTask(request, name, membership, consumer, threads.size(), readFlops);
             boolean pointless = membership
                     .known()
-                    .filter(pass -> pass.rows() == 0 || pass.refusal().isPresent())
+                    .filter(pass -> (pass.rows() == 0 && !task.hasLargeEvidence())
+                            || pass.refusal().isPresent())
                     .isPresent();
             if (pointless || task.blocks() == 0) {
                 task.finish();

@@ -26,9 +26,6 @@ final class StackedSum implements Summation {
     /** The arrays of a {@link StackedEvidence}, each as long as a row of the panel. */
     private static final int ARRAYS_PER_EVIDENCE = 6;
 
-    /** A step has paid for so many numbers of evidence for each of its cells. */
-    private static final int PAID_PER_CELL = 6;
-
     /** A cohort of unknown size is taken to be one row in so many. */
     private static final int SMALL_COHORT = 8;
 
@@ -121,10 +118,9 @@ final class StackedSum implements Summation {
 
     @Override
     public long sharedBytes() {
-        long paid = layout.released() ? (long) PAID_PER_CELL * wideCols() : 0;
-        long unpaid = Math.max(0, (long) ARRAYS_PER_EVIDENCE * wide.columns().shifts().length - paid);
+        long evidence = (long) ARRAYS_PER_EVIDENCE * wide.columns().shifts().length;
         return (gathersSide ? survey.mostBytes() : 0)
-                + (unpaid * Double.BYTES + CellEvidence.mostBytes(rules)) * narrow.cols();
+                + (evidence * Double.BYTES + CellEvidence.mostBytes(rules)) * narrow.cols();
     }
 
     @Override

@@ -21,10 +21,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
@@ -133,6 +135,17 @@ class StepMemoryTest {
             assertThat(ask(evaluator, 0, sums).join()).containsExactly(new Verdict.Refused(Refusal.TOO_LARGE));
             assertThat(ask(evaluator, 1, sums).join()).singleElement().isInstanceOf(Cleared.class);
             assertThat(evaluator.workMemory().used()).isZero();
+        }
+    }
+
+    @Test
+    void productsThatFitOneAtATimeTakeTurns() {
+        RowExpr wide = X.select(IntStream.range(0, 1200).map(col -> col % 400).toArray());
+        List<Fragment> products = Stream.of(UnaryOp.EXP, UnaryOp.COS)
+                .<Fragment>map(function -> new Fragment.Cross(EVERYONE, wide.map(UnaryOp.ABS), wide.map(function)))
+                .toList();
+        try (Evaluator evaluator = evaluator(Scan::submit)) {
+            assertThat(ask(evaluator, 0, products).join()).hasOnlyElementsOfType(Cleared.class);
         }
     }
 
