@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,7 @@ public final class FatalErrors {
 
     private static volatile boolean installed;
     private static volatile Duration lingering = Duration.ZERO;
+    private static volatile Consumer<Throwable> beforeExit = _ -> {};
 
     private FatalErrors() {}
 
@@ -86,8 +88,23 @@ public final class FatalErrors {
         }
     }
 
-    private static void died(Thread thread, Throwable cause, boolean fatal) {
+    /** For an error that a library would swallow if it were left to end the thread. */
+    public static void cannotGoOn(Error cause) {
+        died(Thread.currentThread(), cause, true);
+    }
+
+    /** Replaces what is done with the cause just before the process exits. */
+    public static void beforeExit(Consumer<Throwable> action) {
+        beforeExit = action;
+    }
+
+    private static void died(Thread thread, Throwable failure, boolean fatal) {
+        // The JVM's spare OutOfMemoryError cannot suppress itself, so a try with resources wraps it.
+        Throwable cause = failure.getCause() instanceof VirtualMachineError error ? error : failure;
         try {
+            if (fatal && installed) {
+                beforeExit.accept(cause);
+            }
             // An exception's message might quote a site's data.
             LOG.error(
                     "The thread {} died of {}{}, at {}",

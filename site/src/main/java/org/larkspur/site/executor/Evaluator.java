@@ -40,6 +40,7 @@ import org.larkspur.site.store.Snapshot;
 
 /** A site's executor: it runs the steps of all attempts in one shared scan, and returns only what the gate has judged. */
 public final class Evaluator implements AutoCloseable {
+
     private final RowMemory memory;
     private final SharedScan scan;
     private final Scan passes;
@@ -67,19 +68,28 @@ public final class Evaluator implements AutoCloseable {
         moments = new MomentService(passes, plain, memory.work());
     }
 
+    /** For a step that nothing has been charged for. */
+    public CompletableFuture<List<Verdict>> evaluate(
+            AttemptId attempt, AnalystId analyst, Snapshot snapshot, int threshold, Work work) {
+        return evaluate(attempt, analyst, snapshot, threshold, work, PlanMemory.roomFor(work, WorkMemory.LARGEST_STEP));
+    }
+
     /**
      * One verdict for each fragment, in order. The future may be completed on a scan thread, so hand long work on. It
      * fails only by cancellation, when the attempt is discarded. Keep the snapshot pinned until it is done.
+     *
+     * @param planBytes what the step has paid for its plans. The fragments of a larger one are refused
      */
     public CompletableFuture<List<Verdict>> evaluate(
-            AttemptId attempt, AnalystId analyst, Snapshot snapshot, int threshold, Work work) {
+            AttemptId attempt, AnalystId analyst, Snapshot snapshot, int threshold, Work work, long planBytes) {
         KeptValues kept = attempts.computeIfAbsent(attempt, _ -> new KeptValues(memory));
         Request request = new Request(attempt, analyst, snapshot, new Rules(threshold), kept, kept.newDrafts(), true);
         List<Inspection> inspections = work.fragments().stream()
                 .map(fragment -> Inspection.of(request, fragment))
                 .toList();
         Verdict[] verdicts = new Verdict[inspections.size()];
-        return start(request, work.fragments(), inspections, verdicts).handle((_, failure) -> {
+        PlanQueue plans = new PlanQueue(planBytes, () -> request.cancelled() || closed);
+        return start(request, work.fragments(), inspections, verdicts, plans).handle((_, failure) -> {
             Set<KeptName> cleared = new HashSet<>();
             for (int i = 0; i < verdicts.length; i++) {
                 if (verdicts[i] == null) {
@@ -98,9 +108,14 @@ public final class Evaluator implements AutoCloseable {
 
     /** Sends each fragment on its way. The plain aggregates of one cohort go together. */
     private CompletableFuture<Void> start(
-            Request request, List<Fragment> fragments, List<Inspection> inspections, Verdict[] verdicts) {
+            Request request,
+            List<Fragment> fragments,
+            List<Inspection> inspections,
+            Verdict[] verdicts,
+            PlanQueue plans) {
         Map<Cohort, List<Integer>> byCohort = new LinkedHashMap<>();
         List<CompletableFuture<?>> running = new ArrayList<>();
+
         for (int i = 0; i < verdicts.length; i++) {
             int index = i;
             Fragment fragment = fragments.get(i);
@@ -108,26 +123,43 @@ public final class Evaluator implements AutoCloseable {
                     inspections.get(i).objection().or(() -> BoundProof.settle(request.rules(), request, fragment));
             if (atOnce.isPresent()) {
                 verdicts[i] = atOnce.get();
-            } else if (fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct) {
-                running.add(fromMoments(request, fragment).thenAccept(verdict -> verdicts[index] = verdict));
+            } else if (PlanMemory.restsOnMoments(fragment)) {
+                running.add(plans.add(
+                                List.of(fragment),
+                                () -> fromMoments(request, fragment).thenAccept(verdict -> verdicts[index] = verdict))
+                        .exceptionally(failure -> decline(List.of(index), failure, verdicts)));
             } else {
                 byCohort.computeIfAbsent(fragment.cohort(), _ -> new ArrayList<>())
                         .add(i);
             }
         }
-        byCohort.forEach((cohort, indices) -> running.add(aggregates
-                .evaluate(
-                        request,
-                        cohort,
-                        indices.stream()
-                                .map(i -> BoundProof.simplify(request, fragments.get(i)))
-                                .toList())
-                .thenAccept(found -> {
-                    for (int i = 0; i < indices.size(); i++) {
-                        verdicts[indices.get(i)] = found.get(i);
-                    }
-                })));
-        return CompletableFuture.allOf(running.toArray(CompletableFuture[]::new));
+        byCohort.forEach((cohort, all) -> PlanMemory.divide(all, fragments).forEach(indices -> {
+            List<Fragment> own = indices.stream().map(fragments::get).toList();
+            CompletableFuture<Void> done = plans.add(
+                    own,
+                    () -> aggregates
+                            .evaluate(
+                                    request,
+                                    cohort,
+                                    own.stream()
+                                            .map(fragment -> BoundProof.simplify(request, fragment))
+                                            .toList())
+                            .thenAccept(found -> {
+                                for (int i = 0; i < indices.size(); i++) {
+                                    verdicts[indices.get(i)] = found.get(i);
+                                }
+                            }));
+            running.add(done.exceptionally(failure -> decline(indices, failure, verdicts)));
+        }));
+        CompletableFuture<Void> over = CompletableFuture.allOf(running.toArray(CompletableFuture[]::new));
+        plans.run();
+        return over;
+    }
+
+    private static Void decline(List<Integer> indices, Throwable failure, Verdict[] verdicts) {
+        Verdict verdict = Declined.verdictOf(failure);
+        indices.forEach(i -> verdicts[i] = verdict);
+        return null;
     }
 
     private CompletableFuture<Verdict> fromMoments(Request request, Fragment fragment) {
@@ -154,6 +186,11 @@ public final class Evaluator implements AutoCloseable {
     /** For expressions that {@link #evaluate} has accepted, in a fragment on the same base. */
     public RowCursor cursor(Request request, DatasetName base, List<RowExpr> roots, long firstRow, long rows) {
         return scan.cursor(request, base, roots, firstRow, rows);
+    }
+
+    /** See {@link SharedScan#roomForCursors}. */
+    public Optional<Runnable> roomForCursors(long bytes) {
+        return scan.roomForCursors(bytes);
     }
 
     public WorkerGauges workerGauges() {

@@ -51,8 +51,8 @@ public final class Gateway implements AutoCloseable {
         this.unsent = evaluator.workMemory().unsent;
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
-        this.attempts = new Attempts(new Fence(markFolder), store, policy, evaluator, clock);
         this.status = new SiteStatus(store, log, evaluator, new MissingLine(markFolder));
+        this.attempts = new Attempts(new Fence(markFolder), new Suspects(markFolder), store, policy, evaluator, clock);
         store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
     }
 
@@ -69,6 +69,11 @@ public final class Gateway implements AutoCloseable {
     /** Whether the log lacks a line that a coordinator has seen. The site then serves nothing. */
     public boolean logRolledBack() {
         return status.rolledBack();
+    }
+
+    /** Call it if the process is about to exit of this failure. */
+    public void dying(Throwable cause) {
+        attempts.suspects().died(cause);
     }
 
     public boolean hasJobs() {

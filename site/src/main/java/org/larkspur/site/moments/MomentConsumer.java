@@ -1,5 +1,6 @@
 package org.larkspur.site.moments;
 
+import org.larkspur.site.scan.BufferNeeds;
 import org.larkspur.site.scan.Shardable;
 
 /** A pass over the operands of a table of moments. Unless it says otherwise, it costs what reading them costs. */
@@ -18,5 +19,15 @@ abstract class MomentConsumer<F> implements Shardable<F> {
     @Override
     public long bytesPerAccumulator() {
         return rows.bytesPerAccumulator();
+    }
+
+    @Override
+    public long sharedBytes() {
+        return rows.sharedBytes();
+    }
+
+    @Override
+    public BufferNeeds footprint() {
+        return rows.footprint();
     }
 }

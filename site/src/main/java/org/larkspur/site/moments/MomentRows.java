@@ -10,6 +10,7 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.filter.FilterTallies;
 import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.scan.BufferNeeds;
 import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowProgram;
@@ -57,6 +58,14 @@ final class MomentRows {
                         .mapToLong(DerivedTable::bytesPerReader)
                         .sum()
                 + (long) Double.BYTES * Panel.ROWS * (moments.resultRows() + moments.resultCols());
+    }
+
+    BufferNeeds footprint() {
+        return program.footprint();
+    }
+
+    long sharedBytes() {
+        return program.sharedBytes();
     }
 
     /** What the gate says of the row filters inside the operands, once a whole pass is over. */

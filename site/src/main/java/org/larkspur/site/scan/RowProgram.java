@@ -22,27 +22,31 @@ public final class RowProgram {
     private final Map<InnerFilter, List<FilterEvidence>> filters;
     private final long flopsPerRow;
     private final long bytesPerFrame;
+    private final long sharedBytes;
 
     /** @param constants registers that hold one number throughout, and are shared by all frames */
     record Code(
             List<Step.Unbound> steps,
             Registers registers,
-            Map<Integer, double[]> constants,
+            LazyPart<Map<Integer, double[]>> constants,
             List<RowExpr> roots,
             int[] outputs,
-            SequencedSet<DerivedTable> derived) {}
+            SequencedSet<DerivedTable> derived,
+            BufferNeeds footprint) {}
 
     RowProgram(
             Request request,
             Code code,
             Map<InnerFilter, List<FilterEvidence>> filters,
             long flopsPerRow,
-            long bytesPerFrame) {
+            long bytesPerFrame,
+            long sharedBytes) {
         this.request = request;
         this.code = code;
         this.filters = filters;
         this.flopsPerRow = flopsPerRow;
         this.bytesPerFrame = bytesPerFrame;
+        this.sharedBytes = sharedBytes;
     }
 
     /** @throws Declined if the program is too large, or recalls a value that is not held */
@@ -77,6 +81,16 @@ public final class RowProgram {
         return bytesPerFrame;
     }
 
+    /** What the first frame allocates for them all. */
+    public long sharedBytes() {
+        return sharedBytes;
+    }
+
+    /** With a block of every dataset that its expressions name. Read it only. */
+    public BufferNeeds footprint() {
+        return code.footprint();
+    }
+
     public Frame newFrame() {
         return new Frame();
     }
@@ -95,7 +109,8 @@ public final class RowProgram {
 
     /** One accumulator's registers. */
     public final class Frame {
-        private final double[][] registers = code.registers().allocate(code.constants());
+        private final double[][] registers =
+                code.registers().allocate(code.constants().get());
         private final Step[] steps = new Step[code.steps().size()];
 
         private Frame() {

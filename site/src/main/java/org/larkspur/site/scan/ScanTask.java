@@ -8,10 +8,14 @@ import org.larkspur.site.memory.CohortName;
 
 /** One consumer's pass. The counts of blocks and the slots' occupancy are guarded by the scan's lock. */
 final class ScanTask {
+    /** Each thread may hold so much while the owner of a pass judges it. */
+    private static final long LARGEST_UNPAID_EVIDENCE = 1 << 20;
+
     final Request request;
     final CohortName cohort;
     final CircularScan.Name circularScan;
     final Membership membership;
+    final BufferNeeds footprint = new BufferNeeds();
     final long flopsPerRow;
     final boolean countsFlopsExactly;
     final Optional<DerivedTable> derivedTable;
@@ -21,6 +25,7 @@ final class ScanTask {
     private final ScanConsumer consumer;
     private final Slot[] slots;
     private final long bytesPerAccumulator;
+    private final long sharedBytes;
     private int blocksToGo;
     private int occupied;
     private volatile boolean cutShort;
@@ -71,14 +76,18 @@ final class ScanTask {
                 consumer.flopsPerRow() + filters.map(RowProgram::flopsPerRow).orElse(0L);
         countsFlopsExactly = consumer.countsFlopsExactly();
         derivedTable = consumer.derivedTable();
+        footprint.addAll(consumer.footprint());
+        filters.map(RowProgram::footprint).ifPresent(footprint::addAll);
         circularScan = new CircularScan.Name(
                 cohort.unfiltered(),
                 ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()),
                 ServiceClass.isUrgent(request, flopsPerRow, readFlops));
         bytesPerAccumulator = consumer.bytesPerAccumulator()
                 + filters.map(RowProgram::bytesPerFrame).orElse(0L);
-        ScanAdmission.checkLimits(flopsPerRow, bytesPerAccumulator);
-        slots = new Slot[ScanAdmission.accumulatorsFor(bytesPerAccumulator, threads)];
+        sharedBytes =
+                consumer.sharedBytes() + filters.map(RowProgram::sharedBytes).orElse(0L);
+        ScanAdmission.checkLimits(flopsPerRow, sharedBytes + bytesPerAccumulator);
+        slots = new Slot[ScanAdmission.accumulatorsFor(sharedBytes, bytesPerAccumulator, threads)];
         Arrays.setAll(slots, _ -> new Slot());
         blocksToGo = blocks();
     }
@@ -88,7 +97,12 @@ final class ScanTask {
     }
 
     long bytes() {
-        return bytesPerAccumulator * slots.length;
+        return sharedBytes + bytesPerAccumulator * slots.length;
+    }
+
+    /** Its owner may then judge it only while it is admitted, even if there are no rows. */
+    boolean hasLargeEvidence() {
+        return sharedBytes > LARGEST_UNPAID_EVIDENCE;
     }
 
     boolean hasFreeSlot() {
@@ -144,6 +158,11 @@ final class ScanTask {
 
     /** Merges the accumulators and tells the consumer's owner. No thread reads the tables for this task any more. */
     void finish() {
+        finish(() -> {});
+    }
+
+    /** @param leave gives the pass's memory back: once the accumulators are gone, or large evidence has been judged */
+    void finish(Runnable leave) {
         PassResult pass = null;
         try {
             if (failure == null) {
@@ -155,10 +174,17 @@ final class ScanTask {
         }
         Arrays.fill(slots, null);
         membership.release();
+        boolean heldForOwner = hasLargeEvidence();
+        if (!heldForOwner) {
+            leave.run();
+        }
         if (failure == null) {
             done.complete(pass);
         } else {
             done.completeExceptionally(failure);
+        }
+        if (heldForOwner) {
+            leave.run();
         }
     }
 

@@ -14,6 +14,14 @@ interface Summation {
 
     long bytesPerAccumulator();
 
+    /** See {@link ScanConsumer#sharedBytes}. */
+    default long sharedBytes() {
+        return 0;
+    }
+
+    /** Adds what it reads otherwise than through the pass's program. */
+    default void addTo(BufferNeeds footprint) {}
+
     /** The one that its sums are taken on, if any. Its arithmetic is not in {@link #flopsPerRow}. */
     default Optional<DerivedTable> derivedTable() {
         return Optional.empty();
