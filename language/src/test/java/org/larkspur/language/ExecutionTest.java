@@ -120,6 +120,46 @@ class ExecutionTest {
     }
 
     @Test
+    void aRefusedValueThatOnlyAnUntakenBranchUsesIsHarmless() {
+        SmallConsortium.Outcome outcome =
+                run(start("y = read('y'); top = max(y); if (mean(y) > 100) print(top); write(1, $B)"), demand -> {
+                    if (demand.fragment() instanceof Fragment.Extremes) {
+                        demand.refuse(refusal);
+                    } else {
+                        SmallConsortium.answer(demand);
+                    }
+                });
+        assertThat(outcome.result().outputs().getFirst().value()).isEqualTo(Matrix.scalar(1));
+    }
+
+    @Test
+    void ifRefusedCatchesTheChecksThatABuiltInMakesOfItsOperands() {
+        Execution execution = start("""
+                X = read($X); code = X[, 5]; [U, D, V] = svd(X)
+                counts = table(code, 1, 3, 1); means = aggregate(target=X, groups=code, fn="mean", ngroups=3)
+                write(ifRefused(sum(counts), 1) + ifRefused(sum(means), 2) + ifRefused(sum(D), 4), $B)
+                """);
+        SmallConsortium.Outcome outcome = run(execution, demand -> demand.refuse(refusal));
+        assertThat(outcome.result().outputs().getFirst().value()).isEqualTo(Matrix.scalar(7));
+    }
+
+    @Test
+    void aPerturbedRunShowsTheAsymmetryThatEigenRemoves() {
+        Script script = Script.compile("[values, vectors] = eigen(matrix('1 9e-9 0 1', 2, 2)); write(values, $B)");
+        Matrix plain = run(script.start(ARGS, CATALOG, Rounding.NONE))
+                .result()
+                .outputs()
+                .getFirst()
+                .value();
+        Matrix perturbed = run(script.start(ARGS, CATALOG, (value, _) -> value))
+                .result()
+                .outputs()
+                .getFirst()
+                .value();
+        assertThat(Math.abs(plain.get(0, 0) - perturbed.get(0, 0))).isGreaterThan(4e-9);
+    }
+
+    @Test
     void onlyRowsThatMayBeUsedAgainAreLive() {
         Execution execution = start("""
                 X = read($X); spent = exp(X); kept = abs(X)

@@ -48,6 +48,10 @@ class TextLevelsTest {
             strings = {
                 "X[, 'home'] == X[, 'past']",
                 "X[, 1] < X[, 2]",
+                "t(X[, 1]) == t(X[, 2])",
+                "max(t(X[, 1]), t(X[, 1])) == t(X[, 2])",
+                "ppred(X[, 1], X[, 2], 'max')",
+                "ifelse(TRUE, X[, 1], X[, 2]) == X[, 2]",
                 "ppred(X[, 1], X[, 2], '!=')",
                 "X[, 1:2] == X[, list('past', 'home')]",
                 "X[, 'home'] == X",
@@ -77,6 +81,12 @@ class TextLevelsTest {
     void otherNumbersAreNotTakenForDays(String numbers) {
         assertThatThrownBy(() -> run("write(sum(%s >= '2020-01-01'), 'n')".formatted(numbers)))
                 .hasMessageContaining("not a date column");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"X[, 'opened'] >= 20200101", "20200101 < t(X[, 3])"})
+    void aDateInDigitsIsNotTakenForDays(String test) {
+        assertThatThrownBy(() -> run("write(sum(%s), 'n')".formatted(test))).hasMessageContaining("days since 1970");
     }
 
     private static double run(String statements) {

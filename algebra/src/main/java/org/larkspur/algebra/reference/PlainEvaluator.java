@@ -178,14 +178,7 @@ public final class PlainEvaluator {
             case PRODUCT -> cells.reduce(1, (x, y) -> x * y);
             case MIN -> cells.reduce(Double.POSITIVE_INFINITY, Math::min);
             case MAX -> cells.reduce(Double.NEGATIVE_INFINITY, Math::max);
-            case INDEX_OF_MIN, INDEX_OF_MAX -> {
-                double sign = function == RowFold.INDEX_OF_MAX ? 1 : -1;
-                int best = 0;
-                for (int col = 1; col < input.cols(); col++) {
-                    best = sign * input.get(row, col) >= sign * input.get(row, best) ? col : best;
-                }
-                yield best + 1;
-            }
+            case INDEX_OF_MIN, INDEX_OF_MAX -> function.position(input.values(), row * input.cols(), input.cols());
         };
     }
 

@@ -15,6 +15,7 @@ import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.ValueText;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
@@ -67,13 +68,12 @@ final class Arithmetic {
     }
 
     private static Value operator(Call call, BinaryOp function) {
-        Value left = call.value("x");
-        Value right = call.value("y");
-        if (function.isLogical() && isMatrix(left) && Conversions.unwrapped(right) instanceof Text) {
-            return Naming.compare(
-                    call, function, left, call.graph().need(((Text) Conversions.unwrapped(right)).characters()));
+        Value left = Conversions.unwrapped(call.value("x"));
+        Value right = Conversions.unwrapped(call.value("y"));
+        if (function.isLogical() && isMatrix(left) && right instanceof Text) {
+            return Naming.compare(call, left, call.text("y"), code -> call.apply(function, left, code));
         } else if (function.isLogical() && isMatrix(right) && left instanceof Text) {
-            return Naming.compare(call, function, right, call.text("x"));
+            return Naming.compare(call, right, call.text("x"), code -> call.apply(function, code, right));
         } else if (left instanceof Text || right instanceof Text) {
             if (function == BinaryOp.ADD) {
                 return ValueText.join(call.graph(), call.wording(left), call.wording(right));
@@ -81,8 +81,10 @@ final class Arithmetic {
             if (function.equates()) {
                 return Central.truth(call.text("x").equals(call.text("y")) == (function == BinaryOp.EQUAL));
             }
-        } else if (function.isLogical()) {
+        } else if (function.isLogical() || function == BinaryOp.MIN || function == BinaryOp.MAX) {
             Naming.requireSameLevels(List.of(left, right));
+            Naming.requireDays(call.graph(), left, right);
+            Naming.requireDays(call.graph(), right, left);
         }
         return call.apply(function, left, right);
     }
@@ -96,12 +98,42 @@ final class Arithmetic {
     private static Value ifElse(Call call) {
         Value yes = call.value("yes");
         Value no = call.value("no");
-        boolean decided = call.value("test") instanceof Central test && test.isScalar() && test.isKnown();
-        if (yes instanceof Text || no instanceof Text || (decided && !isScalar(yes) && !isScalar(no))) {
+        boolean picks = call.value("test") instanceof Central test
+                && test.isScalar()
+                && !isScalar(yes)
+                && !isScalar(no)
+                && (test.isKnown() || !areAlike(yes, no));
+        if (yes instanceof Text || no instanceof Text || picks) {
             return call.number("test") != 0 ? yes : no;
         }
         Naming.requireSameLevels(List.of(yes, no));
         return Elementwise.choose(call.graph(), call.value("test"), yes, no);
+    }
+
+    /** Whether a choice cell by cell gives just what picking one would, so that the test need not be waited for. */
+    private static boolean areAlike(Value yes, Value no) {
+        boolean fit = switch (yes) {
+            case Central one
+            when no instanceof Central other -> one.rows() == other.rows() && one.cols() == other.cols();
+            case Rows one
+            when no instanceof Rows other ->
+                one.width() == other.width()
+                        && one.transposed() == other.transposed()
+                        && one.set().base().liesWith(other.set().base())
+                        && one.set().filters().equals(other.set().filters());
+            case Rows one when no instanceof Filled other -> standsBeside(other, one);
+            case Filled one when no instanceof Rows other -> standsBeside(one, other);
+            default -> false;
+        };
+        return fit && Naming.haveSameLevels(List.of(yes, no));
+    }
+
+    private static boolean standsBeside(Filled constant, Rows rows) {
+        return constant.width() == rows.width()
+                && constant.transposed() == rows.transposed()
+                && rows.set().filters().isEmpty()
+                && constant.height().isKnown()
+                && constant.height().number() == rows.set().base().rows();
     }
 
     private static boolean isMatrix(Value value) {

@@ -100,8 +100,11 @@ public final class Call {
         return Span.whole(graph, scalar(parameter));
     }
 
+    /** A string or a scalar, or a list's one item. Nothing else has a spelling that may stand for a name or be compared. */
     String text(String parameter) {
-        return graph.need(wording(value(parameter)).characters());
+        Value value = Conversions.unwrapped(value(parameter));
+        return graph.need(wording(value instanceof Text ? value : Shapes.scalar(graph, value, name()))
+                .characters());
     }
 
     String text(String parameter, String fallback) {

@@ -6,6 +6,7 @@ import java.util.regex.Pattern;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.operator.Discontinuities;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.Span;
 import org.larkspur.language.value.Central;
@@ -31,13 +32,18 @@ final class Constructors {
     }
 
     private static Value matrix(Call call) {
-        if (call.value("data") instanceof Central data && data.isScalar()) {
+        if (call.value("data") instanceof Central data && data.size() == 1) {
             return constant(call, data);
         }
         if (call.value("data") instanceof Rows rows && keepsShape(call, rows)) {
             return rows;
         }
         boolean spelt = call.value("data") instanceof Text;
+        if (spelt && !call.flag("byrow", true)) {
+            throw Errors.script(
+                    "the numbers in a string fill a matrix row by row",
+                    "Leave byrow out, swap rows and cols, and take t().");
+        }
         Central data = spelt ? Central.of(parse(call)) : call.central("data");
         long rows = call.size("rows");
         long cols = call.size("cols");
@@ -45,7 +51,7 @@ final class Constructors {
             throw Errors.script(
                     data.size() + " values do not fill a " + rows + " x " + cols + " matrix", "Check rows and cols.");
         }
-        Supplier<Matrix> recipe = spelt || call.flag("byrow", true)
+        Supplier<Matrix> recipe = call.flag("byrow", true)
                 ? () -> new Matrix((int) rows, (int) cols, data.matrix().values())
                 : () -> new Matrix(
                                 (int) cols,
@@ -81,9 +87,13 @@ final class Constructors {
         if (call.graph().countedBy(given).isPresent()) {
             return given;
         }
+        Discontinuities jumps = Discontinuities.at(call.graph(), given);
         Supplier<Matrix> whole = () -> {
             if (!(given.number() >= 0)) {
                 throw Errors.script("a matrix cannot have a negative size", "Give a whole number from 0.");
+            }
+            if (given.type() != Central.Type.INTEGER) {
+                jumps.atWholes(given.number());
             }
             return Matrix.scalar(Span.whole(given.number()));
         };
@@ -102,15 +112,27 @@ final class Constructors {
     private static Value seq(Call call) {
         double from = call.number("from");
         if (from == 1 && call.number("incr", 1) == 1 && Shapes.mayCountBorrowers(call.graph(), call.scalar("to"))) {
-            return new Positions(height(call, "to"));
+            Central last = call.scalar("to");
+            return new Positions(
+                    call.has("incr")
+                            ? call.graph()
+                                    .provided(
+                                            last,
+                                            call.graph()
+                                                    .verdict(() -> last.number() >= 1, Constructors::wrongWay, last))
+                            : last);
         }
         double to = call.number("to");
         double step = call.number("incr", from <= to ? 1 : -1);
         long length = LoopRanges.length(call, from, to, step);
         if (length == 0) {
-            throw Errors.script("the step of seq leads away from its end", "Change the sign of the step.");
+            throw wrongWay();
         }
         return call.tabulate(length, 1, (row, _) -> from + row * step);
+    }
+
+    private static LarkspurException wrongWay() {
+        return Errors.script("the step of seq leads away from its end", "Change the sign of the step.");
     }
 
     /** The same numbers in every run, since the perturbed runs and a later attempt must draw what this run does. */
@@ -124,6 +146,12 @@ final class Constructors {
         long seed = (long) call.number("seed", -1);
         if (!pdf.equals("uniform") && !pdf.equals("normal")) {
             throw Errors.unsupported("this pdf of rand", "Use \"uniform\" or \"normal\".");
+        }
+        if (pdf.equals("normal") && (min != 0 || max != 1)) {
+            throw Errors.script("normal numbers have no min or max", "Leave them out, and scale the result.");
+        }
+        if (!(sparsity >= 0 && sparsity <= 1)) {
+            throw Errors.script("rand needs a sparsity from 0 to 1", "Give the share of cells that are not zero.");
         }
         if (pdf.equals("uniform") && min == max && sparsity == 1) {
             return constant(call, Central.number(min));

@@ -1,18 +1,17 @@
 package org.larkspur.language.builtin;
 
-import java.util.Map;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleBiFunction;
 import org.apache.commons.statistics.distribution.ChiSquaredDistribution;
 import org.apache.commons.statistics.distribution.ContinuousDistribution;
 import org.apache.commons.statistics.distribution.ExponentialDistribution;
-import org.apache.commons.statistics.distribution.FDistribution;
 import org.apache.commons.statistics.distribution.NormalDistribution;
-import org.apache.commons.statistics.distribution.TDistribution;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.Rounding;
 import org.larkspur.language.operator.Disturbance;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
@@ -22,56 +21,76 @@ import org.larkspur.language.value.Value;
 
 /** Distribution functions and their inverses, for the tests and intervals of a fitted model. */
 final class Distributions {
-    private static final String PARAMETERS = "mean?, sd?, df?, df1?, df2?, rate?, lower.tail?";
+    private static final List<String> PARAMETERS = List.of("mean", "sd", "df", "df1", "df2", "rate");
+
+    /** Below this a quantile magnifies the last place of its probability too much. */
+    private static final double FEWEST_DEGREES = 0.01;
+
     private static final double LARGEST_PARAMETER = 1e10;
     private static final int WORK_OF_A_CELL = 100_000;
 
     private Distributions() {}
 
     static void defineIn(Library library) {
-        library.define("cdf", "target, dist, " + PARAMETERS, call -> probabilities(call, call.text("dist")));
-        library.define("icdf", "target, dist, " + PARAMETERS, call -> quantiles(call, call.text("dist")));
-        Map.of("norm", "normal", "t", "t", "chisq", "chisq", "f", "f", "exp", "exp")
-                .forEach((suffix, family) -> {
-                    library.define("p" + suffix, "target, " + PARAMETERS, call -> probabilities(call, family));
-                    library.define("q" + suffix, "target, " + PARAMETERS, call -> quantiles(call, family));
-                });
+        String ofAny = "target, dist, *, " + String.join("?, ", PARAMETERS) + "?, lower.tail?";
+        library.define("cdf", ofAny, call -> probabilities(call, family(call)));
+        library.define("icdf", ofAny, call -> quantiles(call, family(call)));
+        // R has a parameter of non-centrality where lower.tail would come, and so it must be named there.
+        define(library, "norm", "normal", "mean?, sd?");
+        define(library, "t", "t", "df, *");
+        define(library, "chisq", "chisq", "df, *");
+        define(library, "f", "f", "df1, df2, *");
+        define(library, "exp", "exp", "rate?");
     }
 
-    /** Each tail is computed directly. One less the other would lose the digits of a small p-value. */
+    private static void define(Library library, String suffix, String family, String parameters) {
+        String signature = "target, " + parameters + ", lower.tail?";
+        library.define("p" + suffix, signature, call -> probabilities(call, family));
+        library.define("q" + suffix, signature, call -> quantiles(call, family));
+    }
+
+    /** The one that {@code dist} names, if no other's parameters are given. */
+    private static String family(Call call) {
+        String family = call.text("dist");
+        List<String> own = switch (family) {
+            case "normal" -> List.of("mean", "sd");
+            case "t", "chisq" -> List.of("df");
+            case "f" -> List.of("df1", "df2");
+            case "exp" -> List.of("rate");
+            default -> throw Errors.script("dist is not a distribution", "Use normal, t, chisq, f or exp.");
+        };
+        for (String parameter : PARAMETERS) {
+            if (call.has(parameter) && !own.contains(parameter)) {
+                throw Errors.script(
+                        "this distribution has no parameter '" + parameter + "'", "Its parameters are " + own + ".");
+            }
+        }
+        return family;
+    }
+
     private static Value probabilities(Call call, String family) {
         boolean lower = call.flag("lower.tail", true);
-        return eachCell(call, family, (distribution, x) -> {
-            if (!Double.isFinite(x)) {
-                return Math.clamp(lower ? x : -x, 0, 1);
-            }
-            return lower ? distribution.cumulativeProbability(x) : distribution.survivalProbability(x);
-        });
+        return eachCell(
+                call,
+                family,
+                (tails, x) -> Double.isFinite(x) ? tails.probability(x, lower) : Math.clamp(lower ? x : -x, 0, 1));
     }
 
     private static Value quantiles(Call call, String family) {
         boolean lower = call.flag("lower.tail", true);
-        return eachCell(call, family, (distribution, p) -> {
-            if (!(p >= 0 && p <= 1)) {
-                return Double.NaN;
-            }
-            // The search goes by the smaller tail, and matches it only to its last place.
-            double tail = Math.min(p, 1 - p);
-            double sought = tail == 0.5 ? tail : call.graph().rounding().disturb(tail, tail);
-            return lower == (p <= 0.5)
-                    ? distribution.inverseCumulativeProbability(sought)
-                    : distribution.inverseSurvivalProbability(sought);
-        });
+        return eachCell(
+                call,
+                family,
+                (tails, p) -> p >= 0 && p <= 1 ? tails.quantile(Math.min(p, 1 - p), lower == (p <= 0.5)) : Double.NaN);
     }
 
-    private static Value eachCell(
-            Call call, String family, ToDoubleBiFunction<ContinuousDistribution, Double> function) {
+    private static Value eachCell(Call call, String family, ToDoubleBiFunction<Tails, Double> function) {
         if (call.value("target") instanceof Rows) {
             throw Errors.unsupported(call.name() + " of a value at the sites", "Use sigmoid as the link.");
         }
         Graph graph = call.graph();
         Central target = call.central("target");
-        ContinuousDistribution distribution = distribution(call, family);
+        Tails distribution = distribution(call, family);
         Supplier<Matrix> recipe = () -> {
             graph.meter().work((double) WORK_OF_A_CELL * target.size());
             try {
@@ -91,15 +110,42 @@ final class Distributions {
         return graph.compute(call.name(), type, target.rows(), target.cols(), recipe, target);
     }
 
-    private static ContinuousDistribution distribution(Call call, String family) {
+    private static Tails distribution(Call call, String family) {
+        Graph graph = call.graph();
         return switch (family) {
-            case "normal" -> NormalDistribution.of(call.number("mean", 0), positive(call, "sd", 1));
-            case "t" -> TDistribution.of(positive(call, "df", 0));
-            case "chisq" -> ChiSquaredDistribution.of(positive(call, "df", 0));
-            case "f" -> FDistribution.of(positive(call, "df1", 0), positive(call, "df2", 0));
-            case "exp" -> ExponentialDistribution.of(1 / positive(call, "rate", 1));
-            default -> throw Errors.script("dist is not a distribution", "Use normal, t, chisq, f or exp.");
+            case "normal" ->
+                new Standard(NormalDistribution.of(call.number("mean", 0), positive(call, "sd", 1)), graph.rounding());
+            case "t" -> new VarianceRatio(1, degrees(call, "df"), graph.meter()).signedRoot();
+            case "chisq" -> new Standard(ChiSquaredDistribution.of(degrees(call, "df")), graph.rounding());
+            case "f" -> new VarianceRatio(degrees(call, "df1"), degrees(call, "df2"), graph.meter());
+            default -> new Standard(ExponentialDistribution.of(1 / positive(call, "rate", 1)), graph.rounding());
         };
+    }
+
+    private record Standard(ContinuousDistribution distribution, Rounding rounding) implements Tails {
+        @Override
+        public double probability(double x, boolean lower) {
+            return lower ? distribution.cumulativeProbability(x) : distribution.survivalProbability(x);
+        }
+
+        @Override
+        public double quantile(double tail, boolean lower) {
+            // The search matches the tail only to its last place.
+            double sought = tail == 0.5 ? tail : rounding.disturb(tail, tail);
+            return lower
+                    ? distribution.inverseCumulativeProbability(sought)
+                    : distribution.inverseSurvivalProbability(sought);
+        }
+    }
+
+    private static double degrees(Call call, String parameter) {
+        double value = positive(call, parameter, 0);
+        if (value < FEWEST_DEGREES) {
+            throw Errors.script(
+                    call.name() + " needs " + parameter + " of at least " + FEWEST_DEGREES,
+                    "Check the degrees of freedom.");
+        }
+        return value;
     }
 
     private static double positive(Call call, String parameter, double fallback) {

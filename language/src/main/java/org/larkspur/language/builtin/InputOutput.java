@@ -1,6 +1,7 @@
 package org.larkspur.language.builtin;
 
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.ValueText;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
@@ -13,13 +14,16 @@ final class InputOutput {
     private static final int MAX_NAME = 256;
     private static final int MAX_DECIMALS = 400;
 
+    /** How SystemDS lays out a file. They change no value, and here there is no file. */
+    private static final String OF_A_FILE = "format?, header?, sep?, sparse?, description?";
+
     private InputOutput() {}
 
     static void defineIn(Library library) {
         // A script must give the same result each time that it is run, so its clock stands still.
-        library.define("time", "...", _ -> Central.ZERO);
-        library.define("read", "name, data_type?, ...", InputOutput::read);
-        library.defineEffect("write", "value, name, rownames?, colnames?, ...", InputOutput::write);
+        library.define("time", "", _ -> Central.ZERO);
+        library.define("read", "name, data_type?, *, rows?, cols?, value_type?, " + OF_A_FILE, InputOutput::read);
+        library.defineEffect("write", "value, name, rownames?, colnames?, *, " + OF_A_FILE, InputOutput::write);
         library.defineEffect("print", "value?, ...", InputOutput::print);
         library.define("toString", "target, rows?, cols?, decimal?, sparse?, sep?, linesep?", InputOutput::toText);
         library.define(
@@ -27,7 +31,8 @@ final class InputOutput {
                 "value, fallback",
                 call -> call.graph().unlessRefused(call.central("value"), call.number("fallback")));
         library.defineEffect("stop", "message?", call -> {
-            throw Errors.script(call.text("message", "the script stopped"), "The script called stop.");
+            Text message = call.wording(call.optional("message").orElse(Text.of("the script stopped")));
+            throw Errors.script(call.graph().need(message.characters()), "The script called stop.");
         });
         library.defineEffect("assert", "condition", call -> {
             Central holds = call.scalar("condition");
@@ -40,8 +45,9 @@ final class InputOutput {
     }
 
     private static Value read(Call call) {
-        if (!call.text("data_type", "matrix").equals("matrix")) {
-            throw Errors.unsupported("reading anything but a matrix", "Pass scalars as arguments.");
+        if (!call.text("data_type", "matrix").equals("matrix")
+                || !call.text("value_type", "double").equals("double")) {
+            throw Errors.unsupported("reading anything but a matrix of doubles", "Pass scalars as arguments.");
         }
         DatasetName dataset;
         try {
@@ -49,7 +55,20 @@ final class InputOutput {
         } catch (IllegalArgumentException _) {
             throw Errors.script("read takes the name of a dataset, not a path", "Pass the name, such as X=loans.");
         }
-        return call.graph().read(dataset);
+        Value matrix = call.graph().read(dataset);
+        requireSize(call, "rows", Shapes.height(call.graph(), matrix));
+        requireSize(call, "cols", Shapes.width(call.graph(), matrix));
+        return matrix;
+    }
+
+    /** SystemDS writes -1 for a size that is not known. */
+    private static void requireSize(Call call, String parameter, Central actual) {
+        double claimed = call.number(parameter, -1);
+        if (claimed != -1 && claimed != actual.number()) {
+            throw Errors.script(
+                    "the dataset does not have the " + parameter + " that read is given",
+                    "Leave them out: read takes a whole dataset.");
+        }
     }
 
     private static void write(Call call) {
@@ -78,6 +97,9 @@ final class InputOutput {
     }
 
     private static Value toText(Call call) {
+        if (call.flag("sparse", false)) {
+            throw Errors.unsupported("the sparse layout of toString", "Leave sparse out.");
+        }
         ValueText.Layout usual = ValueText.Layout.USUAL;
         ValueText.Layout layout = new ValueText.Layout(
                 (int) call.number("rows", usual.rows()),

@@ -45,7 +45,8 @@ public final class Library {
 
     /**
      * @param names with spaces between them
-     * @param signature the parameters' names; {@code ?} marks an optional one, and {@code ...} admits any more
+     * @param signature the parameters' names; {@code ?} marks an optional one, those after {@code *} must be named,
+     *     {@code ...} admits any more without names, and {@code name=...} with them too
      */
     void define(String names, String signature, Function<Call, Value> body) {
         Stream.of(names.split(" ")).forEach(name -> define(name, signature, 1, body));
@@ -61,16 +62,28 @@ public final class Library {
     void define(String name, String signature, int results, Function<Call, Value> body) {
         List<String> parameters = new ArrayList<>();
         Set<String> optional = new HashSet<>();
-        for (String word : signature.split(", ")) {
-            if (!word.equals("...")) {
-                parameters.add(word.replace("?", ""));
+        int byPosition = Integer.MAX_VALUE;
+        Builtin.Further further = Builtin.Further.NONE;
+        for (String word : signature.split(", ", -1)) {
+            switch (word) {
+                case "" -> {}
+                case "*" -> byPosition = parameters.size();
+                case "..." -> further = Builtin.Further.UNNAMED;
+                case "name=..." -> further = Builtin.Further.NAMED_OR_NOT;
+                default -> parameters.add(word.replace("?", ""));
             }
             if (word.endsWith("?")) {
                 optional.add(parameters.getLast());
             }
         }
         Builtin builtin = new Builtin(
-                name, List.copyOf(parameters), Set.copyOf(optional), signature.endsWith("..."), results, body);
+                name,
+                List.copyOf(parameters),
+                Set.copyOf(optional),
+                Math.min(byPosition, parameters.size()),
+                further,
+                results,
+                body);
         if (builtins.put(name, builtin) != null) {
             throw new IllegalStateException(name + " is defined twice");
         }

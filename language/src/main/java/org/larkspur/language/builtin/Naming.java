@@ -6,12 +6,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Dates;
 import org.larkspur.language.operator.Span;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Labels;
 import org.larkspur.language.value.Tall;
@@ -46,15 +46,18 @@ public final class Naming {
             case "[", "[<-", "removeEmpty" -> Labels.of(result);
             case "==" -> Labels.of(result).isEmpty() ? cellwise(given, result) : Labels.of(result);
             case "as.matrix", "ifRefused" -> first;
-            case "ifelse" -> chosenFrom(given.subList(1, 3), cellwise(given, result));
+            case "ifelse" ->
+                !haveSameLevels(operands.subList(1, 3))
+                        ? Labels.of(result)
+                        : chosenFrom(given.subList(1, 3), cellwise(given, result));
             case "min", "max", "pmin", "pmax" -> chosenFrom(given, cellwise(given, result));
-            case "replace" -> new Labels(plain(first.rows()), afterReplacing(call, first.cols()));
+            case "replace" -> new Labels(afterReplacing(call, first.rows()), afterReplacing(call, first.cols()));
             case "t" -> first.turned();
             case "inv", "inverse" -> new Labels(plain(first.cols()), plain(first.rows()));
             case "%*%" -> new Labels(plain(first.rows()), plain(second.cols()));
             case "solve" ->
                 new Labels(plain(first.cols().isEmpty() ? second.rows() : first.cols()), plain(second.cols()));
-            case "diag" -> new Labels(first.rows(), first.rows());
+            case "diag" -> new Labels(plain(first.rows()), plain(first.rows()));
             case "cbind", "append" -> sideBySide(operands, given, false);
             case "rbind" ->
                 sideBySide(operands, given.stream().map(Labels::turned).toList(), true)
@@ -62,7 +65,7 @@ public final class Naming {
             case "table", "ctable" -> new Labels(groups(first, false), groups(second, first.isEmpty()));
             case "aggregate" -> new Labels(groups(second, false), plain(first.cols()));
             case "order", "rev", "matrix", "outer", "quantile", "fold", "lower.tri", "upper.tri" -> Labels.NONE;
-            case String name when name.startsWith("row") -> new Labels(first.rows(), List.of());
+            case String name when name.startsWith("row") -> new Labels(plain(first.rows()), List.of());
             case String name when name.startsWith("col") -> new Labels(List.of(), plain(first.cols()));
             default -> cellwise(given, result);
         };
@@ -83,7 +86,7 @@ public final class Naming {
     }
 
     /** {@code column == "rent"}, or a comparison with a date. */
-    static Value compare(Call call, BinaryOp function, Value column, String text) {
+    static Value compare(Call call, Value column, String text, Function<Central, Value> comparison) {
         String name = Labels.of(column).only().map(Column::name).orElse("");
         List<String> levels = levelsOf(column);
         double code = levels.isEmpty() ? Dates.parse(text) : levels.indexOf(text) + 1;
@@ -102,14 +105,25 @@ public final class Naming {
             throw Errors.script(
                     "column '%s' has no level '%s'".formatted(name, text), "Its levels are " + levels + ".");
         }
-        Value result = column == call.value("x")
-                ? call.apply(function, column, Central.number(code))
-                : call.apply(function, Central.number(code), column);
+        Value result = comparison.apply(Central.number(code));
         return new Labels(List.of(), List.of(Column.number(name + "=" + text))).on(result);
     }
 
+    /** A number such as 20200101 would be taken for days since 1970, which lie beyond any date that a file can hold. */
+    static void requireDays(Graph graph, Value dates, Value other) {
+        if (holdsDates(dates) && other instanceof Central number && number.isScalar()) {
+            graph.check(
+                    () -> !(number.number() >= 1000_01_01 && number.number() <= 9999_12_31),
+                    () -> Errors.script(
+                            "a date column is compared with a number such as 20200101, but it holds days since 1970",
+                            "Write the date in quotes, as in \"2020-01-01\"."),
+                    number);
+        }
+    }
+
     private static boolean holdsDates(Value value) {
-        List<Column> columns = Labels.of(value).cols();
+        Labels labels = Labels.of(value);
+        List<Column> columns = labels.cols().isEmpty() ? labels.rows() : labels.cols();
         return !columns.isEmpty() && columns.stream().allMatch(column -> column.kind() == Column.Kind.DATE);
     }
 
@@ -118,8 +132,29 @@ public final class Naming {
      * by cell, in a comparison or a choice.
      */
     static void requireSameLevels(List<Value> operands) {
+        List<List<String>> levels = unlikeLevels(operands);
+        if (!levels.isEmpty()) {
+            throw Errors.script(
+                    "two text columns with different levels are compared or mixed: %s and %s"
+                            .formatted(levels.get(0), levels.get(1)),
+                    "Compare each with a level, or give both the same levels in the schema.");
+        }
+    }
+
+    static boolean haveSameLevels(List<Value> operands) {
+        return unlikeLevels(operands).isEmpty();
+    }
+
+    /** A text column that has been transposed is a row, and has its levels there. */
+    private static List<List<String>> unlikeLevels(List<Value> operands) {
+        List<List<String>> ofColumns = unlikeLevels(operands, Labels::cols);
+        return ofColumns.isEmpty() ? unlikeLevels(operands, Labels::rows) : ofColumns;
+    }
+
+    private static List<List<String>> unlikeLevels(List<Value> operands, Function<Labels, List<Column>> side) {
         List<List<Column>> axes = operands.stream()
-                .map(operand -> Labels.of(operand).cols())
+                .map(Labels::of)
+                .map(side)
                 .filter(axis -> axis.stream().anyMatch(column -> column.kind() == Column.Kind.TEXT))
                 .toList();
         int width = axes.stream().mapToInt(List::size).max().orElse(0);
@@ -133,16 +168,21 @@ public final class Naming {
                     .distinct()
                     .toList();
             if (levels.size() > 1) {
-                throw Errors.script(
-                        "two text columns with different levels are compared or mixed: %s and %s"
-                                .formatted(levels.get(0), levels.get(1)),
-                        "Compare each with a level, or give both the same levels in the schema.");
+                return levels;
             }
         }
+        return List.of();
     }
 
     /** A choice among dates is a date, and one among codes of the same levels is such a code. */
     private static Labels chosenFrom(List<Labels> choices, Labels names) {
+        return withChosenColumns(
+                        choices.stream().map(Labels::turned).toList(),
+                        withChosenColumns(choices, names).turned())
+                .turned();
+    }
+
+    private static Labels withChosenColumns(List<Labels> choices, Labels names) {
         List<Column> first = choices.getFirst().cols();
         if (choices.stream().anyMatch(choice -> choice.cols().size() != first.size())
                 || first.stream().allMatch(column -> column.kind() == Column.Kind.NUMBER)) {

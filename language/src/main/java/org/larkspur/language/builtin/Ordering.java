@@ -98,11 +98,17 @@ final class Ordering {
         Discontinuities jumps = Discontinuities.at(call.graph(), shares);
         Supplier<Matrix> recipe = () -> {
             call.graph().meter().work((double) WORK_OF_SORTING_A_CELL * input.rows());
+            if (!Arrays.stream(shares.matrix().values()).allMatch(share -> share >= 0 && share <= 1)) {
+                throw Errors.script("quantile needs p from 0 to 1", "Write 0.95 for the 95th percentile.");
+            }
             jumps.atWholes(Arrays.stream(shares.matrix().values())
                     .map(share -> share * input.rows())
                     .toArray());
             double[] sorted = Arrays.stream(input.matrix().values()).sorted().toArray();
             int last = sorted.length - 1;
+            if (Double.isNaN(sorted[last])) {
+                return Matrix.filled(shares.rows(), shares.cols(), Double.NaN);
+            }
             return Cellwise.tabulate(shares.rows(), shares.cols(), (row, col) -> {
                 int rank = Math.clamp((long) Math.ceil(shares.matrix().get(row, col) * sorted.length) - 1, 0, last);
                 return median && sorted.length % 2 == 0 ? (sorted[rank] + sorted[rank + 1]) / 2 : sorted[rank];

@@ -33,11 +33,11 @@ final class Rearranging {
         library.define("t", "X", call -> Shapes.transpose(call.graph(), call.value("X")));
         library.define("[", INDICES, Rearranging::read);
         library.define("[<-", INDICES + ", value", Rearranging::write);
-        library.define("cbind", "x, ...", call -> Concatenation.sideBySide(call.graph(), parts(call)));
-        library.define("rbind", "x, ...", call -> Concatenation.stacked(call.graph(), parts(call)));
+        library.define("cbind", "name=...", call -> Concatenation.sideBySide(call.graph(), parts(call)));
+        library.define("rbind", "name=...", call -> Concatenation.stacked(call.graph(), parts(call)));
         library.define("append", "x, y", Rearranging::append);
         library.define("removeEmpty", "target, margin, select?, empty.return?", Rearranging::removeEmpty);
-        library.define("list", "...", call -> Items.of(call.further(), call.furtherNames()));
+        library.define("list", "name=...", call -> Items.of(call.further(), call.furtherNames()));
     }
 
     private static Value read(Call call) {
@@ -47,7 +47,7 @@ final class Rearranging {
                     items.values().subList(range.from(), range.to()),
                     items.names().subList(range.from(), range.to()));
         }
-        if (call.value("col") instanceof Items names && names.total() > 0) {
+        if (call.value("col") instanceof Items names && names.total() > 0 && !call.has("lastCol")) {
             List<Value> columns = names.values().stream()
                     .map(name -> slice(call, span(call, name, null, false)))
                     .toList();
@@ -80,7 +80,15 @@ final class Rearranging {
         if (call.value("target") instanceof Items items) {
             Span.Range range = range(call, items);
             List<Value> values = new ArrayList<>(items.values());
-            Collections.fill(values.subList(range.from(), range.to()), Conversions.unwrapped(value));
+            List<Value> fresh = range.length() > 1 && value instanceof Items several
+                    ? several.values()
+                    : List.of(Conversions.unwrapped(value));
+            if (fresh.size() != range.length()) {
+                throw Errors.script(
+                        "%d items cannot replace %d".formatted(fresh.size(), range.length()),
+                        "Assign a list of as many items as the range has.");
+            }
+            Collections.copy(values.subList(range.from(), range.to()), fresh);
             return Items.of(values, items.names());
         }
         Span rows = span(call, "row", "lastRow");
@@ -98,12 +106,8 @@ final class Rearranging {
 
     private static Span.Range range(Call call, Items items) {
         call.graph().meter().allocate(items.total());
-        if (call.value("row") instanceof Text) {
-            int position = items.names().indexOf(call.text("row"));
-            if (position < 0) {
-                throw Errors.script("the list has no item of that name", "Check the spelling.");
-            }
-            return new Span.Range(position, position + 1);
+        if (call.has("col") && (call.number("col") != 1 || (call.has("lastCol") && call.number("lastCol") != 1))) {
+            throw Errors.script("a list has only one column", "Write L[i] or L[i:j].");
         }
         return span(call, "row", "lastRow").within(call.graph(), items.values().size(), "items");
     }
@@ -119,18 +123,29 @@ final class Rearranging {
     }
 
     private static Central index(Call call, Value index, boolean rows) {
+        if (!(Conversions.unwrapped(index) instanceof Text text)) {
+            return Shapes.scalar(call.graph(), Conversions.unwrapped(index), "an index");
+        }
+        String name = call.graph().need(text.characters());
+        if (call.value("target") instanceof Items items) {
+            if (name.isEmpty() || !items.names().contains(name)) {
+                throw Errors.script("the list has no item of that name", "Check the spelling.");
+            }
+            return Central.integer(items.names().indexOf(name) + 1);
+        }
         Labels labels = Labels.of(call.value("target"));
-        return Conversions.unwrapped(index) instanceof Text name
-                ? Naming.position(
-                        rows ? labels.rows() : labels.cols(),
-                        call.graph().need(name.characters()),
-                        rows ? "row" : "column")
-                : Shapes.scalar(call.graph(), index, "an index");
+        return Naming.position(rows ? labels.rows() : labels.cols(), name, rows ? "row" : "column");
     }
 
+    /** The operands of {@code cbind} or {@code rbind} in the order written, or the items of the one list that it is given. */
     static List<Value> parts(Call call) {
-        boolean listed = call.further().isEmpty() && call.value("x") instanceof Items items && items.total() > 0;
-        return listed ? ((Items) call.value("x")).values() : call.all();
+        List<Value> given = call.further();
+        if (given.isEmpty()) {
+            throw Errors.script(call.name() + " has nothing to join", "Give it some matrices.");
+        }
+        return given.size() == 1 && given.getFirst() instanceof Items items && items.total() > 0
+                ? items.values()
+                : given;
     }
 
     private static Value append(Call call) {

@@ -1,6 +1,8 @@
 package org.larkspur.language.builtin;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowFold;
@@ -8,7 +10,9 @@ import org.larkspur.language.operator.Axis;
 import org.larkspur.language.operator.Elementwise;
 import org.larkspur.language.operator.Groups;
 import org.larkspur.language.operator.Reductions;
+import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Value;
 
@@ -36,9 +40,11 @@ final class Statistics {
         onRowsAndColumns(library, "Maxs", fold(RowFold.MAX));
         define(library, "rowIndexMin", Axis.ROW, fold(RowFold.INDEX_OF_MIN));
         define(library, "rowIndexMax", Axis.ROW, fold(RowFold.INDEX_OF_MAX));
-        library.define("min pmin", "x, ...", call -> extreme(call, RowFold.MIN, BinaryOp.MIN));
-        library.define("max pmax", "x, ...", call -> extreme(call, RowFold.MAX, BinaryOp.MAX));
-        library.define("table ctable", "A, B, weights?, odim1?, odim2?", Statistics::table);
+        library.define("pmin", "x, y, ...", call -> extreme(call, RowFold.MIN, BinaryOp.MIN));
+        library.define("min", "x, ...", call -> extreme(call, RowFold.MIN, BinaryOp.MIN));
+        library.define("pmax", "x, y, ...", call -> extreme(call, RowFold.MAX, BinaryOp.MAX));
+        library.define("max", "x, ...", call -> extreme(call, RowFold.MAX, BinaryOp.MAX));
+        library.define("table ctable", "A, B, *, weights?, odim1?, odim2?, ...", Statistics::table);
         library.define("aggregate", "target, groups, fn, weights?, ngroups?", Statistics::aggregate);
     }
 
@@ -66,16 +72,22 @@ final class Statistics {
             return Reductions.mean(graph, Axis.ALL, call.value("X"));
         }
         Value weighted = Elementwise.binary(graph, BinaryOp.MULTIPLY, call.value("X"), call.value("W"));
+        Central cells = Shapes.cellCount(graph, weighted);
+        Central weights = Shapes.cellCount(graph, call.value("W"));
+        Central total = graph.provided(
+                (Central) Reductions.fold(graph, RowFold.SUM, Axis.ALL, call.value("W")),
+                graph.verdict(
+                        () -> cells.number() == weights.number(),
+                        () -> Errors.script("mean needs a weight for each cell", "Give W the shape of X."),
+                        cells,
+                        weights));
         return Elementwise.binary(
-                graph,
-                BinaryOp.DIVIDE,
-                Reductions.fold(graph, RowFold.SUM, Axis.ALL, weighted),
-                Reductions.fold(graph, RowFold.SUM, Axis.ALL, call.value("W")));
+                graph, BinaryOp.DIVIDE, Reductions.fold(graph, RowFold.SUM, Axis.ALL, weighted), total);
     }
 
     /** Of one operand's cells, or cell by cell of several. */
     private static Value extreme(Call call, RowFold ofOne, BinaryOp ofSeveral) {
-        if (call.further().isEmpty()) {
+        if (call.all().size() == 1) {
             return Reductions.fold(call.graph(), ofOne, Axis.ALL, call.value("x"));
         }
         Naming.requireSameLevels(call.all());
@@ -84,16 +96,28 @@ final class Statistics {
                 .orElseThrow();
     }
 
-    /** With four operands by position, the last two are the sizes. */
+    /** By position it takes the weights, or both sizes, or all three. */
     private static Value table(Call call) {
-        boolean shifted = call.has("weights") && call.has("odim1") && !call.has("odim2");
+        List<String> unnamed = switch (call.further().size()) {
+            case 0 -> List.of();
+            case 1 -> List.of("weights");
+            case 2 -> List.of("odim1", "odim2");
+            default -> List.of("weights", "odim1", "odim2");
+        };
+        if (unnamed.size() < call.further().size() || unnamed.stream().anyMatch(call::has)) {
+            throw Errors.script(
+                    call.name() + " is given too many operands",
+                    "After the codes come the weights, or both sizes, or all three.");
+        }
+        Function<String, Optional<Value>> given = name ->
+                unnamed.contains(name) ? Optional.of(call.further().get(unnamed.indexOf(name))) : call.optional(name);
         return Groups.table(
                 call.graph(),
                 call.value("A"),
                 call.value("B"),
-                shifted ? Central.ONE : call.optional("weights").orElse(Central.ONE),
-                size(call, shifted ? "weights" : "odim1", "A"),
-                size(call, shifted ? "odim1" : "odim2", "B"));
+                given.apply("weights").orElse(Central.ONE),
+                size(call, given.apply("odim1"), "A"),
+                size(call, given.apply("odim2"), "B"));
     }
 
     private static Value aggregate(Call call) {
@@ -103,14 +127,13 @@ final class Statistics {
                 call.value("groups"),
                 call.optional("weights").orElse(Central.ONE),
                 call.text("fn"),
-                size(call, "ngroups", "groups"));
+                size(call, call.optional("ngroups"), "groups"));
     }
 
     /** The size that is given, or else the number of a text column's levels. */
-    private static Optional<Central> size(Call call, String parameter, String codes) {
+    private static Optional<Central> size(Call call, Optional<Value> given, String codes) {
         int levels = Naming.levelsOf(call.value(codes)).size();
-        return call.optional(parameter)
-                .map(_ -> call.scalar(parameter))
+        return given.map(size -> Shapes.scalar(call.graph(), size, call.name()))
                 .or(() -> Optional.of(Central.integer(levels)).filter(_ -> levels > 0));
     }
 }

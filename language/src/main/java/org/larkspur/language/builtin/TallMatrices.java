@@ -51,8 +51,7 @@ final class TallMatrices {
      */
     static Central gram(Graph graph, Value matrix) {
         Central gram = cross(graph, matrix, matrix);
-        graph.check(() -> !hasUnderflowed(gram.matrix()), TallMatrices::underflow, gram);
-        return gram;
+        return graph.provided(gram, graph.verdict(() -> !hasUnderflowed(gram.matrix()), TallMatrices::underflow, gram));
     }
 
     private static boolean hasUnderflowed(Matrix gram) {

@@ -17,7 +17,7 @@ public final class Unimplemented {
 
     static void defineIn(Library library) {
         for (String name : Resources.text("unimplemented.txt").split("\\s+")) {
-            library.define(name, "...", ANY_RESULTS, call -> {
+            library.define(name, "name=...", ANY_RESULTS, call -> {
                 if (ON_SINGLE_ROWS.contains(name) && call.further().stream().anyMatch(Rows.class::isInstance)) {
                     throw Errors.releasesRows(name);
                 }

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.function.Consumer;
 import org.larkspur.language.program.Instruction;
 import org.larkspur.language.program.Routine;
+import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Value;
@@ -55,5 +56,12 @@ final class CallFrame {
                 slots[slot].visit(visitor);
             }
         }
+    }
+
+    /** Names what those variables rest on that are sure to be used. */
+    void visitUsed(Consumer<Lazy<?>> visitor) {
+        routine.used()[position].stream()
+                .filter(slot -> slots[slot] instanceof Central)
+                .forEach(slot -> slots[slot].visit(visitor));
     }
 }

@@ -194,6 +194,10 @@ final class Machine {
         stack.forEach(value -> value.visit(visitor));
     }
 
+    void visitUsed(Consumer<Lazy<?>> visitor) {
+        frames.forEach(frame -> frame.visitUsed(visitor));
+    }
+
     int depth() {
         return frames.size();
     }

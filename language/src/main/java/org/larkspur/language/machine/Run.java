@@ -39,7 +39,7 @@ sealed class Run implements Execution permits RehearsedRun {
     final Graph graph;
     Machine machine;
     private final Speculation speculation;
-    private final boolean recovers;
+
     private final List<Guess> guesses = new ArrayList<>();
     private Optional<Lazy<?>> awaited = Optional.empty();
     private Optional<RefusalDiagnosis> diagnosis = Optional.empty();
@@ -70,7 +70,6 @@ sealed class Run implements Execution permits RehearsedRun {
         this.graph = new Graph(datasets, rounding, new Meter(limits, this::liveCells), rehearsal);
         this.machine = new Machine(program, Map.copyOf(args), graph);
         this.speculation = speculation;
-        this.recovers = program.recovers();
     }
 
     @Override
@@ -109,7 +108,7 @@ sealed class Run implements Execution permits RehearsedRun {
         GraphWalk sweep = graph.sweep();
         Effects effects = graph.effects();
         Consumer<Lazy<?>> visitor = sweep::certain;
-        Consumer<Lazy<?>> variables = recovers ? sweep::live : sweep::certain;
+        Consumer<Lazy<?>> variables = sweep::live;
         for (Guess guess : guesses) {
             effects.visitUnsettled(guess.effects, visitor);
             guess.before.visitLive(variables);
@@ -121,6 +120,7 @@ sealed class Run implements Execution permits RehearsedRun {
         }
         effects.visitUnsettled(effects.mark(), visitor);
         machine.visitLive(variables);
+        machine.visitUsed(visitor);
         awaited.ifPresent(visitor);
         return sweep;
     }

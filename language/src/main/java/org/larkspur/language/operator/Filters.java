@@ -51,7 +51,9 @@ public final class Filters {
         }
         Central source = Shapes.central(graph, target, NAME);
         int[] kept = nonZero(graph, mask, source.rows());
-        if (kept.length == 0 && neverEmpty) {
+        if (graph.isPooledCohort(source.rows())) {
+            graph.rememberPooledCohort(kept.length);
+        } else if (kept.length == 0 && neverEmpty) {
             return Central.of(Matrix.filled(1, source.cols(), 0));
         }
         Cellwise.Cell cell = (row, col) -> source.matrix().get(kept[row], col);

@@ -16,7 +16,9 @@ import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Positions;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Value;
@@ -30,14 +32,14 @@ public final class Groups {
     /** A size that is not given is the greatest code. Greater codes than a given size are left out. */
     public static Value table(
             Graph graph, Value first, Value second, Value weights, Optional<Central> rows, Optional<Central> cols) {
-        if (second instanceof Rows codes && positions(first).isPresent()) {
+        if (second instanceof Rows codes && positions(graph, first).isPresent()) {
             Alignment alignment = new Alignment(graph, NAME, codes);
             Supplier<LarkspurException> refusal = () -> Errors.addressesRows("a table of some of the rows");
-            alignment.requireHeight(positions(first).get(), refusal);
+            alignment.requireHeight(positions(graph, first).get(), refusal);
             rows.ifPresent(height -> alignment.requireHeight(height, refusal));
             return spread(graph, indicators(graph, codes, cols.orElseGet(() -> greatest(graph, codes))), weights);
         }
-        if (first instanceof Rows && positions(second).isPresent()) {
+        if (first instanceof Rows && positions(graph, second).isPresent()) {
             return Shapes.transpose(graph, table(graph, second, first, weights, cols, rows));
         }
         Optional<Alignment> alignment = Alignment.of(graph, NAME, List.of(first, second, weights));
@@ -60,6 +62,9 @@ public final class Groups {
     /** One row for each group. An empty group gives zero. */
     public static Value aggregate(
             Graph graph, Value target, Value groups, Value weights, String function, Optional<Central> count) {
+        if (weights != Central.ONE && (function.equals("min") || function.equals("max"))) {
+            throw Errors.script("a group's " + function + " takes no weights", "Leave them out.");
+        }
         Value members = indicators(graph, groups, count.orElseGet(() -> greatest(graph, groups)));
         Value counted = weighted(graph, members, weights);
         Central totals = (Central) Shapes.transpose(graph, Reductions.fold(graph, RowFold.SUM, Axis.COLUMN, counted));
@@ -70,7 +75,10 @@ public final class Groups {
         Supplier<Value> means =
                 () -> orZero.apply(Elementwise.binary(graph, BinaryOp.DIVIDE, sums.apply(target), sizes));
         return switch (function) {
-            case "count" -> sizes;
+            case "count" -> {
+                int width = (int) graph.need(Shapes.width(graph, target)).get(0, 0);
+                yield width == 1 ? sizes : Concatenation.sideBySide(graph, Collections.nCopies(width, sizes));
+            }
             case "sum" -> sums.apply(target);
             case "mean" -> means.get();
             case "variance" -> {
@@ -81,14 +89,22 @@ public final class Groups {
                         MatrixProduct.times(graph, members, Elementwise.choose(graph, zeroOrNaN, Central.ZERO, own));
                 Value deviations = Elementwise.binary(graph, BinaryOp.SUBTRACT, target, centres);
                 Value squares = sums.apply(Elementwise.binary(graph, BinaryOp.POWER, deviations, Central.integer(2)));
-                Value variances =
-                        Elementwise.binary(graph, BinaryOp.DIVIDE, squares, Reductions.degreesOfFreedom(graph, sizes));
+                Value variances = weights == Central.ONE
+                        ? Elementwise.binary(graph, BinaryOp.DIVIDE, squares, Reductions.degreesOfFreedom(graph, sizes))
+                        : weightedVariances(graph, squares, sizes);
                 yield Elementwise.binary(graph, BinaryOp.ADD, variances, zeroOrNaN);
             }
             case "min" -> orZero.apply(extremes(graph, RowFold.MIN, members, target));
             case "max" -> orZero.apply(extremes(graph, RowFold.MAX, members, target));
             default -> throw Errors.unsupported("this fn of aggregate", "Use count, sum, mean, variance, min or max.");
         };
+    }
+
+    /** Weights count rows, so the divisor is their total less one, however small. A total of one has no variance. */
+    private static Value weightedVariances(Graph graph, Value squares, Value totals) {
+        Value divisors = Elementwise.binary(graph, BinaryOp.SUBTRACT, totals, Central.ONE);
+        return Elementwise.choose(
+                graph, divisors, Elementwise.binary(graph, BinaryOp.DIVIDE, squares, divisors), Central.ZERO);
     }
 
     private static Value extremes(Graph graph, RowFold function, Value members, Value target) {
@@ -99,13 +115,18 @@ public final class Groups {
     }
 
     /** The length of a value that is 1, 2, 3 and so on. */
-    private static Optional<Central> positions(Value value) {
+    private static Optional<Central> positions(Graph graph, Value value) {
         if (value instanceof Central central && central.isKnown() && central.cols() == 1 && central.rows() > 1) {
             boolean counts = IntStream.range(0, central.rows())
                     .allMatch(i -> central.matrix().get(i, 0) == i + 1);
             return counts ? Optional.of(Central.integer(central.rows())) : Optional.empty();
         }
-        return value instanceof Positions(Central height) ? Optional.of(height) : Optional.empty();
+        return value instanceof Positions(Central last)
+                ? Optional.of(
+                        last.type() == Central.Type.INTEGER
+                                ? last
+                                : (Central) Elementwise.unary(graph, UnaryOp.FLOOR, last))
+                : Optional.empty();
     }
 
     private static Value indicators(Graph graph, Value codes, Central count) {
@@ -116,9 +137,14 @@ public final class Groups {
         if (width < 1) {
             throw codeBelowOne();
         }
-        graph.check(() -> faults.number() == 0, Groups::codeBelowOne, faults);
+        Lazy<Boolean> valid = graph.verdict(() -> faults.number() == 0, Groups::codeBelowOne, faults);
         Central each = graph.matrix("seq", 1, width, () -> Cellwise.tabulate(1, (int) width, (_, col) -> col + 1));
-        return Elementwise.binary(graph, BinaryOp.EQUAL, Elementwise.unary(graph, UnaryOp.FLOOR, codes), each);
+        Value marks = Elementwise.binary(graph, BinaryOp.EQUAL, Elementwise.unary(graph, UnaryOp.FLOOR, codes), each);
+        return switch (marks) {
+            case Rows rows -> rows.with(rows.columns().provided(graph, valid));
+            case Filled filled -> filled.with(graph.provided(filled.row(), valid));
+            default -> graph.provided((Central) marks, valid);
+        };
     }
 
     private static Value weighted(Graph graph, Value cells, Value weights) {

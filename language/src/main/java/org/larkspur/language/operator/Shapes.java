@@ -3,6 +3,7 @@ package org.larkspur.language.operator;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Diagonal;
@@ -35,9 +36,10 @@ public final class Shapes {
                         "matrix", rows, row.cols(), () -> Cellwise.repeat(row.matrix(), (int) rows, row.cols()), row);
                 yield transposed ? transpose(graph, all) : all;
             }
-            case Positions(Central height) -> {
-                long rows = (long) graph.need(height).get(0, 0);
-                yield graph.matrix("seq", rows, 1, () -> Cellwise.tabulate((int) rows, 1, (row, _) -> row + 1));
+            case Positions(Central last) -> {
+                int step = graph.need(last).get(0, 0) < 1 ? -1 : 1;
+                long rows = (long) graph.need(height(graph, value)).get(0, 0);
+                yield graph.matrix("seq", rows, 1, () -> Cellwise.tabulate((int) rows, 1, (row, _) -> 1 + row * step));
             }
             case Diagonal(Central cells) -> square(graph, cells);
             case Selection(Central cells) ->
@@ -74,7 +76,7 @@ public final class Shapes {
             case Tall tall when tall.transposed() -> Central.integer(tall.width());
             case Rows rows -> rows.set().count(graph);
             case Filled filled -> filled.height();
-            case Positions positions -> positions.height();
+            case Positions(Central last) -> lengthFromOne(graph, last);
             case Diagonal diagonal -> height(graph, diagonal.weights());
             case OuterProduct pairing -> height(graph, pairing.left());
             case Selection(Rows weights) ->
@@ -84,6 +86,34 @@ public final class Shapes {
             case Central _, Text _ ->
                 Central.integer(central(graph, value, "nrow").rows());
         };
+    }
+
+    private static Central lengthFromOne(Graph graph, Central last) {
+        Discontinuities jumps = Discontinuities.at(graph, last);
+        Supplier<Matrix> recipe = () -> {
+            if (Double.isNaN(last.number())) {
+                throw Errors.script("the range never ends", "Give finite bounds.");
+            }
+            if (last.type() != Central.Type.INTEGER) {
+                jumps.atWholes(last.number());
+            }
+            return Matrix.scalar(Span.whole(Math.abs(last.number() - 1)) + 1);
+        };
+        return graph.compute("nrow", Central.Type.INTEGER, 1, 1, recipe, last).discreteIf(true);
+    }
+
+    /** What a reduction over a constant matrix's rows gives, or {@code ofNone} in each cell if it turns out to have none. */
+    static Central unlessEmpty(Graph graph, Filled filled, Central result, double ofNone) {
+        Central height = filled.height();
+        Supplier<Matrix> recipe =
+                () -> height.number() == 0 ? Matrix.filled(result.rows(), result.cols(), ofNone) : result.matrix();
+        return height.isKnown() && height.number() > 0
+                ? result
+                : new Central(
+                        result.type(),
+                        result.rows(),
+                        result.cols(),
+                        graph.derive(recipe, result.cells(), height.cells()));
     }
 
     public static Central width(Graph graph, Value value) {

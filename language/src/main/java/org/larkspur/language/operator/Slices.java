@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.id.SiteId;
@@ -15,6 +16,7 @@ import org.larkspur.language.value.Datasets;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.RowSet;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Tall;
@@ -70,7 +72,7 @@ public final class Slices {
             if (value instanceof Filled other && !other.transposed() && Shapes.haveOneHeight(graph, filled, other)) {
                 return filled.with(writeCentrally(graph, filled.row(), rows, cols, other.row()));
             }
-            if (value instanceof Central scalar && scalar.isScalar()) {
+            if (value instanceof Central scalar && scalar.size() == 1) {
                 return filled.with(writeCentrally(graph, filled.row(), rows, cols, scalar));
             }
         }
@@ -83,7 +85,7 @@ public final class Slices {
         requireAllRows(alignment, rows);
         Columns old = alignment.columns(target);
         Span.Range across = cols.within(graph, old.count(), "columns");
-        Columns fresh = value instanceof Central scalar && scalar.isScalar()
+        Columns fresh = value instanceof Central scalar && scalar.size() == 1
                 ? Columns.join(graph, Collections.nCopies(across.length(), alignment.broadcast(scalar)))
                 : alignment.columns(value);
         if (fresh.count() != across.length()) {
@@ -103,7 +105,7 @@ public final class Slices {
     private static Central writeCentrally(Graph graph, Central target, Span rows, Span cols, Central value) {
         Span.Range down = rows.within(graph, target.rows(), "rows");
         Span.Range across = cols.within(graph, target.cols(), "columns");
-        if (!value.isScalar() && (value.rows() != down.length() || value.cols() != across.length())) {
+        if (value.size() != 1 && (value.rows() != down.length() || value.cols() != across.length())) {
             throw misfit(value, Integer.toString(down.length()), across.length());
         }
         Supplier<Matrix> recipe = () -> {
@@ -121,6 +123,12 @@ public final class Slices {
 
     /** The rows of some sites, if that is what the span takes. Each site is then told only whether it is one of them. */
     private static Optional<RowSet> wholeSites(Graph graph, RowSet set, Span rows) {
+        if (rows instanceof Span.Between(Central from, Central to)
+                && from != to
+                && set.filters().isEmpty()) {
+            // Which sites are meant must not depend on whether the bounds have arrived.
+            Stream.of(from.cells(), to.cells()).filter(Lazy::isPending).forEach(graph::need);
+        }
         if (!(rows instanceof Span.Between(Central first, Central last)
                 && first.isKnown()
                 && last.isKnown()

@@ -45,8 +45,11 @@ public sealed interface Span {
         return whole(number);
     }
 
-    /** Rounds down, but not from just below a whole number that a division was meant to give. */
+    /** Rounds down, even from just below a whole number, as SystemDS does. */
     static long whole(double number) {
-        return (long) Math.floor(number + 4 * Math.ulp(number));
+        if (Math.abs(number) > 0x1p53) {
+            throw Errors.script("a size or an index is infinite, or beyond 2^53", "Look for a division by zero.");
+        }
+        return (long) Math.floor(number);
     }
 }

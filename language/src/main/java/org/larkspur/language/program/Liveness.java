@@ -37,7 +37,7 @@ final class Liveness {
         return live;
     }
 
-    private static BitSet with(BitSet set, int slot, boolean live) {
+    static BitSet with(BitSet set, int slot, boolean live) {
         if (set.get(slot) == live) {
             return set;
         }

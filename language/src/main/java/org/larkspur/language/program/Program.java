@@ -2,17 +2,12 @@ package org.larkspur.language.program;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.larkspur.language.builtin.Resources;
 import org.larkspur.language.syntax.Definition;
 import org.larkspur.language.syntax.ParsedScript;
 
-/**
- * A compiled script. Its functions follow those of the prelude, and are called by their numbers.
- *
- * @param recovers whether it calls {@code ifRefused}
- */
-public record Program(List<Routine> functions, Routine main, int branches, ReadNames readNames, boolean recovers) {
+/** A compiled script. Its functions follow those of the prelude, and are called by their numbers. */
+public record Program(List<Routine> functions, Routine main, int branches, ReadNames readNames) {
     private static final Program PRELUDE = compile(Resources.prelude(), List.of(), 0, false);
 
     public static Program compile(String text) {
@@ -28,10 +23,6 @@ public record Program(List<Routine> functions, Routine main, int branches, ReadN
         }
         Definition body = new Definition("the script", List.of(), List.of(), script.statements(), 1);
         Routine main = RoutineCompiler.compile(scope, body, withLines);
-        boolean recovers = Stream.concat(functions.stream().skip(prelude.size()), Stream.of(main))
-                .flatMap(routine -> Stream.of(routine.code()))
-                .anyMatch(step -> step instanceof Instruction.Apply apply
-                        && apply.builtin().name().equals("ifRefused"));
-        return new Program(List.copyOf(functions), main, scope.branches(), scope.readNames(), recovers);
+        return new Program(List.copyOf(functions), main, scope.branches(), scope.readNames());
     }
 }

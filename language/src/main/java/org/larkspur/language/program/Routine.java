@@ -9,6 +9,7 @@ import org.larkspur.language.syntax.Definition;
  *
  * @param lines of each instruction; {@link LarkspurException#NO_LINE} in the prelude
  * @param live for each instruction, the variables that may be read from there on before they are assigned
+ * @param used likewise those that are sure to reach an output or a condition
  */
 public record Routine(
         Definition definition,
@@ -16,4 +17,5 @@ public record Routine(
         int[] lines,
         List<String> variables,
         int[] resultSlots,
-        BitSet[] live) {}
+        BitSet[] live,
+        BitSet[] used) {}

@@ -69,7 +69,14 @@ final class RoutineBuilder {
         int[] places = lines.stream()
                 .mapToInt(line -> withLines ? line : LarkspurException.NO_LINE)
                 .toArray();
-        return new Routine(definition, instructions, places, variables, results, Liveness.of(instructions, results));
+        return new Routine(
+                definition,
+                instructions,
+                places,
+                variables,
+                results,
+                Liveness.of(instructions, results),
+                CertainUses.of(instructions));
     }
 
     private static Instruction constant(String name, int line) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.builtin.Builtin;
 import org.larkspur.language.builtin.Library;
 import org.larkspur.language.builtin.LoopRanges;
@@ -118,6 +119,10 @@ final class RoutineCompiler {
         Expr.Variable done = hidden.apply("count");
         assign(from.name(), loop.from());
         assign(to.name(), loop.to());
+        if (loop.step().isEmpty()) {
+            assign(from.name(), Expr.Application.of(LoopRanges.BOUND, line, from));
+            assign(to.name(), Expr.Application.of(LoopRanges.BOUND, line, to));
+        }
         assign(step.name(), loop.step().orElse(Expr.Application.of(LoopRanges.STEP, line, from, to)));
         assign(length.name(), Expr.Application.of(LoopRanges.LENGTH, line, from, to, step));
         assign(done.name(), new Expr.Literal(0L, line));
@@ -150,12 +155,21 @@ final class RoutineCompiler {
 
     private void expression(Expr expr) {
         switch (expr) {
-            case Expr.Literal(Object value, int line) -> builder.emit(new Instruction.Push(Value.of(value)), line);
+            case Expr.Literal(Object value, int line) ->
+                builder.emit(new Instruction.Push(constant(value, line)), line);
             case Expr.Variable(String name, int line) ->
                 builder.emit(new Instruction.Load(builder.slot(name, line)), line);
             case Expr.Argument(String name, int line) -> builder.emit(new Instruction.Argument(name, false), line);
             case Expr.Application call when call.function().equals("ifdef") -> ifDefined(call);
             case Expr.Application call -> call(call, 1);
+        }
+    }
+
+    private static Value constant(Object literal, int line) {
+        try {
+            return Value.of(literal);
+        } catch (LarkspurException failure) {
+            throw failure.at(line);
         }
     }
 
@@ -183,7 +197,8 @@ final class RoutineCompiler {
                 definition.parameters().stream().map(Definition.Parameter::name).toList();
         Predicate<String> optional = name ->
                 definition.parameters().get(names.indexOf(name)).fallback().isPresent();
-        int[] positions = Binding.of(call, names, optional, false).positions();
+        int[] positions = Binding.of(call, names, names.size(), optional, Builtin.Further.NONE)
+                .positions();
         for (int i = 0; i < positions.length; i++) {
             scope.readNames().assign(names.get(positions[i]), call.operand(i));
             String forScalars = scope.definition(callee.forScalars())
@@ -201,7 +216,8 @@ final class RoutineCompiler {
         if (builtin.results() != Unimplemented.ANY_RESULTS) {
             requireResults(call, builtin.results(), wanted);
         }
-        Binding binding = Binding.of(call, builtin.parameters(), builtin.optional()::contains, builtin.variadic());
+        Binding binding = Binding.of(
+                call, builtin.parameters(), builtin.byPosition(), builtin.optional()::contains, builtin.further());
         for (int i = 0; i < binding.positions().length; i++) {
             if (builtin.name().equals("read") && binding.positions()[i] == 0) {
                 scope.readNames().read(call.operand(i));

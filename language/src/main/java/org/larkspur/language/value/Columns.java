@@ -103,6 +103,14 @@ public final class Columns {
         strips.add(new Strip(next.source, next.sourceCols, picked));
     }
 
+    /** The same columns, but every aggregate that rests on them fails unless the verdict holds. */
+    public Columns provided(Graph graph, Lazy<Boolean> verdict) {
+        Lazy<RowExpr> all = expr(graph);
+        Columns same = of(graph, count, all::get, all);
+        graph.condition(same.joined, verdict);
+        return same;
+    }
+
     public int count() {
         return count;
     }

@@ -5,17 +5,20 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.language.Progress;
 
-/** What a run has printed, written and promised to check, in order. A wrong guess takes the latest back. */
+/** What a run has read, printed, written and promised to check, in order. A wrong guess takes the latest back. */
 public final class Effects {
     private static final int MAX_LINES = 20_000;
     private static final int MAX_PRINTED_CHARACTERS = 2 << 20;
     private static final int MAX_WRITES = 1000;
 
+    final SequencedMap<DatasetName, Value> read = new LinkedHashMap<>();
     private final List<Lazy<?>> nodes = new ArrayList<>();
     private final List<Lazy<String>> printed = new ArrayList<>();
     private final List<Written> written = new ArrayList<>();
@@ -26,7 +29,7 @@ public final class Effects {
     private record Written(String name, Central value, int line) {}
 
     /** A moment in the run. */
-    public record Mark(int nodes, int printed, int written, long draws) {}
+    public record Mark(int nodes, int printed, int written, int read, long draws) {}
 
     Effects(long mostOutputCells) {
         this.mostOutputCells = mostOutputCells;
@@ -36,8 +39,8 @@ public final class Effects {
         if (printed.size() == MAX_LINES) {
             throw Errors.limit("the script printed more than " + MAX_LINES + " lines", "Print less often.");
         }
-        printed.add(line.characters());
         check(line.characters());
+        printed.add(line.characters());
     }
 
     public void write(String name, Central value, int line) {
@@ -53,12 +56,13 @@ public final class Effects {
                     "the outputs have %d cells, and a job may write %d".formatted(total, mostOutputCells),
                     "Write less, or split the script.");
         }
-        written.add(new Written(name, value, line));
         check(value.cells());
+        written.add(new Written(name, value, line));
     }
 
     /** The run does not finish until the node is known, and fails if the node does. */
     public void check(Lazy<?> node) {
+        node.throwIfFailed();
         if (!node.isKnown()) {
             nodes.add(node);
         }
@@ -70,7 +74,7 @@ public final class Effects {
     }
 
     public Mark mark() {
-        return new Mark(nodes.size(), printed.size(), written.size(), draws);
+        return new Mark(nodes.size(), printed.size(), written.size(), read.size(), draws);
     }
 
     public void revertTo(Mark mark) {
@@ -78,6 +82,9 @@ public final class Effects {
         printed.subList(mark.printed, printed.size()).clear();
         written.subList(mark.written, written.size()).clear();
         settled = Math.min(settled, mark.nodes);
+        while (read.size() > mark.read) {
+            read.pollLastEntry();
+        }
         draws = mark.draws;
     }
 

@@ -38,10 +38,10 @@ public final class GraphWalk {
         root.throwIfFailed();
     }
 
-    /** A variable of the run as it surely is. The script may yet recover from its refusal. */
+    /** A variable of the run as it surely is. The script may never use it, or may recover from its refusal. */
     public void live(Lazy<?> root) {
         walk(root, false);
-        if (!root.isRefused()) {
+        if (root.state == Lazy.State.FAILED && Lazy.endsTheRun(root.failure)) {
             root.throwIfFailed();
         }
     }

@@ -59,6 +59,9 @@ public final class Lazy<T> {
 
     int sweep;
 
+    /** The verdicts on which a recipe for the sites is right. Its aggregates are asked beside them, and then wait for them. */
+    Lazy<?>[] conditions = NO_INPUTS;
+
     Lazy(Kind kind, int line, Supplier<T> recipe, Lazy<?>[] inputs) {
         this.kind = kind;
         this.line = line;
@@ -88,6 +91,19 @@ public final class Lazy<T> {
     /** Whether it has failed for a gate's refusal, from which a script can recover. */
     boolean isRefused() {
         return state == State.FAILED && failure.code() == ErrorCode.TOO_FEW_ROWS;
+    }
+
+    /** Whether the failure is the run's, and not just that of a value, which the script might never use. */
+    static boolean endsTheRun(LarkspurException failure) {
+        return switch (failure.code()) {
+            case SCRIPT_ERROR, UNSUPPORTED, NUMERICALLY_UNSTABLE, TOO_FEW_ROWS -> false;
+            default -> true;
+        };
+    }
+
+    /** Whether it is pending or has failed. */
+    boolean isInDoubt() {
+        return state == State.PENDING || state == State.FAILED;
     }
 
     public int trips() {

@@ -2,11 +2,15 @@ package org.larkspur.language.value;
 
 import java.util.function.Consumer;
 
-/** {@code seq(1, n)} for a number of borrowers. Its one lawful use with their rows is {@code table(seq(1, n), code)}. */
-public record Positions(Central height) implements Value {
+/**
+ * {@code seq(1, n)} for what may be a number of borrowers. Its one lawful use with their rows is {@code table(seq(1, n), code)}.
+ *
+ * @param last as the script gave it, and so perhaps not whole, or below 1
+ */
+public record Positions(Central last) implements Value {
     @Override
     public void visit(Consumer<Lazy<?>> visitor) {
-        height.visit(visitor);
+        last.visit(visitor);
     }
 
     @Override

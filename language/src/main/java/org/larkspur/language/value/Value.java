@@ -13,6 +13,11 @@ public sealed interface Value permits Central, Text, Tall, Positions, Diagonal, 
     /** @param constant a Long, a Double, a Boolean or a String */
     static Value of(Object constant) {
         return switch (constant) {
+            case Long whole
+            when whole == Long.MAX_VALUE || (long) whole.doubleValue() != whole ->
+                throw Errors.script(
+                        "the whole number " + whole + " would lose its last digits",
+                        "Every number is a double, which is exact up to 2^53. Add .0 to have it rounded.");
             case Long whole -> Central.integer(whole);
             case Integer whole -> Central.integer(whole);
             case Double number -> Central.number(number);

@@ -109,8 +109,7 @@ final class CellSteps {
                 int from = i * cols;
                 out[i] = switch (function) {
                     case SUM, PRODUCT, MIN, MAX -> reduce(function, in, from, cols);
-                    case INDEX_OF_MIN -> lastBest(-1, in, from, cols);
-                    case INDEX_OF_MAX -> lastBest(1, in, from, cols);
+                    case INDEX_OF_MIN, INDEX_OF_MAX -> function.position(in, from, cols);
                 };
             }
         };
@@ -128,14 +127,6 @@ final class CellSteps {
             };
         }
         return result;
-    }
-
-    private static int lastBest(double sign, double[] in, int from, int cols) {
-        int best = 0;
-        for (int col = 1; col < cols; col++) {
-            best = sign * in[from + col] >= sign * in[from + best] ? col : best;
-        }
-        return best + 1;
     }
 
     static Step randomFold(RowOp.RandomFold fold, Table keyHashes, double[] out) {
