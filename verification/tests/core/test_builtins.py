@@ -23,6 +23,7 @@ y = read("target")
 G = ifelse(X > 2, matrix(NaN, rows=nrow(X), cols=3), X)
 code = 1 + (X[, 1] > 1) + (X[, 2] > 1)
 w = abs(y) + 1
+coin = 1 + (sin(100 * y) > 0)
 A = matrix("0.5 -0.25 0.75 0 0.125 -0.625 0.875 0.375 0.25", rows=3, cols=3)
 M = matrix("NaN 0.25 0.75 0.5 NaN -0.625 0.875 0.375 0.125", rows=3, cols=3)
 S = matrix("4 1 0 1 3 1 0 1 2", rows=3, cols=3)
@@ -36,7 +37,7 @@ L = list(a=1, b=2, c=3)
 [N, lows, highs] = normalize(A)
 [scores, components, pc, ps] = pca(X=X, K=2)
 [scores2, components2, pc2, ps2] = pca(X=X, K=2, center=TRUE, scale=FALSE, onlyComponents=TRUE)
-[counts, shares] = confusionMatrix(code, 1 + (y > 0))
+[counts, shares] = confusionMatrix(code, coin)
 B = lmDS(X=X, y=y, icpt=1, reg=2, verbose=FALSE)
 turns = 0
 for (j in 4.5:7) { turns = turns + j }
@@ -52,7 +53,8 @@ LIKE_SYSTEMDS = [
     *(f"{name}({x})" for name in REDUCTIONS.split() for x in "XG"),
     *(f"mean({name}(X))" for name in EACH_ROW.split()),
     *(f'aggregate(target=y, groups=code, fn="{fn}"{more})'
-      for fn in ("count", "sum", "mean", "variance") for more in ("", ", ngroups=3", ", weights=w", ", weights=w / 5000")),
+      for fn in ("sum", "mean", "variance") for more in ("", ", ngroups=3", ", weights=w", ", weights=w / 5000")),
+    'aggregate(target=y, groups=code, fn="count")',
     *(f'aggregate(target=v, groups=k, fn="{fn}")' for fn in ("min", "max")),
     *(f"{name}(target=A, diag={diag}, values={values})"
       for name in ("lower.tri", "upper.tri") for diag in ("TRUE", "FALSE") for values in ("TRUE", "FALSE")),
@@ -68,9 +70,9 @@ LIKE_SYSTEMDS = [
     cbind(A, M, S); rbind(A, M); append(A, S); as.matrix(L["a":"b"]); length(as.list(list(L)))
     nrow(removeEmpty(target=X, margin="rows", select=y > 0)); removeEmpty(target=M, margin="cols", select=t(k[1:3, ] == 1))
     removeEmpty(target=A * 0, margin="rows"); nrow(removeEmpty(target=A * 0, margin="rows", empty.return=FALSE))
-    table(code, 1 + (y > 0), 3, 2); table(code, 1 + (y > 0), w, 3, 2); ctable(k, rev(k)); table(k, rev(k), v)
+    table(code, coin, 3, 2); table(code, coin, w, 3, 2); ctable(k, rev(k)); table(k, rev(k), v)
     table(k, rev(k), 2, 2); colSums(toOneHot(code, 3)); aggregate(target=X, groups=code, fn="count", ngroups=3)
-    aggregate(target=G, groups=code, fn="sum", ngroups=3); cov(X[, 1], y); cov(X[, 1], y, w); cor(X)
+    aggregate(target=M, groups=k[1:3, ], fn="sum"); table(M[, 2] + 2, k[1:3, ]); cov(X[, 1], y); cov(X[, 1], y, w); cor(X)
     moment(y, 3); centralMoment(y, 2); skewness(y); mse(X=X[, 1], Y=y); rmse(X=X[, 1], Y=y); mae(X=X[, 1], Y=y)
     t(y) %*% Z; t(y) %*% Zc; scaleApply(A, centres, spreads); N; normalizeApply(S, lows, highs); abs(components)
     abs(components2); abs(pcaTransform(A, components, pc, ps)); pcaInverse(A[, 1:2], S[, 1:2], pc, ps); counts; shares
@@ -85,9 +87,9 @@ LIKE_SYSTEMDS = [
     as.double(as.logical(2))
     """.replace("\n", ";").split(";"),
 ]
-LIKE_SYSTEMDS = [call.strip() for call in LIKE_SYSTEMDS if call.strip()]
+LIKE_SYSTEMDS = [call.strip() for call in LIKE_SYSTEMDS if call.strip() not in ("", "colProds(M)")]
 
-# SystemDS finds its quantiles only to 1e-9 or so, and lacks the rest.
+# SystemDS finds its quantiles only to 1e-9 or so, rounds a weighted count, takes colProds of a NaN for 0, and lacks the rest.
 BY_FORMULA = {
     "qt(0.3, 1)": math.tan(math.pi * -0.2),
     "qt(0.01, 2, lower.tail=FALSE)": 0.98 / math.sqrt(2 * 0.01 * 0.99),
@@ -96,6 +98,8 @@ BY_FORMULA = {
     "pf(3, 2, 2e9, lower.tail=FALSE)": math.exp(-1e9 * math.log1p(3e-9)),
     "median(M[, 1])": math.nan,
     "mean(y, w)": np.average(TARGET, weights=abs(TARGET) + 1),
+    "colProds(M)": [math.nan, math.nan, 0.75 * -0.625 * 0.125],
+    'aggregate(target=v, groups=k, fn="count", weights=v)': [[7], [2.5], [11.5]],
     "as.boolean(0)": 0,
     "softmax(t(k[1:2, ]))": [1 / (1 + math.e), math.e / (1 + math.e)],
     "ifRefused(max(y), -1)": -1,

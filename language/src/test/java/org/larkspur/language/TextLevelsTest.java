@@ -48,6 +48,7 @@ class TextLevelsTest {
             strings = {
                 "X[, 'home'] == X[, 'past']",
                 "X[, 1] < X[, 2]",
+                "ifelse(is.na(X[, 1]), 1, X[, 1]) == X[, 2]",
                 "t(X[, 1]) == t(X[, 2])",
                 "max(t(X[, 1]), t(X[, 1])) == t(X[, 2])",
                 "ppred(X[, 1], X[, 2], 'max')",

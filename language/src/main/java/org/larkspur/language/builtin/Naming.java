@@ -49,7 +49,8 @@ public final class Naming {
             case "ifelse" ->
                 !haveSameLevels(operands.subList(1, 3))
                         ? Labels.of(result)
-                        : chosenFrom(given.subList(1, 3), cellwise(given, result));
+                        : chosenFrom(
+                                List.of(choice(call, "yes", "no"), choice(call, "no", "yes")), cellwise(given, result));
             case "min", "max", "pmin", "pmax" -> chosenFrom(given, cellwise(given, result));
             case "replace" -> new Labels(afterReplacing(call, first.rows()), afterReplacing(call, first.cols()));
             case "t" -> first.turned();
@@ -172,6 +173,18 @@ public final class Naming {
             }
         }
         return List.of();
+    }
+
+    /** A number that is chosen in place of a text column's code stands for that level, if there is one. */
+    private static Labels choice(Call call, String own, String other) {
+        List<String> levels = levelsOf(call.value(other));
+        if (!levels.isEmpty() && call.value(own) instanceof Central code && code.isScalar()) {
+            double number = call.number(own);
+            if (Double.isNaN(number) || (number >= 1 && number <= levels.size() && number == Math.rint(number))) {
+                return Labels.of(call.value(other));
+            }
+        }
+        return Labels.of(call.value(own));
     }
 
     /** A choice among dates is a date, and one among codes of the same levels is such a code. */

@@ -158,8 +158,14 @@ public final class Groups {
         return weights == Central.ONE ? indicators : Elementwise.choose(graph, indicators, weights, Central.ZERO);
     }
 
+    /** Missing codes are in no group. Callers wait for the result, and so come here again once it is known whether there are any. */
     private static Central greatest(Graph graph, Value codes) {
-        return (Central) Reductions.fold(graph, RowFold.MAX, Axis.ALL, codes);
+        Central ofAll = (Central) Reductions.fold(graph, RowFold.MAX, Axis.ALL, codes);
+        if (!ofAll.isKnown() || !Double.isNaN(ofAll.number())) {
+            return ofAll;
+        }
+        Value present = Elementwise.choose(graph, Elementwise.unary(graph, UnaryOp.IS_NAN, codes), Central.ONE, codes);
+        return (Central) Reductions.fold(graph, RowFold.MAX, Axis.ALL, present);
     }
 
     private static Central centralTable(
