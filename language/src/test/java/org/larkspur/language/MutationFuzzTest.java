@@ -105,7 +105,7 @@ class MutationFuzzTest {
     private static boolean agreesWithPooled(Script script, Progress.Finished result) {
         Progress.Finished pooled;
         try {
-            pooled = script.runPooled(ARGS, SmallConsortium.DATA::get);
+            pooled = script.runOn(ARGS, SmallConsortium.POOLED);
         } catch (LarkspurException named) {
             assertThat(named.code())
                     .as(named.getMessage())

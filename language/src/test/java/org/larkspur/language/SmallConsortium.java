@@ -25,6 +25,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.machine.Script;
+import org.larkspur.language.value.Datasets;
 
 /**
  * Two lenders and a partner, answered by the plain evaluator. {@code X} has four continuous columns, a code from 1 to 3
@@ -35,6 +36,11 @@ final class SmallConsortium {
     static final Map<String, Object> ARGS = Map.of("X", "X", "B", "beta", "k", 3L, "reg", 0.5, "verbose", true);
     static final Map<DatasetName, Matrix> DATA = data();
     static final Catalog CATALOG = catalog(ROWS / 2);
+
+    /** The same data in one place, with the same names of columns. */
+    static final Datasets.Pooled POOLED = new Datasets.Pooled(name -> DATA.containsKey(name)
+            ? new Datasets.Whole(DATA.get(name), CATALOG.map(name).schema())
+            : null);
 
     private static final Map<DatasetName, Matrix> LOCATED = located();
 
