@@ -195,6 +195,10 @@ final class Machine {
         stack.forEach(value -> value.visit(visitor));
     }
 
+    void visitUsed(Consumer<Lazy<?>> visitor) {
+        frames.forEach(frame -> frame.visitUsed(visitor));
+    }
+
     int depth() {
         return frames.size();
     }
