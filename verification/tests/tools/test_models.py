@@ -100,7 +100,8 @@ def test_a_scorecard_on_weights_of_evidence(lenders, frame, tmp_path):
     model = LogisticRegression(encoding="woe", C=np.inf, client=lenders).fit("credit_data", BAD, columns, where=earlier)
     train, test = frame[frame.issued < "2021-01-01"], frame[frame.issued >= "2021-01-01"]
     tables = [lenders.woe("credit_data", column, BAD, where=earlier).table for column in columns]
-    features = [table.woe @ np.array(members(train.eval(column), table)) for column, table in zip(columns, tables)]
+    values = [train.eval(column, engine="python") for column in columns]
+    features = [table.woe @ np.array(members(cells, table)) for cells, table in zip(values, tables)]
     fit = reference(train.late, np.column_stack(features), FAMILY.Binomial())
     assert_allclose(model.summary()[["coefficient", "std_error"]].T, [fit.params, fit.bse], rtol=1e-9)
 
