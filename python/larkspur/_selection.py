@@ -4,6 +4,7 @@ import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
+from . import errors
 from ._expressions import Term, chain, parse, spelled
 from .catalog import Column, Dataset, Holding, suggestion
 
@@ -179,6 +180,11 @@ class Selection:
         else:
             holder = self._catalog[dataset]
         holder.position(column)
+        if holder is not self.dataset and holder.name not in self.dataset.same_keys_as:
+            raise errors.KeyMismatch(
+                f"'{name}' cannot stand beside the rows of '{self.dataset.name}': '{holder.name}' has other keys",
+                f"To see it by itself, give '{holder.name}' as the dataset.",
+            )
         return holder.name, column
 
 
