@@ -1,10 +1,20 @@
 """Checks of a caller's arguments, made before any job is submitted."""
 
+import inspect
+import warnings
 from collections.abc import Collection
 from numbers import Integral, Real
 from typing import Any
 
 from .catalog import suggestion
+
+
+def warn(message: str) -> None:
+    """Names the line that called this package."""
+    frame, level = inspect.currentframe(), 1
+    while frame and frame.f_globals.get("__package__") == __package__:
+        frame, level = frame.f_back, level + 1
+    warnings.warn(message, stacklevel=level)
 
 
 def one_of(name: str, value: Any, choices: Collection[Any]) -> None:

@@ -5,7 +5,6 @@ import json
 import math
 import os
 import re
-import warnings
 from collections.abc import Mapping
 from dataclasses import dataclass
 from importlib import resources
@@ -14,13 +13,14 @@ from typing import Any, ClassVar, Self
 
 import numpy as np
 
-from . import _dml, _encoders, errors
+from . import _arguments, _dml, _encoders, errors
 from ._classing import Label
 from ._coding import coded_columns
 from ._encoders import Encoder, Numeric
 from ._labels import Matrix, table
 from ._preparation import Preparation
 from ._selection import Selection, Variable
+from ._snapshot import Snapshot
 from ._survey import Question, Survey, in_own_terms, optional, probe, together
 from .catalog import Column
 from .client import Arguments, Client, connect
@@ -86,8 +86,12 @@ class Estimator(Preparation):
         """A saved model must not carry its analyst's token."""
         return self.__dict__ | {"client": None}
 
+    def _snapshot(self) -> Snapshot:
+        return Snapshot(self.client or connect())
+
     def _survey(self, dataset: str, where: str | None) -> Survey:
-        return Survey(self.client or connect(), dataset, where)
+        """The only one of its call, since it has a snapshot of its own."""
+        return Survey(self._snapshot(), dataset, where)
 
     def _prepare(self, survey: Survey, variables: list[Variable], label: Label | None, chosen: bool) -> list[Encoder]:
         """A column that some site would refuse is an error if it was chosen. Otherwise it is left out, with a warning."""
@@ -100,7 +104,7 @@ class Estimator(Preparation):
             if blank == encoders:
                 remedy = 'Each lender needs 50 rows in every bin, and of each class for encoding="woe". Widen `where`.'
                 raise errors.TooFewRows(problem, remedy)
-            warnings.warn(f"left out of the model: {problem}", stacklevel=3)
+            _arguments.warn(f"left out of the model: {problem}")
         encoders = [encoder for encoder in encoders if encoder.features]
         spreads = survey.answer([optional(f"sum(colVars({_fitting_dml(survey.selection, e)}))") for e in encoders])
         if refused := [encoder for encoder, spread in zip(encoders, spreads) if np.isnan(spread)]:
@@ -108,7 +112,7 @@ class Estimator(Preparation):
             if chosen or refused == encoders:
                 remedy = 'For a long tail, try winsorize=0.01, a logarithm or encoding="woe".'
                 raise errors.TooFewRows(problem, f"{remedy} Otherwise leave it out of `columns`.")
-            warnings.warn(f"left out of the model: {problem}", stacklevel=3)
+            _arguments.warn(f"left out of the model: {problem}")
         return [encoder for encoder in encoders if encoder not in refused]
 
     def _pairs_are_common(self, survey: Survey, encoders: list[Encoder]) -> bool:
@@ -143,8 +147,7 @@ class Estimator(Preparation):
         text = (resources.files(__package__) / "scripts" / script).read_text(encoding="utf-8")
         with in_own_terms(selection):
             text = READS.sub(lambda _: selection.script() + lines, text, count=1)
-            self.result_ = survey.client.run(text, args, tolerance=self.tolerance)
-        survey.require_same_data(self.result_.versions)
+            self.result_ = survey.snapshot.run(text, selection.datasets_read, args, tolerance=self.tolerance)
         self._encoders = encoders
         self.feature_names_in_ = np.array([column.name for column in self._inputs()], dtype=object)
         self.n_features_in_ = len(self.feature_names_in_)

@@ -17,6 +17,7 @@ from ._information import approximate_errors
 from ._labels import Matrix, table
 from ._links import LINKS
 from ._selection import Columns, Selection
+from ._snapshot import restarting
 from ._survey import Survey, Task, ask, in_own_terms, probe, together
 from .client import Arguments
 from .job import Result
@@ -27,6 +28,7 @@ from .scorecard import Scorecard
 class LinearModel(Estimator):
     max_iter: int = 100
 
+    @restarting
     def fit(
         self,
         X: str,
@@ -38,9 +40,11 @@ class LinearModel(Estimator):
         offset: str | None = None,
     ) -> Self:
         """`X` names a dataset, `y` the label, and `where` a cohort, as in 'term == "long" and fold(5, 7) != 1'."""
+        return self._fit(self._survey(X, where), y, columns, sample_weight, offset)
+
+    def _fit(self, survey: Survey, y: str, columns: Columns, sample_weight: str | None, offset: str | None) -> Self:
         _arguments.whole_number("max_iter", self.max_iter, 1)
         args = {"max_iter": self.max_iter, **self._arguments()}
-        survey = self._survey(X, where)
         variables = survey.selection.variables(columns, but=[y, sample_weight, offset])
         self._check_preparation(variables, self._has_classes)
         if y in [variable.name for variable in variables]:
@@ -100,20 +104,24 @@ class LinearModel(Estimator):
             raise ValueError("points are proportional to the log of the odds, so a scorecard needs the logit link")
         return Scorecard.of(self, points, odds, pdo, good)
 
+    @restarting
     def validate(self, X: str, y: str, *, where: str | None = None, bins: Bins = 10) -> Any:
         """A `Validation` for a label of two classes, and otherwise a `RegressionValidation`. Rows are not weighted."""
         self._require_fit()
-        survey = self._survey(X, where)
-        return self._validate(survey, self._predictions(survey.selection), y, bins)
+        return self._validate(self._survey(X, where), y, bins)
 
+    @restarting
     def score(self, X: str, y: str, *, where: str | None = None) -> float:
         """At the sites: the share of labels that the likelier class gets right, or otherwise R squared."""
+        self._require_fit()
+        survey = self._survey(X, where)
         if not self._has_classes:
-            return float(self.validate(X, y, where=where).r2)
+            return float(self._validate(survey, y).r2)
         script = 'write(mean((prediction - 0.5) * (y - 0.5) > 0), "right")'
-        with in_own_terms(self._survey(X, where).selection):
-            return float(self.evaluate(script, X, y, where=where)["right"].item())
+        with in_own_terms(survey.selection):
+            return float(self._evaluate(survey, script, y, {}, None)["right"].item())
 
+    @restarting
     def log_likelihood(self, X: str, y: str, *, where: str | None = None) -> float:
         """Of a label of two classes, for AIC or a likelihood-ratio test. Rows are not weighted."""
         self._require_classes("log_likelihood")
@@ -123,6 +131,7 @@ class LinearModel(Estimator):
         log_loss, _ = survey.run(validation.losses(self._predictions(survey.selection), label, probability=True))
         return -log_loss
 
+    @restarting
     def psi(
         self,
         X: str,
@@ -134,9 +143,10 @@ class LinearModel(Estimator):
     ) -> stability.Stability:
         """The stability of the predictions between two cohorts, as `Client.psi` gives a column's."""
         self._require_fit()
-        surveys = stability.cohorts(self._survey(X, None).client, X, expected, actual, actual_dataset)
+        surveys = stability.cohorts(self._snapshot(), X, expected, actual, actual_dataset)
         return stability.compare(surveys, None, self._predictions, bins)
 
+    @restarting
     def evaluate(
         self,
         script: str,
@@ -152,7 +162,11 @@ class LinearModel(Estimator):
         `columns` defines further names on the same rows, as in {"exposure": "Amount"}.
         """
         self._require_fit()
-        survey = self._survey(X, where)
+        return self._evaluate(self._survey(X, where), script, y, columns or {}, args)
+
+    def _evaluate(
+        self, survey: Survey, script: str, y: str, columns: Mapping[str, str], args: Arguments | None
+    ) -> Result:
         selection = survey.selection
         label = survey.run(self._label(survey, y))
         values = {
@@ -161,14 +175,14 @@ class LinearModel(Estimator):
             "score": self._scores(selection),
             "prediction": self._predictions(selection),
         }
-        further = {name: selection.values(selection.variable(column)) for name, column in (columns or {}).items()}
+        further = {name: selection.values(selection.variable(column)) for name, column in columns.items()}
         for name in further:
             if not name.isidentifier() or name in values or selection.defines(name):
                 raise ValueError(f"'{name}' cannot name a column in the script: choose another word")
         lines = "".join(f"{name} = {dml}\n" for name, dml in (values | further).items())
         prefix = f"# Evaluates a fitted {type(self).__name__}.\n{selection.script()}{lines}"
         try:
-            return survey.client.run(prefix + script, args, tolerance=self.tolerance)
+            return survey.snapshot.run(prefix + script, selection.datasets_read, args, tolerance=self.tolerance)
         except errors.LarkspurError as error:
             own_line = (error.line or 0) - prefix.count("\n")
             error.line, error.source = (own_line, error.source) if own_line > 0 else (None, None)
@@ -232,7 +246,11 @@ class LinearModel(Estimator):
     def _predictions(self, selection: Selection) -> str:
         return selection.define(LINKS[self._link].dml(self._scores(selection)))
 
-    def _validate(self, survey: Survey, predictions: str, y: str, bins: Bins) -> Any:
+    def _validate(self, survey: Survey, y: str, bins: Bins = 10) -> Any:
+        return self._validate_scores(survey, self._scores(survey.selection), y, bins)
+
+    def _validate_scores(self, survey: Survey, scores: str, y: str, bins: Bins) -> Any:
+        predictions = survey.selection.define(LINKS[self._link].dml(scores))
         if self._has_classes:
             sites = survey.selection.sites(self._encoders[0].variable)
             return validation.of_scores(survey, predictions, sites, y, bins, probability=True)

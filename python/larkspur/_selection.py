@@ -57,6 +57,7 @@ class Selection:
             raise TypeError(f"where must be text such as 'age <= 30', not a {type(where).__name__}")
         self.dataset = catalog[dataset]
         self.where = where
+        self.datasets_read: set[str] = set()
         self._catalog = catalog
         self._names: dict[str, str] = {}
         conditions = [] if where is None else self._filter(where).conjuncts()
@@ -143,6 +144,7 @@ class Selection:
         return self._names.setdefault(dml, f"{prefix}{len(self._names) + 1}")
 
     def _read(self, dataset: str) -> str:
+        self.datasets_read.add(dataset)
         return self._define(f"read({json.dumps(dataset, ensure_ascii=False)}){self._range}", "data")
 
     def _dml(self, term: Term) -> str:

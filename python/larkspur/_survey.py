@@ -5,19 +5,16 @@ so that fifteen columns take no more jobs than the slowest of them.
 """
 
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 
 from . import _dml, errors
 from ._labels import Matrix
 from ._selection import Selection, Variable
-
-if TYPE_CHECKING:
-    from .client import Client
+from ._snapshot import Snapshot
 
 THRESHOLD = 50
 """The fewest rows that a site releases anything about. Its owner may ask for more."""
@@ -83,12 +80,13 @@ def together(tasks: Iterable[Task[T]]) -> Task[list[T]]:
 class Survey:
     """Runs tasks on one cohort, and on one version of each site's data."""
 
-    def __init__(self, client: "Client", dataset: str, where: str | None = None, beside: Variable | None = None) -> None:
-        self.client = client
-        self.selection = Selection(client.datasets(), dataset, where, beside)
+    def __init__(
+        self, snapshot: Snapshot, dataset: str, where: str | None = None, beside: Variable | None = None
+    ) -> None:
+        self.snapshot = snapshot
+        self.selection = Selection(snapshot.catalog, dataset, where, beside)
         self.rows = 0
         """Of the cohort. Known after the first answer."""
-        self._versions: dict[str, str] = {}
 
     @property
     def least_bin(self) -> float:
@@ -112,20 +110,13 @@ class Survey:
         """A masked product has no probe, so a task that probes a variable goes without the other side's conditions."""
         if not self.selection.is_filtered_elsewhere(variable):
             return (yield from task(self))
-        wider = Survey(self.client, self.selection.dataset.name, self.selection.where, variable)
-        result = wider.run(task(wider))
-        self.require_same_data(wider._versions)
-        return result
+        wider = Survey(self.snapshot, self.selection.dataset.name, self.selection.where, variable)
+        return wider.run(task(wider))
 
     def answer(self, questions: Sequence[Question]) -> list[Matrix]:
-        with in_own_terms(self.selection), ThreadPoolExecutor(JOBS_AT_ONCE) as jobs:
+        with in_own_terms(self.selection), self.snapshot.side_by_side(JOBS_AT_ONCE) as jobs:
             cells = np.concatenate(list(jobs.map(self._job, _batches(questions))))
         return np.split(cells, np.cumsum([question.width for question in questions])[:-1])
-
-    def require_same_data(self, versions: dict[str, str]) -> None:
-        for site, version in versions.items():
-            if self._versions.setdefault(site, version) != version:
-                raise errors.VersionUnavailable(f"{site} published new data during this call", "Call it again.")
 
     def _job(self, questions: Sequence[Question]) -> Matrix:
         parts = [f"as.matrix({self.selection.size()})", *(question.dml for question in questions)]
@@ -136,8 +127,7 @@ class Survey:
             + "known = !is.nan(answers) & !is.infinite(answers)\n"
             + 'write(rbind(ifelse(known, answers, 0), known), "answers")\n'
         )
-        result = self.client.run(script, progress=False)
-        self.require_same_data(result.versions)
+        result = self.snapshot.run(script, self.selection.datasets_read, progress=False)
         values, known = result["answers"]
         self.rows = int(values[0])
         return np.where(known != 0, values, np.nan)[1:]

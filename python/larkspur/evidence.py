@@ -1,15 +1,16 @@
 """Weights of evidence and information values. The functions are methods of `Client`."""
 
-import warnings
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from . import _arguments
 from ._bins import Bins, check_bins
 from ._classing import Classed, binary_label, classed_variable
 from ._labels import Matrix, table
 from ._selection import Columns, Variable
+from ._snapshot import Snapshot, restarting
 from ._survey import Survey, together
 from .summaries import bin_table
 
@@ -33,6 +34,7 @@ class WeightOfEvidence:
         return f"{self.table!r}\ninformation value {self.iv:.4f}; the event is {self.event!r}"
 
 
+@restarting
 def woe(
     client: "Client",
     dataset: str,
@@ -44,10 +46,11 @@ def woe(
     where: str | None = None,
 ) -> WeightOfEvidence:
     """A bin's weight is the logarithm of its share of the non-events over its share of the events."""
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     return _evidence(survey, [survey.selection.variable(column)], label, bins, monotonic)[0]
 
 
+@restarting
 def information_values(
     client: "Client",
     dataset: str,
@@ -59,7 +62,7 @@ def information_values(
     where: str | None = None,
 ) -> Any:
     """Each column's information value, as `woe` gives it, the largest first."""
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     variables = survey.selection.variables(columns, but=[label])
     found = zip(variables, _evidence(survey, variables, label, bins, monotonic))
     ranked = {variable.name: one for variable, one in sorted(found, key=lambda pair: -pair[1].iv)}
@@ -109,10 +112,9 @@ def _evidence(
     if whole := [
         f"'{variable.name}'" for variable, one in zip(variables, found) if len(one.table) == 1 and asked_for_more
     ]:
-        warnings.warn(
+        _arguments.warn(
             f"no two bins of {', '.join(whole)} have 50 rows of each class at every lender, "
-            "so an information value of 0 says nothing of them",
-            stacklevel=3,
+            "so an information value of 0 says nothing of them"
         )
     return found
 

@@ -1,7 +1,6 @@
 """Cross-validation on the sites' own folds."""
 
 import math
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
@@ -11,6 +10,8 @@ from . import _arguments, errors
 from ._labels import table
 from ._linear_model import LinearModel
 from ._selection import Columns
+from ._snapshot import restarting
+from ._survey import Survey
 from .validation import RegressionValidation
 
 MEASURES = {True: ("rows", "auc", "ks", "log_loss", "brier", "resolution"), False: ("rows", "r2", "rmse", "mae")}
@@ -31,6 +32,7 @@ class CrossValidation:
         return f"{self.folds!r}\nout of fold: {self.pooled!r}"
 
 
+@restarting
 def cross_validate(
     model: LinearModel,
     X: str,
@@ -53,21 +55,21 @@ def cross_validate(
     _arguments.whole_number("seed", seed, 0)
     whole = model._survey(X, where)
 
-    def rows(comparison: str, number: int) -> str:
-        return f"fold({cv}, {seed}) {comparison} {number}" + ("" if where is None else f" and ({where})")
+    def rows(comparison: str, number: int) -> Survey:
+        condition = f"fold({cv}, {seed}) {comparison} {number}" + ("" if where is None else f" and ({where})")
+        return Survey(whole.snapshot, X, condition)
 
     def fit(number: int) -> LinearModel:
-        copy = type(model)(**model.get_params() | {"client": whole.client})
-        return copy.fit(X, y, columns, where=rows("!=", number), sample_weight=sample_weight, offset=offset)
+        return type(model)(**model.get_params())._fit(rows("!=", number), y, columns, sample_weight, offset)
 
     def validate(fitted: LinearModel, number: int) -> Any:
         try:
-            return fitted.validate(X, y, where=rows("==", number))
+            return fitted._validate(rows("==", number), y)
         except errors.TooFewRows:
             return None
 
     numbers = range(1, cv + 1)
-    with ThreadPoolExecutor(cv + 1) as side_by_side:
+    with whole.snapshot.side_by_side(cv + 1) as side_by_side:
         estimators = list(side_by_side.map(fit, numbers))
         held_out = side_by_side.map(validate, estimators, numbers)
         if estimators[0].across_sites_ and not model._has_classes:
@@ -76,8 +78,8 @@ def cross_validate(
         else:
             selection = whole.selection
             fold = selection.values(selection.variable(f"fold({cv}, {seed})"))
-            parts = [f"({fold} == {n}) * {fitted._predictions(selection)}" for n, fitted in zip(numbers, estimators)]
-            pooled = estimators[0]._validate(whole, selection.define(" + ".join(parts)), y, 10)
+            parts = [f"({fold} == {n}) * {fitted._scores(selection)}" for n, fitted in zip(numbers, estimators)]
+            pooled = estimators[0]._validate_scores(whole, selection.define(" + ".join(parts)), y, 10)
             validations = list(held_out)
     folds = {name: [getattr(one, name, math.nan) for one in validations] for name in MEASURES[model._has_classes]}
     return CrossValidation(table(folds, numbers), pooled, estimators)

@@ -7,6 +7,7 @@ from . import _arguments, errors
 from ._estimator import Estimator
 from ._labels import Matrix, labelled
 from ._selection import Columns
+from ._snapshot import restarting
 
 
 @dataclass(eq=False, repr=False)
@@ -22,6 +23,7 @@ class PCA(Estimator):
     _: KW_ONLY
     standardize: bool = True
 
+    @restarting
     def fit(self, X: str, y: None = None, columns: Columns = None, *, where: str | None = None) -> Self:
         """`X` names a dataset, and `where` a cohort, as in "age <= 30". By default, text columns are left out."""
         args: dict[str, int] = {"standardize": bool(self.standardize)}

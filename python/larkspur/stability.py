@@ -1,7 +1,6 @@
 """The population stability index. `psi` is a method of `Client`."""
 
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
@@ -10,6 +9,7 @@ import numpy as np
 from ._bins import Bins, check_bins, common_bins, grouped, union
 from ._partition import count_in, partition
 from ._selection import Selection, Variable
+from ._snapshot import Snapshot, restarting
 from ._survey import Survey
 from .summaries import bin_table
 
@@ -32,6 +32,7 @@ class Stability:
         return f"{self.table!r}\npopulation stability index {self.psi:.4f}"
 
 
+@restarting
 def psi(
     client: "Client",
     dataset: str,
@@ -43,17 +44,17 @@ def psi(
     bins: Bins = 10,
 ) -> Stability:
     """Compares a column between two cohorts, each given as a filter. The second may be of another dataset."""
-    surveys = cohorts(client, dataset, expected, actual, actual_dataset)
+    surveys = cohorts(Snapshot(client), dataset, expected, actual, actual_dataset)
     variable = surveys[0].selection.variable(column)
     return compare(surveys, variable, lambda selection: selection.values(variable), bins)
 
 
 def cohorts(
-    client: "Client", dataset: str, expected: str | None, actual: str | None, actual_dataset: str | None
+    snapshot: Snapshot, dataset: str, expected: str | None, actual: str | None, actual_dataset: str | None
 ) -> list[Survey]:
     if expected == actual and actual_dataset in (None, dataset):
         raise ValueError("give two cohorts to compare, as in expected='year < 2020', actual='year >= 2020'")
-    return [Survey(client, dataset, expected), Survey(client, actual_dataset or dataset, actual)]
+    return [Survey(snapshot, dataset, expected), Survey(snapshot, actual_dataset or dataset, actual)]
 
 
 def compare(
@@ -62,7 +63,7 @@ def compare(
     """Keeps only the edges that both cohorts' own partitions have, so it releases no count that a histogram would not."""
     check_bins(bins)
     levels = variable.levels if variable else {}
-    with ThreadPoolExecutor(len(surveys)) as both:
+    with surveys[0].snapshot.side_by_side(len(surveys)) as both:
         sides = list(both.map(lambda s: s.run(partition(s, values(s.selection), levels)), surveys))
     shared = common_bins([cell.bin for side in sides for cell in side])
     counts = np.array([[count_in(side, part) for part in shared] for side in sides])

@@ -14,19 +14,22 @@ from ._labels import labelled, table
 from ._partition import Cell, count_in, partition
 from ._quantiles import Quantile, partition_near, quantile
 from ._selection import Columns, Variable
+from ._snapshot import Snapshot, restarting
 from ._survey import Question, Survey, Task, ask, optional, probe, together
 
 if TYPE_CHECKING:
     from .client import Client
 
 
+@restarting
 def count(client: "Client", dataset: str, *, where: str | None = None) -> int:
     """How many rows pass the filter."""
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     survey.answer([])
     return survey.rows
 
 
+@restarting
 def describe(
     client: "Client",
     dataset: str,
@@ -37,7 +40,7 @@ def describe(
 ) -> Any:
     """A row for each column. A statistic that some site would refuse is NaN, and is listed under "withheld"."""
     shares = _shares("percentiles", percentiles)
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     variables = survey.selection.variables(columns)
     rows = survey.run(together(_description(survey, variable, shares) for variable in variables))
     numbers = ["count", "missing", "mean", "std", "min", *map(_percent, shares), "max", "resolution"]
@@ -48,6 +51,7 @@ def describe(
     return table(frame, [variable.name for variable in variables])
 
 
+@restarting
 def quantiles(
     client: "Client",
     dataset: str,
@@ -58,7 +62,7 @@ def quantiles(
 ) -> Any:
     """For each share, an estimate, and bounds that hold the quantile of the pooled rows."""
     shares = _shares("q", q)
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     variable = survey.selection.variable(column)
     if variable.levels:
         raise ValueError(f"'{column}' is {variable.kind}, and has no quantiles: ask for its histogram")
@@ -67,9 +71,10 @@ def quantiles(
     return table({name: [getattr(one, name) for one in found] for name in Quantile._fields}, shares)
 
 
+@restarting
 def histogram(client: "Client", dataset: str, column: str, bins: Bins = 10, *, where: str | None = None) -> Any:
     """Exact counts, in at most `bins` bins of about equal counts, or between the possible edges nearest to `bins`."""
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     variable = survey.selection.variable(column)
     check_bins(bins)
     cells = _grouped(survey.run(partition(survey, survey.selection.values(variable), variable.levels)), bins)
@@ -79,6 +84,7 @@ def histogram(client: "Client", dataset: str, column: str, bins: Bins = 10, *, w
     )
 
 
+@restarting
 def means(
     client: "Client",
     dataset: str,
@@ -93,7 +99,7 @@ def means(
     If a site would refuse one of a column's means they are all NaN, since the rest would give that one away.
     """
     check_bins(bins)
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     variables = _numeric(survey, columns)
     if by is None:
         found = survey.run(together(_mean(survey, variable) for variable in variables))
@@ -117,9 +123,10 @@ def means(
     return bin_table(group, [cell.bin for cell in cells], frame)
 
 
+@restarting
 def correlation(client: "Client", dataset: str, columns: Columns = None, *, where: str | None = None) -> Any:
     """Pearson's correlations, each on the rows that have both columns. One that a site would refuse is NaN."""
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     variables = _numeric(survey, columns)
     values = [survey.selection.values(variable) for variable in variables]
     missing = survey.run(together(ask(probe(f"is.nan({column})", 1)) for column in values))

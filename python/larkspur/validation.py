@@ -11,6 +11,7 @@ from ._bins import Bins, check_bins, grouped, indicators
 from ._classing import Classed, Label, binary_label, classed, classed_across_sites
 from ._labels import Matrix, table
 from ._partition import partition
+from ._snapshot import Snapshot, restarting
 from ._survey import Question, Survey, Task, ask, optional, together
 
 if TYPE_CHECKING:
@@ -61,11 +62,12 @@ class RegressionValidation:
     mean_predicted: float
 
 
+@restarting
 def validate(
     client: "Client", dataset: str, score: str, label: str, *, bins: Bins = 10, where: str | None = None
 ) -> Validation:
     """Validates a score that is already a column, such as a bureau's. A higher score should make the event likelier."""
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     variable = survey.selection.variable(score)
     if variable.kind == "text":
         raise ValueError(f"'{score}' is text, and ranks nothing: ask for its weights of evidence")

@@ -63,12 +63,24 @@ final class ConsortiumRoutes {
     void datasets(Context http) {
         jobs.confirmLead();
         sites.requireCatalog();
+        ApiJson.reply(http, Map.of("datasets", describeDatasets()));
+    }
+
+    /** A client takes positions and codes from this, so the columns must be those of the versions that it names. */
+    private List<Dataset> describeDatasets() {
+        while (true) {
+            Map<String, String> versions = versions();
+            List<FederationMap> maps = List.copyOf(sites.catalog().get().datasets());
+            if (versions.equals(versions())) {
+                return maps.stream().map(map -> describe(map, maps, versions)).toList();
+            }
+        }
+    }
+
+    private Map<String, String> versions() {
         Map<String, String> versions = new HashMap<>();
         describeSites().forEach(site -> versions.put(site.name(), site.version()));
-        List<FederationMap> maps = List.copyOf(sites.catalog().get().datasets());
-        List<Dataset> datasets =
-                maps.stream().map(map -> describe(map, maps, versions)).toList();
-        ApiJson.reply(http, Map.of("datasets", datasets));
+        return versions;
     }
 
     void sites(Context http) {

@@ -1,0 +1,104 @@
+"""Keeps a public call, which takes many jobs, to one version of each site's data."""
+
+import threading
+from collections.abc import Callable, Collection, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import wraps
+from typing import TYPE_CHECKING, ParamSpec, TypeVar
+
+from . import errors
+from .catalog import Dataset
+from .job import Progress, Result
+from .status import Status
+
+if TYPE_CHECKING:
+    from .client import Arguments, Client
+
+TRIES = 3
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def restarting(call: Callable[P, T]) -> Callable[P, T]:
+    """For a public call that takes a `Snapshot`: if a site publishes meanwhile, it starts again from the catalog."""
+
+    @wraps(call)
+    def restarted(*args: P.args, **options: P.kwargs) -> T:
+        for _ in range(TRIES - 1):
+            with suppress(errors.VersionUnavailable):
+                return call(*args, **options)
+        return call(*args, **options)
+
+    return restarted
+
+
+class Snapshot:
+    """The catalog as one call read it. The call's scripts take positions, codes and row ranges from it.
+
+    So all of the call's jobs go through `run`, which gives out no result of any other version.
+    """
+
+    def __init__(self, client: "Client") -> None:
+        self.catalog = client.datasets()
+        self._client = client
+        self._versions = _versions(self.catalog, self.catalog)
+        self._caller = threading.current_thread()
+        self._interrupted = threading.Event()
+
+    def run(
+        self,
+        script: str,
+        datasets: Collection[str],
+        args: "Arguments | None" = None,
+        *,
+        tolerance: float | None = None,
+        progress: Progress = None,
+    ) -> Result:
+        """`datasets` are those of the catalog that the script reads."""
+        if threading.current_thread() is not self._caller:
+            self._stop_if_interrupted()
+            progress = self._stop_if_interrupted
+        try:
+            result = self._client.run(script, args, tolerance=tolerance, progress=progress)
+        except (errors.Unavailable, errors.Unauthorized, errors.Cancelled):
+            raise
+        except errors.LarkspurError:
+            # A script for one version may fail on the next, and some callers take a refusal for an answer.
+            self._require_current(datasets)
+            raise
+        for site, version in result.versions.items():
+            if self._versions.get(site, version) != version:
+                raise _published(site)
+        if result.versions.keys() != _versions(self.catalog, datasets).keys():
+            self._require_current(datasets)
+        return result
+
+    @contextmanager
+    def side_by_side(self, threads: int) -> Iterator[ThreadPoolExecutor]:
+        """An interrupt reaches only the caller's thread, and must cancel the others' jobs too."""
+        with ThreadPoolExecutor(threads) as pool:
+            try:
+                yield pool
+            except KeyboardInterrupt:
+                self._interrupted.set()
+                raise
+
+    def _stop_if_interrupted(self, status: Status | None = None) -> None:
+        if self._interrupted.is_set():
+            raise KeyboardInterrupt
+
+    def _require_current(self, datasets: Collection[str]) -> None:
+        """Also notices a site that has begun, or ceased, to hold a part of a dataset."""
+        then, now = _versions(self.catalog, datasets), _versions(self._client.datasets(), datasets)
+        if changed := then.items() ^ now.items():
+            raise _published(min(site for site, _ in changed))
+
+
+def _versions(catalog: Mapping[str, Dataset], datasets: Collection[str]) -> dict[str, str | None]:
+    return {held.site: held.version for name in datasets if name in catalog for held in catalog[name].federation_map}
+
+
+def _published(site: str) -> errors.VersionUnavailable:
+    return errors.VersionUnavailable(f"{site} published new data during this call", "Call it again.")
