@@ -19,15 +19,21 @@ from ._coding import days
 from ._labels import Matrix
 from .catalog import Column, suggestion
 
+
+def _power(x: Any, y: Any) -> Any:
+    """The sites, unlike NumPy, have no value for 1 to a missing or infinite power."""
+    return np.where((np.abs(x) == 1) & ~np.isfinite(y), np.nan, np.power(x, y))
+
+
 # Each operator's DML, and the same in NumPy.
 OPERATORS: dict[str, tuple[str, Callable[..., Any]]] = {
     "Add": ("({} + {})", np.add),
     "Sub": ("({} - {})", np.subtract),
     "Mult": ("({} * {})", np.multiply),
     "Div": ("({} / {})", np.divide),
-    "FloorDiv": ("({} %/% {})", np.floor_divide),
-    "Mod": ("({} %% {})", np.mod),
-    "Pow": ("({} ^ {})", np.power),
+    "FloorDiv": ("({} %/% {})", lambda x, y: np.floor(np.divide(x, y))),
+    "Mod": ("({} %% {})", lambda x, y: x - np.floor(np.divide(x, y)) * y),
+    "Pow": ("({} ^ {})", _power),
     "USub": ("(-{})", np.negative),
     "Lt": ("({} < {})", np.less),
     "LtE": ("({} <= {})", np.less_equal),
@@ -38,6 +44,8 @@ OPERATORS: dict[str, tuple[str, Callable[..., Any]]] = {
     "And": ("({} & {})", np.logical_and),
     "Or": ("({} | {})", np.logical_or),
     "Not": ("(!{})", np.logical_not),
+    "IsTrue": ("(abs({}) > 0)", lambda x: np.abs(x) > 0),
+    "IsFalse": ("({} == 0)", lambda x: np.equal(x, 0)),
     "isna": ("is.nan({})", np.isnan),
     "notna": ("(!is.nan({}))", lambda x: ~np.isnan(x)),
     "abs": ("abs({})", np.abs),
@@ -54,12 +62,14 @@ OPERATORS: dict[str, tuple[str, Callable[..., Any]]] = {
     ),
 }
 COMPARISONS = ("Lt", "LtE", "Gt", "GtE", "Eq", "NotEq")
-LOGICAL = (*COMPARISONS, "And", "Or", "Not", "isna", "notna")
+LOGICAL = (*COMPARISONS, "And", "Or", "Not", "IsTrue", "IsFalse", "isna", "notna")
+UNBOUNDED = ("Div", "FloorDiv", "Pow", "log", "exp")
+OPPOSITES = {"IsTrue": "IsFalse", "IsFalse": "IsTrue", "And": "Or", "Or": "And"}
 FUNCTIONS = [name for name in OPERATORS if name.islower()]
 
-# As in pandas' `query`, a name may be between backticks, and & | ~ mean and, or, not. Strings stay as they are.
-WORDS = {"&": " and ", "|": " or ", "~": " not "}
-SPELLINGS = re.compile(r""""(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`(?P<name>[^`]*)`|[&|~]""")
+# As in pandas' `query`, a name may be between backticks, and & and | mean `and` and `or`. Strings stay as they are.
+WORDS = {"&": " and ", "|": " or "}
+SPELLINGS = re.compile(r""""(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`(?P<name>[^`]*)`|[&|]""")
 
 
 @dataclass(frozen=True)
@@ -125,6 +135,32 @@ def parse(text: str, find: Callable[[str], Column]) -> Term:
     return term
 
 
+def finite(term: Term) -> Term:
+    """Where a division, a power or a logarithm leaves an infinite result, that counts as missing."""
+    unbounded = term.kind == "number" and any(part.operator in UNBOUNDED for part in term.terms())
+    return Term("Finite", (term,)) if unbounded else term
+
+
+def condition(term: Term) -> Term:
+    """DML takes a missing cell for true, so no column or number is used as a condition as it stands."""
+    return term if term.operator in (*LOGICAL, "site") else _applied("IsTrue", finite(term))
+
+
+def _negated(term: Term) -> Term:
+    """A missing flag is neither true nor false, as in pandas and SQL, so it fails a condition and its opposite."""
+    if term.operator in ("IsTrue", "IsFalse"):
+        return Term(OPPOSITES[term.operator], term.operands)
+    if term.operator in ("And", "Or") and any(part.operator in ("IsTrue", "IsFalse") for part in term.terms()):
+        return Term(OPPOSITES[term.operator], tuple(map(_negated, term.operands)))
+    return _applied("Not", term)
+
+
+def _applied(operator: str, *operands: Term) -> Term:
+    """Arithmetic on constants is done here, since DML would do some of it in whole numbers."""
+    term = Term(operator, operands)
+    return Term("constant", (float(term.values({})),)) if all(one.operator == "constant" for one in operands) else term
+
+
 def _as_python(found: re.Match[str]) -> str:
     return WORDS.get(found[0], found[0]) if found["name"] is None else f"col({found['name']!r})"
 
@@ -152,12 +188,14 @@ class _Parser:
                 return Term("site", (name,))
             case ast.Call(func=ast.Name(id=name), args=args, keywords=[]) if name in FUNCTIONS:
                 return self._call(name, args)
-            case ast.UnaryOp(op=ast.Not() | ast.USub() as op, operand=operand):
-                return Term(type(op).__name__, (self._number(operand),))
+            case ast.UnaryOp(op=ast.Not() | ast.Invert(), operand=operand):
+                return _negated(condition(self._number(operand)))
+            case ast.UnaryOp(op=ast.USub(), operand=operand):
+                return _applied("USub", self._number(operand))
             case ast.BinOp(left=left, op=op, right=right) if type(op).__name__ in OPERATORS:
-                return Term(type(op).__name__, (self._number(left), self._number(right)))
+                return _applied(type(op).__name__, self._number(left), self._number(right))
             case ast.BoolOp(op=op, values=values):
-                return chain(type(op).__name__, [self._number(value) for value in values])
+                return chain(type(op).__name__, [condition(self._number(value)) for value in values])
             case ast.Compare(left=left, ops=ops, comparators=rights):
                 return chain("And", [self._comparison(*parts) for parts in zip([left, *rights], ops, rights)])
         raise ValueError(
@@ -176,9 +214,9 @@ class _Parser:
         if len(args) != (expected := OPERATORS[name][0].count("{}")):
             raise ValueError(f"{name} takes {expected} argument(s), not {len(args)}")
         operands = tuple(map(self.term if name in LOGICAL else self._number, args))
-        if name == "fillna" and operands[1].columns():
+        if name == "fillna" and operands[1].operator != "constant":
             raise ValueError("fillna fills with a number, not with a column")
-        return Term(name, operands)
+        return _applied(name, *(map(finite, operands) if name in ("isna", "notna", "fillna") else operands))
 
     def _comparison(self, left: ast.expr, op: ast.cmpop, right: ast.expr) -> Term:
         name = type(op).__name__
@@ -187,7 +225,11 @@ class _Parser:
             return found if name == "In" else Term("Not", (found,))
         if name not in COMPARISONS:
             raise ValueError("a filter compares with <, <=, >, >=, == or !=, or tests as in 'grade in (1, 2)'")
-        return Term(name, (self._compared(left, right, name), self._compared(right, left, name)))
+        for side in (left, right):
+            if isinstance(side, ast.UnaryOp) and isinstance(side.op, ast.Invert):
+                if self.term(side.operand).kind != "boolean":
+                    raise ValueError(f"~ takes only '{ast.unparse(side.operand)}' here: put the comparison in brackets")
+        return _applied(name, finite(self._compared(left, right, name)), finite(self._compared(right, left, name)))
 
     def _compared(self, node: ast.expr, other: ast.expr, comparison: str) -> Term:
         """A string takes its meaning from the column on the other side."""

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from . import errors
-from ._expressions import Term, chain, parse, spelled
+from ._expressions import Term, chain, condition, finite, parse, spelled
 from .catalog import Column, Dataset, Holding, suggestion
 
 Columns = str | Sequence[str] | None
@@ -61,10 +61,10 @@ class Selection:
         self._catalog = catalog
         self._names: dict[str, str] = {}
         conditions = [] if where is None else self._filter(where).conjuncts()
-        site = next((condition for condition in conditions if condition.operator == "site"), None)
+        site = next((one for one in conditions if one.operator == "site"), None)
         self.holdings = self.dataset.federation_map if site is None else [self._holding(*site.operands)]
         self._range = "" if site is None else _range_of(self.holdings[0])
-        conditions = [condition for condition in conditions if condition is not site]
+        conditions = [one for one in conditions if one is not site]
         self._conditions = [one for one in conditions if beside is None or self._sites(one) <= self.sites(beside)]
         self._cohort = self._define(self._dml(chain("And", self._conditions)), "cohort") if self._conditions else None
 
@@ -76,9 +76,7 @@ class Selection:
         plain = name.replace(" ", "_").isidentifier() and not {"not", "and", "or"} & set(name.split())
         if plain or name in self.dataset.columns or name in self._catalog or self._holds(dataset, column):
             return Variable(name, Term("column", (self._column(name),)))
-        term = parse(name, self._column)
-        unbounded = any(part.operator in ("Div", "FloorDiv", "Pow", "log", "exp") for part in term.terms())
-        return Variable(name, Term("Finite", (term,)) if unbounded and term.kind == "number" else term)
+        return Variable(name, finite(parse(name, self._column)))
 
     def variables(self, columns: Columns, but: Sequence[str | None] = ()) -> list[Variable]:
         """By default, every column of the main dataset but those behind `but`, such as the label."""
@@ -104,7 +102,7 @@ class Selection:
 
     def is_filtered_elsewhere(self, variable: Variable) -> bool:
         """Then an aggregate of it on the cohort takes a masked product."""
-        return not all(self._sites(condition) <= self.sites(variable) for condition in self._conditions)
+        return not all(self._sites(one) <= self.sites(variable) for one in self._conditions)
 
     def size(self) -> str:
         return f"nrow({self._on_cohort(f'{self._read(self.dataset.name)}[, 1]')})"
@@ -132,7 +130,7 @@ class Selection:
         term = parse(where, self._column)
         if term.kind != "boolean" and (term.kind != "number" or term.operator != "column"):
             raise ValueError(f"where must be a condition such as 'age <= 30' or 'fold(5, 7) != 1', not '{where}'")
-        return term
+        return condition(term)
 
     def _holding(self, site: str) -> Holding:
         holdings = {held.site: held for held in self.dataset.federation_map if held.rows > 0}
