@@ -1,7 +1,6 @@
 """Bins: sets of a variable's values, which can be tested at the sites and on one's own rows alike."""
 
 import math
-import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby
@@ -22,7 +21,10 @@ Bins = int | Sequence[float]
 
 @dataclass(frozen=True)
 class Bin:
-    """The numbers in (lower, upper], or some levels' codes. Either way, perhaps the missing cells too."""
+    """The numbers in (lower, upper], or some levels' codes. Either way, perhaps the missing cells too.
+
+    An interval with no lower end holds -inf itself.
+    """
 
     lower: float = math.inf
     upper: float = -math.inf
@@ -34,7 +36,7 @@ class Bin:
         return self.lower < self.upper
 
     def holds(self, values: Matrix) -> Any:
-        within = (values > self.lower) & (values <= self.upper)
+        within = ((values > self.lower) | (self.lower == -math.inf)) & (values <= self.upper)
         return within | np.isin(values, self.codes) | (np.isnan(values) & self.missing)
 
     def overlaps(self, other: "Bin") -> bool:
@@ -79,8 +81,11 @@ def indicators(values: str, bins: Sequence[Bin]) -> str:
     """DML with a 0/1 column for each bin."""
     if not any(part.is_interval for part in bins):
         return _dml.cbind(_any_level(values, part) for part in bins)
-    above = f'outer({values}, {_dml.row(part.lower for part in bins)}, ">")'
-    within = f'({above} & outer({values}, {_dml.row(part.upper for part in bins)}, "<="))'
+    within = f'outer({values}, {_dml.row(part.upper for part in bins)}, "<=")'
+    lowest = [part.lower == -math.inf for part in bins]
+    if not all(lowest):
+        above = f'outer({values}, {_dml.row(part.lower for part in bins)}, ">")'
+        within = f"(({above} | {_dml.row(lowest)}) & {within})" if any(lowest) else f"({above} & {within})"
     if not any(part.missing for part in bins):
         return within
     return f'({within} | outer(is.nan({values}), {_dml.row(part.missing for part in bins)}, "&"))'
@@ -105,7 +110,7 @@ def grouped(parts: Sequence[Bin], counts: Sequence[float], bins: Bins) -> list[s
     possible = np.array([part.lower for part in parts[1:intervals]])
     nearest = {edge: int(abs(possible - edge).argmin()) for edge in bins if math.isfinite(edge)}
     if moved := [f"{edge:.15g} to {possible[at]:.15g}" for edge, at in nearest.items() if possible[at] != edge]:
-        warnings.warn(f"edges were moved to those of the column's finest bins: {', '.join(moved)}", stacklevel=2)
+        _arguments.warn(f"edges were moved to those of the column's finest bins: {', '.join(moved)}")
     starts = sorted({0, *(1 + at for at in nearest.values())})
     return [slice(start, end) for start, end in zip(starts, [*starts[1:], intervals])] + others
 

@@ -107,7 +107,8 @@ class Estimator(Preparation):
             _arguments.warn(f"left out of the model: {problem}")
         encoders = [encoder for encoder in encoders if encoder.features]
         spreads = survey.answer([optional(f"sum(colVars({_fitting_dml(survey.selection, e)}))") for e in encoders])
-        if refused := [encoder for encoder, spread in zip(encoders, spreads) if np.isnan(spread)]:
+        if refused := [encoder for encoder, spread in zip(encoders, spreads) if not np.isfinite(spread)]:
+            _require_finite(survey, refused)
             problem = f"at some lender, a few rows make up nearly all the variation in {_names(refused)}"
             if chosen or refused == encoders:
                 remedy = 'For a long tail, try winsorize=0.01, a logarithm or encoding="woe".'
@@ -195,6 +196,20 @@ def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:
 
 def _fitting_dml(selection: Selection, encoder: Encoder) -> str:
     return encoder.features_dml(selection.values(encoder.variable), fitting=True)
+
+
+def _require_finite(survey: Survey, encoders: list[Encoder]) -> None:
+    """As scikit-learn does. Only a stored column can fail this, since an infinite result counts as missing."""
+    selection = survey.selection
+    encoders = [e for e in encoders if isinstance(e, Numeric) and not selection.is_filtered_elsewhere(e.variable)]
+    questions = [probe(f"rowSums(abs({_fitting_dml(selection, e)}) == Inf) > 0", 1) for e in encoders]
+    for encoder, found in zip(encoders, survey.answer(questions) if questions else []):
+        if found != 0:
+            raise errors.ScriptError(
+                f"'{encoder.variable.name}' has infinite values",
+                f'To count them as missing, give "({encoder.variable.expression}) / 1" in its place. '
+                'Or give encoding="woe" or "onehot", which put them in the outermost bins.',
+            )
 
 
 def _names(encoders: list[Encoder]) -> str:

@@ -6,13 +6,14 @@ probes, which send no count, and a bin is only ever divided, never moved. journa
 """
 
 import math
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from decimal import Decimal
-from itertools import combinations
+from itertools import combinations, compress
 
 import numpy as np
 
+from . import errors
 from ._bins import EVERYTHING, ONLY_MISSING, Bin, indicators, union
 from ._labels import Matrix
 from ._survey import Question, Survey, Task, ask, probe, together
@@ -29,19 +30,31 @@ Wanted = Callable[["Cell", float, float], bool]
 
 @dataclass(frozen=True)
 class Cell:
-    """A bin with its count. `mode` is a value that enough of its rows share, and `pure` says that all of them do."""
+    """A bin with its count. `mode` is a value that enough of its rows share, and `pure` says that all of them do.
+
+    `span` is an interval outside which the probes found none of its numbers. It may be far narrower than the bin.
+    """
 
     bin: Bin
     count: float
     mode: float | None = None
     pure: bool = False
+    span: tuple[float, float] = (-math.inf, math.inf)
+
+    @property
+    def least(self) -> float:
+        return max(self.bin.lower, self.span[0]) if self.mode is None or not self.pure else self.mode
+
+    @property
+    def most(self) -> float:
+        return min(self.bin.upper, self.span[1]) if self.mode is None or not self.pure else self.mode
 
 
 def partition(
     survey: Survey, values: str, levels: Mapping[float, str], wanted: Wanted = lambda cell, start, end: True
 ) -> Task[list[Cell]]:
     """The cells in order. Missing values come last: alone if they may be counted, and otherwise in the top bin."""
-    return _of_levels(values, list(levels)) if levels else _Intervals(survey, values, wanted).partition()
+    return _of_levels(survey, values, list(levels)) if levels else _Intervals(survey, values, wanted).partition()
 
 
 def count_in(cells: Sequence[Cell], part: Bin) -> float:
@@ -83,13 +96,19 @@ def _count(values: str, bins: Sequence[Bin]) -> Question:
     return Question(f"colSums({indicators(values, bins)})", len(bins))
 
 
-def _of_levels(values: str, codes: list[float]) -> Task[list[Cell]]:
+def _require_total(counts: Matrix, rows: float) -> None:
+    if not abs(counts.sum() - rows) < 0.5:
+        raise errors.InternalError(f"the bins hold {counts.sum():.0f} of {rows:.0f} rows", "Please report this.")
+
+
+def _of_levels(survey: Survey, values: str, codes: list[float]) -> Task[list[Cell]]:
     singles = [*(Bin(codes=(code,)) for code in codes), ONLY_MISSING]
     found = yield from ask(_probe(values, singles))
     common = [part for part, answer in zip(singles, found) if answer == 1]
     rare = [part for part, answer in zip(singles, found) if np.isnan(answer)]
     bins = yield from with_rare_pooled(common, rare, lambda candidates: ask(_probe(values, candidates)))
     counts = yield from ask(_count(values, bins))
+    _require_total(counts, survey.rows)
     return [Cell(part, count) for part, count in zip(bins, counts)]
 
 
@@ -114,7 +133,8 @@ class _Intervals:
             return [Cell(ONLY_MISSING, self._survey.rows)]
         absent = (yield from ask(_count(self._values, [ONLY_MISSING])))[0] if apart else 0
         self._present = self._survey.rows - absent
-        root = Cell(numbers if apart or missing == 0 else EVERYTHING, self._present)
+        span = _span((-math.inf, math.inf), MAGNITUDES, lows == 0, highs == 0)
+        root = Cell(numbers if apart or missing == 0 else EVERYTHING, self._present, span=span)
         window = _window((MAGNITUDES[0], MAGNITUDES[-1]), MAGNITUDES, lows == 1, highs == 1)
         cells = yield from self._divide(root, window, 0, MOST_LEVELS)
         return cells + [Cell(ONLY_MISSING, absent)] * bool(apart)
@@ -131,6 +151,7 @@ class _Intervals:
 
         found = yield from ask(_probe(self._values, [*parts.values(), *_around(cell.bin, window[1])]))
         lawful = {run for run, answer in zip(runs, found) if answer == 1}
+        empty = {run for run, answer in zip(runs, found) if answer == 0}
         pieces = finest_runs(range(len(edges)), lawful)
         under, at, over = found[len(runs) :]
         if len(pieces) == 1 and at == 1 and under != 1 and over != 1:
@@ -140,13 +161,17 @@ class _Intervals:
 
         bins = [parts[run] for run in pieces]
         counts = (yield from ask(_count(self._values, bins))) if len(bins) > 1 else np.array([cell.count])
+        _require_total(counts, cell.count)
         tasks = []
         for (i, j), count, earlier in zip(pieces, counts, np.cumsum(counts) - counts):
             inner = range(i + 1, j)
             bounds = max(window[0], edges[i]), min(window[1], edges[j])
             sides = [(i, k) in lawful for k in inner], [(k, j) in lawful for k in inner]
             narrower = _window(bounds, edges[i + 1 : j], *sides)
-            tasks.append(self._divide(Cell(parts[i, j], count), narrower, before + earlier, levels - 1))
+            span = _span(cell.span, edges[i + 1 : j], [(i, k) in empty for k in inner], [(k, j) in empty for k in inner])
+            # The way down from a far value, such as a code of 999999999999, must leave levels for the other rows.
+            left = levels if narrower and _spans_magnitudes(narrower) else levels - 1
+            tasks.append(self._divide(Cell(parts[i, j], count, span=span), narrower, before + earlier, left))
         return [leaf for leaves in (yield from together(tasks)) for leaf in leaves]
 
 
@@ -154,6 +179,16 @@ def _around(whole: Bin, value: float) -> list[Bin]:
     """The parts of a bin that lie under a value, at it and over it."""
     just_under = math.nextafter(value, -math.inf)
     return [Bin(whole.lower, just_under), Bin(just_under, value), replace(whole, lower=value)]
+
+
+def _spans_magnitudes(window: tuple[float, float]) -> bool:
+    return any(window[0] < magnitude < window[1] for magnitude in MAGNITUDES if magnitude != 0)
+
+
+def _span(
+    known: tuple[float, float], cuts: Sequence[float], none_below: Iterable[bool], none_above: Iterable[bool]
+) -> tuple[float, float]:
+    return max([known[0], *compress(cuts, none_below)]), min([known[1], *compress(cuts, none_above)])
 
 
 def _window(

@@ -49,8 +49,9 @@ def quantile(cells: Sequence[Cell], share: float) -> Quantile:
 
 
 def _within(cell: Cell, position: float) -> float:
-    """An open-ended bin has only its one edge to offer."""
+    """NaN in an open-ended bin, where nothing says how far from its one edge the value lies."""
     if cell.mode is not None:
         return cell.mode
-    edges = [edge for edge in (cell.bin.lower, cell.bin.upper) if math.isfinite(edge)]
-    return edges[0] + position * (edges[-1] - edges[0]) if edges else math.nan
+    if math.isinf(cell.bin.upper - cell.bin.lower):
+        return math.nan
+    return cell.least + position * (cell.most - cell.least)

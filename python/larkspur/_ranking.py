@@ -89,7 +89,7 @@ def _rank_dml(scores: str, cells: Sequence[Cell]) -> Task[str]:
     totals = yield from ask(Question(f"ifRefused(colSums({tails} * {scores}), NaN)", 2))
     reach = abs(totals / [cells[0].count, cells[-1].count] - edges[[0, -1]])
     neighbours = np.diff(edges)[[0, -1]]
-    before, after = 2 * np.where(reach > 1e-3 * neighbours, reach, neighbours)
+    before, after = 2 * np.where(np.isfinite(reach) & (reach > 1e-3 * neighbours), reach, neighbours)
     knots = np.array([edges[0] - before, *edges, edges[-1] + after])
     counts = np.array([cell.count for cell in cells])
     along = f'outer({scores}, {_dml.row(knots[:-1])}, "-") * {_dml.row(counts / np.diff(knots))}'

@@ -124,13 +124,14 @@ class Survey:
             PROBE
             + self.selection.script()
             + f"answers = {_dml.cbind(parts)}\n".replace(", probe(", ",\n  probe(")
-            + "known = !is.nan(answers) & !is.infinite(answers)\n"
-            + 'write(rbind(ifelse(known, answers, 0), known), "answers")\n'
+            + "kinds = is.nan(answers) + 2 * (answers == Inf) + 3 * (answers == -Inf)\n"
+            + 'write(rbind(ifelse(kinds == 0, answers, 0), kinds), "answers")\n'
         )
         result = self.snapshot.run(script, self.selection.datasets_read, progress=False)
-        values, known = result["answers"]
-        self.rows = int(values[0])
-        return np.where(known != 0, values, np.nan)[1:]
+        # An output holds only finite numbers, so a second row says which answers are not.
+        values, kinds = result["answers"]
+        self.rows = round(values[0])
+        return np.choose(kinds.astype(int), [values, np.nan, np.inf, -np.inf])[1:]
 
 
 PROBE = """probe = function(Matrix[Double] M) return (Matrix[Double] found) {

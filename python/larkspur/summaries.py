@@ -220,11 +220,13 @@ def _moments(values: str, present: float) -> Task[dict[str, float]]:
     def filled(value: float) -> str:
         return f"replace(target = {values}, pattern = NaN, replacement = {_dml.number(value)})"
 
+    if present == 0:
+        return dict.fromkeys(["mean", "std", "min", "max"], math.nan)
     questions = [optional(f"min({filled(math.inf)})"), optional(f"max({filled(-math.inf)})")]
     least, most, *total = yield questions + [optional(f"sum({filled(0)})")] * bool(present > 0)
     mean = total[0][0] / present if total else math.nan
     squares = math.nan
-    if not math.isnan(mean):
+    if math.isfinite(mean):
         [squares] = yield from ask(optional(f"sum(({filled(mean)} - {_dml.number(mean)}) ^ 2)"))
     return {"mean": mean, "std": math.sqrt(squares / max(present - 1, 1)), "min": least[0], "max": most[0]}
 
