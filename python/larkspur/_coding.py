@@ -11,6 +11,9 @@ from .catalog import Column
 
 OTHER = "(other)"
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+# How the sites read a missing cell: the first in any case, and the second only where no level could be meant.
+MISSING_CELLS = {"", "na", "n/a", "#n/a", "<na>", "nan", "-nan", "nat", "null"}
+MISSING_NUMBERS = {"?", ".", "\\N", "None"}
 TRUTH = dict.fromkeys(["true", "t", "yes", "y", "1"], 1.0) | dict.fromkeys(["false", "f", "no", "n", "0"], 0.0)
 
 
@@ -26,8 +29,11 @@ def date_text(value: float) -> str:
     return f"{EPOCH + timedelta(days=value):%Y-%m-%d %H:%M:%S}".removesuffix(" 00:00:00")
 
 
-def coded_columns(rows: Any, columns: Sequence[Column]) -> dict[str, Matrix]:
-    """A frame's or a mapping's columns are taken by name, and an array's in order."""
+def coded_columns(rows: Any, columns: Sequence[Column], short_names: Mapping[str, str] | None) -> dict[str, Matrix]:
+    """A frame's or a mapping's columns are taken by name, and an array's in order.
+
+    A column may go by its short name if no other column does. A model that was saved without any has them guessed.
+    """
     if isinstance(rows, str):
         raise TypeError("a value for each row cannot leave the sites: give an array or a frame of your own")
     if not hasattr(rows, "keys"):
@@ -35,14 +41,20 @@ def coded_columns(rows: Any, columns: Sequence[Column]) -> dict[str, Matrix]:
         if array.ndim != 2 or array.shape[1] != len(columns):
             raise ValueError(f"expected rows of {len(columns)} columns, not the shape {array.shape}")
         rows = {column.name: cells for column, cells in zip(columns, array.T)}
-    return {column.name: _coded(column, np.atleast_1d(np.asarray(_find(rows, column.name)))) for column in columns}
+    if short_names is None:
+        short_names = {column.name: column.name.partition(".")[2] for column in columns if "." in column.name}
+    taken = [*short_names.values(), *(column.name for column in columns)]
+    short_names = {name: short for name, short in short_names.items() if taken.count(short) == 1}
+    return {column.name: _coded(column, _find(rows, column.name, short_names)) for column in columns}
 
 
-def _find(rows: Mapping[str, Any], name: str) -> Any:
-    """A column of another dataset may go without the dataset's name."""
-    for candidate in (name, name.partition(".")[2]):
+def _find(rows: Mapping[str, Any], name: str, short_names: Mapping[str, str]) -> Any:
+    for candidate in (name, short_names.get(name, name)):
         if candidate in rows:
-            return rows[candidate]
+            cells = rows[candidate]
+            # NumPy would turn a list of text and NaN into text alone.
+            has_text = isinstance(cells, list | tuple) and any(isinstance(cell, str) for cell in cells)
+            return np.atleast_1d(np.asarray(cells, dtype=object if has_text else None))
     raise ValueError(f"the rows lack the column '{name}', which the model needs")
 
 
@@ -58,9 +70,11 @@ def _coded(column: Column, cells: Any) -> Matrix:
 
 def _code(column: Column, cell: Any) -> float:
     text = str(cell).strip()
-    if text in column.levels:
-        return column.levels.index(text) + 1.0
-    if text in ("", "NA") or (not isinstance(cell, str) and text in ("None", "nan", "NaT", "<NA>")):
+    if not isinstance(cell, str) and text in ("None", "nan", "NaT", "<NA>"):
+        return np.nan
+    if text in (levels := [level.strip() for level in column.levels]):
+        return levels.index(text) + 1.0
+    if text.lower() in MISSING_CELLS or (column.kind != "text" and text in MISSING_NUMBERS):
         return np.nan
     if column.kind == "text":
         # pandas reads whole numbers as 1.0 where some are missing. 0 is no level's code.

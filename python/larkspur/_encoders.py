@@ -16,7 +16,10 @@ from .catalog import Column
 
 @dataclass(frozen=True)
 class Numeric:
-    """Fills the missing cells, and then clips. `complete` says that the rows of the fit lacked none."""
+    """Fills the missing cells, and then clips. `complete` says that the rows of the fit lacked none.
+
+    `fill` is NaN if they lacked none and nothing was learned to fill with. The model then scores no row that lacks one.
+    """
 
     variable: Variable
     fill: float
@@ -41,7 +44,7 @@ class Numeric:
 
     def basis_dml(self, values: str, fitting: bool = False) -> str:
         dml = values
-        if not (fitting and self.complete):
+        if not (fitting and self.complete or math.isnan(self.fill)):
             dml = f"replace(target = {dml}, pattern = NaN, replacement = {_dml.number(self.fill)})"
         for function, limit in (("max", self.lower), ("min", self.upper)):
             dml = f"{function}({dml}, {_dml.number(limit)})" if math.isfinite(limit) else dml
@@ -102,7 +105,8 @@ def describe(encoder: Encoder) -> str:
         coding = "weights of evidence of" if encoder.woe else "one-hot, against the first of"
         return f"{coding} {'; '.join(encoder.labels)}"
     clipped = math.isfinite(encoder.lower) or math.isfinite(encoder.upper)
-    return f"missing as {encoder.fill:.6g}" + f", clipped to [{encoder.lower:g}, {encoder.upper:g}]" * clipped
+    missing = "a missing cell is an error" if math.isnan(encoder.fill) else f"missing as {encoder.fill:.6g}"
+    return missing + f", clipped to [{encoder.lower:g}, {encoder.upper:g}]" * clipped
 
 
 def to_plain(encoder: Encoder) -> dict[str, Any]:

@@ -21,7 +21,7 @@ from ._labels import Matrix, table
 from ._preparation import Preparation
 from ._selection import Selection, Variable
 from ._snapshot import Snapshot
-from ._survey import Question, Survey, in_own_terms, optional, probe, together
+from ._survey import Question, Survey, Task, ask, in_own_terms, optional, probe, together
 from .catalog import Column
 from .client import Arguments, Client, connect
 from .job import Result
@@ -151,6 +151,7 @@ class Estimator(Preparation):
             self.result_ = survey.snapshot.run(text, selection.datasets_read, args, tolerance=self.tolerance)
         self._encoders = encoders
         self.feature_names_in_ = np.array([column.name for column in self._inputs()], dtype=object)
+        self.short_names_ = {name: short for name in self.feature_names_in_ if (short := selection.short_name(name))}
         self.n_features_in_ = len(self.feature_names_in_)
         self.feature_names_ = np.array([name for encoder in encoders for name in encoder.features], dtype=object)
         self.provenance_ = {
@@ -175,8 +176,30 @@ class Estimator(Preparation):
         return self._transformed(X, self._encoders)
 
     def _transformed(self, X: Any, encoders: list[Encoder]) -> Matrix:
-        columns = coded_columns(X, self._inputs())
-        return np.hstack([encoder.transform(encoder.variable.term.values(columns)) for encoder in encoders])
+        columns = coded_columns(X, self._inputs(), getattr(self, "short_names_", None))
+        values = [encoder.variable.term.values(columns) for encoder in encoders]
+        for encoder, cells in zip(encoders, values):
+            if self._needs_every_cell(encoder) and np.isnan(cells).any():
+                raise ValueError(f"{_unfilled(encoder)}. Fill them in, or leave those rows out.")
+        return np.hstack([encoder.transform(cells) for encoder, cells in zip(encoders, values)])
+
+    def _needs_every_cell(self, encoder: Encoder) -> bool:
+        if isinstance(encoder, Numeric):
+            return self.impute is None or math.isnan(encoder.fill)
+        return self.impute is None and not any(part.missing for part in encoder.bins)
+
+    def _require_scorable(self, survey: Survey) -> None:
+        """Holds the sites' rows to what `_transformed` asks of one's own."""
+
+        def check(encoder: Encoder) -> Task[None]:
+            variable = encoder.variable
+            [missing] = yield from survey.at_sites_of(
+                variable, lambda own: ask(probe(f"is.nan({own.selection.values(variable)})", 1))
+            )
+            if missing != 0:
+                raise errors.ScriptError(_unfilled(encoder), f"{variable.hint_to_filter} Or fit with impute=<a number>.")
+
+        survey.run(together(check(e) for e in self._encoders + self._offsets if self._needs_every_cell(e)))
 
 
 def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:
@@ -210,6 +233,10 @@ def _require_finite(survey: Survey, encoders: list[Encoder]) -> None:
                 f'To count them as missing, give "({encoder.variable.expression}) / 1" in its place. '
                 'Or give encoding="woe" or "onehot", which put them in the outermost bins.',
             )
+
+
+def _unfilled(encoder: Encoder) -> str:
+    return f"'{encoder.variable.name}' has missing values, and this model has nothing to fill them with"
 
 
 def _names(encoders: list[Encoder]) -> str:

@@ -127,6 +127,7 @@ class LinearModel(Estimator):
         self._require_classes("log_likelihood")
         self._require_fit()
         survey = self._survey(X, where)
+        self._require_scorable(survey)
         label = survey.run(binary_label(survey, y))
         log_loss, _ = survey.run(validation.losses(self._predictions(survey.selection), label, probability=True))
         return -log_loss
@@ -144,6 +145,8 @@ class LinearModel(Estimator):
         """The stability of the predictions between two cohorts, as `Client.psi` gives a column's."""
         self._require_fit()
         surveys = stability.cohorts(self._snapshot(), X, expected, actual, actual_dataset)
+        for survey in surveys:
+            self._require_scorable(survey)
         return stability.compare(surveys, None, self._predictions, bins)
 
     @restarting
@@ -167,6 +170,7 @@ class LinearModel(Estimator):
     def _evaluate(
         self, survey: Survey, script: str, y: str, columns: Mapping[str, str], args: Arguments | None
     ) -> Result:
+        self._require_scorable(survey)
         selection = survey.selection
         label = survey.run(self._label(survey, y))
         values = {
@@ -247,6 +251,7 @@ class LinearModel(Estimator):
         return selection.define(LINKS[self._link].dml(self._scores(selection)))
 
     def _validate(self, survey: Survey, y: str, bins: Bins = 10) -> Any:
+        self._require_scorable(survey)
         return self._validate_scores(survey, self._scores(survey.selection), y, bins)
 
     def _validate_scores(self, survey: Survey, scores: str, y: str, bins: Bins) -> Any:
@@ -254,6 +259,7 @@ class LinearModel(Estimator):
         if self._has_classes:
             sites = survey.selection.sites(self._encoders[0].variable)
             return validation.of_scores(survey, predictions, sites, y, bins, probability=True)
+        survey.run(_complete_numbers(survey, "y", y))
         return validation.of_predictions(survey, predictions, y, self.across_sites_)
 
     def _require_classes(self, method: str) -> None:
@@ -269,11 +275,16 @@ def _complete_numbers(survey: Survey, role: str, name: str) -> Task[str]:
 
     def faults(own: Survey) -> Task[Matrix]:
         values = own.selection.values(variable)
-        return ask(probe(f"cbind(is.nan({values}), {values} < {0 if role == 'weight' else '-Inf'})", 2))
+        least = 0 if role == "weight" else "-Inf"
+        return ask(probe(f"cbind(is.nan({values}), abs({values}) == Inf, {values} < {least})", 3))
 
-    missing, negative = yield from survey.at_sites_of(variable, faults)
+    missing, infinite, negative = yield from survey.at_sites_of(variable, faults)
     if missing != 0:
         raise errors.ScriptError(f"{argument} '{name}' has missing values", variable.hint_to_filter)
+    if infinite != 0:
+        raise errors.ScriptError(
+            f"{argument} '{name}' has infinite values", f'Add "notna(({variable.expression}) / 1)" to `where`.'
+        )
     if negative != 0:
         raise errors.ScriptError(f"{argument} '{name}' has negative values")
     return survey.selection.values(variable)

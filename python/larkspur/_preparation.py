@@ -79,12 +79,18 @@ class Preparation:
             raise errors.ScriptError(f"'{variable.name}' has missing values", 'Give impute="mean", or filter them out.')
         countable = not np.isnan([missing, present]).any()
         fill = float(self.impute) if isinstance(self.impute, Real) else math.nan
-        if self.impute in ("mean", None) and countable:
+        if self.impute == "mean" and countable:
             total = f"sum(replace(target = {values}, pattern = NaN, replacement = 0)) / sum(!is.nan({values}))"
             [fill] = yield from ask(optional(total if missing else f"mean({values})"))
-        shares = [0.5] * math.isnan(fill) + [self.winsorize, 1 - self.winsorize] * bool(self.winsorize)
+        by_median = self.impute is not None and not math.isfinite(fill)
+        shares = [0.5] * by_median + [self.winsorize, 1 - self.winsorize] * bool(self.winsorize)
         cells = (yield from partition_near(survey, values, shares)) if shares else []
-        fill = float(np.nan_to_num(quantile(cells, 0.5).value if math.isnan(fill) else fill))
+        fill = float(quantile(cells, 0.5).value if by_median else fill)
+        if math.isnan(fill) and missing != 0:
+            raise errors.TooFewRows(
+                f"'{variable.name}' has missing values, and some lender has too few rows to find what to fill them with",
+                f'Give impute=<a number>, or "fillna({variable.expression}, <a number>)" in its place, or widen `where`.',
+            )
         lower, upper = (yield from _limits(values, cells, self.winsorize)) if self.winsorize else (-math.inf, math.inf)
         return Numeric(variable, fill, lower, upper, bool(missing == 0), bool(self.missing_indicator and missing == 1))
 

@@ -96,6 +96,12 @@ class Selection:
         """The name, in the script, of a variable's values on the cohort."""
         return self._on_cohort(self._dml(variable.term))
 
+    def short_name(self, name: str) -> str | None:
+        """`dataset.column` without the dataset, unless that is the name of another column."""
+        holder, column = self._find(name)
+        is_other = holder != self.dataset.name and column in self.dataset.columns
+        return column if name == f"{holder}.{column}" and not is_other else None
+
     def sites(self, variable: Variable) -> frozenset[str]:
         """Those that hold its columns."""
         return self._sites(variable.term)

@@ -76,6 +76,8 @@ def cross_validate(
             validations = list(held_out)
             pooled = _combined(validations)
         else:
+            for fitted in estimators:
+                fitted._require_scorable(whole)
             selection = whole.selection
             fold = selection.values(selection.variable(f"fold({cv}, {seed})"))
             parts = [f"({fold} == {n}) * {fitted._scores(selection)}" for n, fitted in zip(numbers, estimators)]
