@@ -18,7 +18,7 @@ from ._labels import Matrix, table
 from ._links import LINKS
 from ._selection import Columns, Selection
 from ._snapshot import restarting
-from ._survey import Survey, Task, ask, in_own_terms, probe, together
+from ._survey import Question, Survey, Task, ask, in_own_terms, probe, together
 from .client import Arguments
 from .job import Result
 from .scorecard import Scorecard
@@ -129,8 +129,8 @@ class LinearModel(Estimator):
         survey = self._survey(X, where)
         self._require_scorable(survey)
         label = survey.run(binary_label(survey, y))
-        log_loss, _ = survey.run(validation.losses(self._predictions(survey.selection), label, probability=True))
-        return -log_loss
+        total = validation.log_loss(label, self._logs(self._scores(survey.selection)))
+        return -float(survey.run(ask(Question(f"as.matrix({total})")))[0])
 
     @restarting
     def psi(
@@ -250,6 +250,11 @@ class LinearModel(Estimator):
     def _predictions(self, selection: Selection) -> str:
         return selection.define(LINKS[self._link].dml(self._scores(selection)))
 
+    def _logs(self, scores: str) -> tuple[str, str]:
+        logs_dml = LINKS[self._link].logs_dml
+        assert logs_dml is not None, "every link for two classes has them"
+        return logs_dml(scores)
+
     def _validate(self, survey: Survey, y: str, bins: Bins = 10) -> Any:
         self._require_scorable(survey)
         return self._validate_scores(survey, self._scores(survey.selection), y, bins)
@@ -258,7 +263,7 @@ class LinearModel(Estimator):
         predictions = survey.selection.define(LINKS[self._link].dml(scores))
         if self._has_classes:
             sites = survey.selection.sites(self._encoders[0].variable)
-            return validation.of_scores(survey, predictions, sites, y, bins, probability=True)
+            return validation.of_scores(survey, predictions, sites, y, bins, self._logs(scores))
         survey.run(_complete_numbers(survey, "y", y))
         return validation.of_predictions(survey, predictions, y, self.across_sites_)
 

@@ -72,13 +72,13 @@ def validate(
     if variable.kind == "text":
         raise ValueError(f"'{score}' is text, and ranks nothing: ask for its weights of evidence")
     scores, sites = survey.selection.values(variable), survey.selection.sites(variable)
-    return of_scores(survey, scores, sites, label, bins, probability=False)
+    return of_scores(survey, scores, sites, label, bins, logs=None)
 
 
 def of_scores(
-    survey: Survey, scores: str, sites: frozenset[str], label: str, bins: Bins, probability: bool
+    survey: Survey, scores: str, sites: frozenset[str], label: str, bins: Bins, logs: tuple[str, str] | None
 ) -> Validation:
-    """`sites` are those that compute the scores."""
+    """`sites` are those that compute the scores. If those are probabilities, `logs` is as for `log_loss`."""
     check_bins(bins)
     tasks: list[Task[Any]] = [binary_label(survey, label), partition(survey, scores, {})]
     outcome, cells = survey.run(together(tasks))
@@ -89,9 +89,9 @@ def of_scores(
         classed_across_sites(scores, cells, outcome) if across else classed(survey, scores, cells, outcome)
     )
     member = indicators(scores, fine.bins)
-    tasks = [_ranking.concordance(survey, scores, cells, fine, outcome), losses(scores, outcome, probability)]
+    tasks = [_ranking.concordance(survey, scores, cells, fine, outcome), _losses(scores, outcome, logs)]
     tasks.append(ask(Question(f"ifRefused(colSums({member} * {scores}), NaN)", len(fine.bins))))
-    within, (log_loss, brier), totals = survey.run(together(tasks))
+    within, (loss, brier), totals = survey.run(together(tasks))
     auc, ks = _ranking.auc(fine, within), _ranking.ks(fine, within)
     return Validation(
         rows=survey.rows,
@@ -100,7 +100,7 @@ def of_scores(
         auc_bounds=auc.bounds,
         ks=ks.value,
         ks_bounds=ks.bounds,
-        log_loss=log_loss / survey.rows,
+        log_loss=loss / survey.rows,
         brier=brier / survey.rows,
         calibration=_calibration(fine, totals, bins),
         roc=_roc(fine),
@@ -118,14 +118,19 @@ def of_predictions(survey: Survey, predictions: str, target: str, across_sites: 
     return RegressionValidation(survey.rows, r2, math.sqrt(squares), mae, observed, predicted)
 
 
-def losses(p: str, label: Label, probability: bool) -> Task[list[float]]:
-    if not probability:
+def log_loss(label: Label, logs: tuple[str, str]) -> str:
+    """DML for the total. `logs` are those of the probabilities of an event and of a non-event.
+
+    Like the Brier score it is linear in the label, so that it can be a masked product.
+    """
+    return f"-sum(t({label.values}) %*% {logs[0]}) - sum(t(1 - {label.values}) %*% {logs[1]})"
+
+
+def _losses(p: str, label: Label, logs: tuple[str, str] | None) -> Task[list[float]]:
+    if logs is None:
         return [math.nan, math.nan]
-    # Each is linear in the label, so that it can be a masked product.
-    y, if_event, if_not = label.values, f"log(max({p}, 1e-300))", f"log(max(1 - {p}, 1e-300))"
-    log_loss = f"-sum({if_not}) - sum(t({y}) %*% ({if_event} - {if_not}))"
-    brier = f"sum({p} ^ 2) + sum(t({y}) %*% (1 - 2 * {p}))"
-    return [float(total[0]) for total in (yield [optional(log_loss), optional(brier)])]
+    brier = f"sum({p} ^ 2) + sum(t({label.values}) %*% (1 - 2 * {p}))"
+    return [float(total[0]) for total in (yield [optional(log_loss(label, logs)), optional(brier)])]
 
 
 def _calibration(fine: Classed, totals: Matrix, bins: Bins) -> Any:
