@@ -6,6 +6,8 @@ from collections.abc import Collection
 from numbers import Integral, Real
 from typing import Any
 
+import numpy as np
+
 from .catalog import suggestion
 
 
@@ -28,16 +30,25 @@ def whole_number(name: str, value: Any, least: int) -> None:
         raise ValueError(f"{name} must be a whole number of {least} or more, not {value!r}")
 
 
+def true_or_false(name: str, value: Any) -> None:
+    if not isinstance(value, Integral | np.bool_) or value not in (0, 1):
+        raise ValueError(f"{name} must be True or False, not {value!r}")
+
+
+def is_number(value: Any) -> bool:
+    return isinstance(value, Real) and not isinstance(value, bool)
+
+
 def between(name: str, value: Any, least: float, most: float) -> None:
-    if not isinstance(value, Real) or not least <= value <= most:
+    if not is_number(value) or not least <= value <= most:
         raise ValueError(f"{name} must be a number from {least:g} to {most:g}, not {value!r}")
 
 
 def not_negative(name: str, value: Any) -> None:
-    if not isinstance(value, Real) or not 0 <= value < float("inf"):
+    if not is_number(value) or not 0 <= value < float("inf"):
         raise ValueError(f"{name} must be 0 or more, not {value!r}")
 
 
 def positive(name: str, value: Any) -> None:
-    if not isinstance(value, Real) or not value > 0:
+    if not is_number(value) or not value > 0:
         raise ValueError(f"{name} must be more than 0, not {value!r}")

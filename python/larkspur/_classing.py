@@ -45,6 +45,15 @@ class Classed:
         non_events, events = (np.array([cells[g].sum() for g in groups]) for cells in (self.non_events, self.events))
         return Classed([union(self.bins[group]) for group in groups], non_events, events)
 
+    def with_rare_pooled(self, share: float) -> "Classed":
+        """Pools the levels that have less than that share of the rows, and puts the pool last."""
+        rare = [bool(part.codes) and count < share * self.counts.sum() for part, count in zip(self.bins, self.counts)]
+        if sum(rare) < 2:
+            return self
+        order, common = np.argsort(rare, kind="stable"), rare.count(False)
+        ordered = Classed([self.bins[at] for at in order], self.non_events[order], self.events[order])
+        return ordered.merged([*(slice(at, at + 1) for at in range(common)), slice(common, len(rare))])
+
     def coarsened(self, bins: Bins) -> "Classed":
         return self.merged(grouped(self.bins, self.counts.tolist(), bins))
 

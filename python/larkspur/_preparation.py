@@ -46,15 +46,32 @@ class Preparation:
             check_bins(bins)
         _arguments.between("min_frequency", self.min_frequency, 0, 0.5)
         _arguments.between("winsorize", self.winsorize, 0, 0.25)
-        if not (isinstance(self.impute, Real) and math.isfinite(self.impute)):
+        _arguments.true_or_false("monotonic", self.monotonic)
+        _arguments.true_or_false("missing_indicator", self.missing_indicator)
+        if not (_arguments.is_number(self.impute) and math.isfinite(self.impute)):
             _arguments.one_of("impute, unless it is a number,", self.impute, ("mean", "median", None))
+        self._require_effect(variables)
+
+    def _require_effect(self, variables: Sequence[Variable]) -> None:
+        """Refuses a parameter that the chosen encodings would pass over."""
+        binned = [v.name for v in variables if self._encoding(v) != "auto" and not v.levels]
+        edges = not isinstance(self.bins, Mapping | Real)
+        if idle := [name for name in self.bins if name not in binned] if isinstance(self.bins, Mapping) else []:
+            raise ValueError(f"bins for '{idle[0]}' need a number or a date, with encoding=\"onehot\" or \"woe\"")
+        if edges and not binned:
+            raise ValueError('edges in bins need a number or a date, with encoding="onehot" or "woe"')
+        if self.monotonic and not any(self._encoding(variable) == "woe" for variable in variables):
+            raise ValueError('monotonic=True needs encoding="woe"')
+
+    def _encoding(self, variable: Variable) -> str:
+        return self.encoding.get(variable.name, "auto") if isinstance(self.encoding, Mapping) else self.encoding
 
     def _learn(self, survey: Survey, variable: Variable, label: Label | None) -> Task[Encoder]:
-        encoding = self.encoding.get(variable.name, "auto") if isinstance(self.encoding, Mapping) else self.encoding
+        encoding = self._encoding(variable)
         bins = self.bins.get(variable.name, DEFAULT_BINS) if isinstance(self.bins, Mapping) else self.bins
         if encoding == "woe" and label is not None:
             fine = yield from classed_variable(survey, variable, label)
-            classes = coarse_classes(fine, bins, self.monotonic)
+            classes = coarse_classes(fine, bins, self.monotonic).with_rare_pooled(self.min_frequency)
             return Binned(variable, classes.bins, weights(classes).tolist())
         return (yield from survey.at_sites_of(variable, lambda own: self._learn_alone(own, variable, encoding, bins)))
 

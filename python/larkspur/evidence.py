@@ -93,6 +93,7 @@ def _evidence(
     survey: Survey, variables: list[Variable], label: str, bins: Bins, monotonic: bool
 ) -> list[WeightOfEvidence]:
     check_bins(bins)
+    _arguments.true_or_false("monotonic", monotonic)
     outcome = survey.run(binary_label(survey, label))
     tasks = (classed_variable(survey, variable, outcome) for variable in variables)
     found = []

@@ -39,7 +39,7 @@ class Ridge(LinearModel):
 
     def _arguments(self) -> Arguments:
         _arguments.not_negative("alpha", self.alpha)
-        return {"family": "gaussian", "link": "identity", "power": 0, "l2": float(self.alpha)}
+        return {"family": "gaussian", "link": "identity", "power": 0, "l2": float(self.alpha), "sandwich": True}
 
     def _solve_with_hessian(
         self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]
@@ -73,7 +73,11 @@ class LogisticRegression(LinearModel):
             _arguments.between("l1_ratio", self.l1_ratio, 0, 1)
         if not isinstance(self.class_weight, Mapping):
             _arguments.one_of("class_weight, unless it is a dict,", self.class_weight, ("balanced", None))
-        ratio = 1.0 if self.penalty == "l1" else self.l1_ratio or 0.0
+        ratio = {"l2": 0.0, "l1": 1.0, "elasticnet": self.l1_ratio or 0.0, None: 0.0}[self.penalty]
+        if self.l1_ratio not in (None, ratio):
+            raise ValueError(f'l1_ratio={self.l1_ratio!r} needs penalty="elasticnet", not {self.penalty!r}')
+        if self.penalty is None and self.C not in (1, np.inf):
+            raise ValueError(f"C={self.C!r} is the inverse of a penalty's strength, and penalty is None")
         strength = 0.0 if self.penalty is None else 1 / self.C
         return {"l1": strength * ratio, "l2": strength * (1 - ratio)}
 
@@ -124,7 +128,10 @@ class GLM(LinearModel):
         _arguments.one_of(f"the link of the {self.family} family", self._link, links)
         _arguments.not_negative("alpha", self.alpha)
         _arguments.between("l1_ratio", self.l1_ratio, 0, 1)
-        _arguments.between("power", self.power, 1, 3)
+        if self.family == "tweedie":
+            _arguments.between("power", self.power, 1, 3)
+        elif self.power not in (GLM.power, power) or self.power is None:
+            raise ValueError(f'power={self.power!r} needs family="tweedie", not {self.family!r}')
         return {
             "family": self.family,
             "link": self._link,

@@ -26,6 +26,9 @@ class PCA(Estimator):
     @restarting
     def fit(self, X: str, y: None = None, columns: Columns = None, *, where: str | None = None) -> Self:
         """`X` names a dataset, and `where` a cohort, as in "age <= 30". By default, text columns are left out."""
+        if y is not None:
+            raise ValueError(f"a PCA takes no label: to choose columns, give columns={y!r}")
+        _arguments.true_or_false("standardize", self.standardize)
         args: dict[str, int] = {"standardize": bool(self.standardize)}
         if self.n_components is not None:
             _arguments.whole_number("n_components", self.n_components, 1)

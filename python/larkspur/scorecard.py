@@ -37,6 +37,7 @@ class Scorecard:
             earned = factor * encoder.loadings @ [next(slopes) for _ in encoder.features] + 0.0
             labels = encoder.labels if isinstance(encoder, Binned) else ["for each unit", "if missing"]
             rows += [(encoder.variable.name, label, value) for label, value in zip(labels, earned)]
+        rows += [(offset.variable.name, "for each unit", factor) for offset in model._offsets]
         base = points - abs(factor) * math.log(odds) + factor * np.ravel(model.intercept_)[0]
         return Scorecard(
             table(dict(zip(("column", "bin", "points"), zip(*rows))), range(len(rows))), base, model, factor
@@ -51,10 +52,13 @@ class Scorecard:
 
     def breakdown(self, X: Any) -> Any:
         """The points that each row earns from each column. The lowest are the reasons for a refusal of credit."""
-        earned = self._factor * self._model._features(X) * np.ravel(self._model.coef_)
-        encoders = self._model._encoders
+        encoders = self._model._encoders + self._model._offsets
+        slopes = np.append(self._model.coef_, np.ones(len(self._model._offsets)))
+        earned = self._factor * self._model._transformed(X, encoders) * slopes
         blocks = np.split(earned, np.cumsum([len(encoder.features) for encoder in encoders])[:-1], axis=1)
-        columns = {encoder.variable.name: block.sum(axis=1) for encoder, block in zip(encoders, blocks)}
+        columns: dict[str, Matrix] = {}
+        for encoder, block in zip(encoders, blocks):
+            columns[encoder.variable.name] = columns.get(encoder.variable.name, 0) + block.sum(axis=1)
         return table(columns, X.index if hasattr(X, "iloc") else range(len(earned)))
 
     def __repr__(self) -> str:
