@@ -6,8 +6,11 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from ._bins import Bins, check_bins, common_bins, grouped, union
-from ._partition import count_in, partition
+from . import _arguments, errors
+from ._bins import ONLY_MISSING, Bin, Bins, check_bins, grouped, union
+from ._comparison import Cohort, hidden_shift, shared_bins, terms
+from ._labels import Matrix
+from ._partition import partition
 from ._selection import Selection, Variable
 from ._snapshot import Snapshot, restarting
 from ._survey import Survey
@@ -16,12 +19,17 @@ from .summaries import bin_table
 if TYPE_CHECKING:
     from .client import Client
 
+NO_SHIFT = 0.1
+"""An index under this is usually read as no shift."""
+
+REMEDY = "Widen the cohorts, or number a few classes of your own in an expression, as in '(x > 100) + (x > 1000)'."
+
 
 @dataclass(frozen=True, repr=False)
 class Stability:
     """`table` has a row for each bin. It and `psi` are exact for those bins, and finer bins could only raise `psi`.
 
-    `resolution` is the largest bin's share of the expected rows.
+    It is infinite if only one cohort has rows in some bin. `resolution` is the largest bin's share of the expected rows.
     """
 
     table: Any
@@ -60,24 +68,51 @@ def cohorts(
 def compare(
     surveys: list[Survey], variable: Variable | None, values: Callable[[Selection], str], bins: Bins
 ) -> Stability:
-    """Keeps only the edges that both cohorts' own partitions have, so it releases no count that a histogram would not."""
+    """Releases no count that the two cohorts' histograms would not."""
     check_bins(bins)
     levels = variable.levels if variable else {}
     with surveys[0].snapshot.side_by_side(len(surveys)) as both:
         sides = list(both.map(lambda s: s.run(partition(s, values(s.selection), levels)), surveys))
-    shared = common_bins([cell.bin for side in sides for cell in side])
-    counts = np.array([[count_in(side, part) for part in shared] for side in sides])
+    compared = [Cohort(survey, values(survey.selection), cells) for survey, cells in zip(surveys, sides)]
+    shared, counts = shared_bins(compared)
+    if not np.array_equal(bins, 1):
+        _require_resolution(compared, shared, counts)
     groups = grouped(shared, counts[0].tolist(), bins)
     before, after = counts = np.column_stack([counts[:, group].sum(axis=1) for group in groups])
     expected, actual = counts / counts.sum(axis=1, keepdims=True)
-    with np.errstate(divide="ignore"):
-        terms = (actual - expected) * np.log(actual / expected)
+    parts = terms(counts, counts.sum(axis=1))
     frame = {
         "expected_count": before.astype(int),
         "actual_count": after.astype(int),
         "expected": expected,
         "actual": actual,
-        "psi": terms,
+        "psi": parts,
     }
     merged = [union(shared[group]) for group in groups]
-    return Stability(bin_table(variable, merged, frame), float(terms.sum()), float(expected.max()))
+    return Stability(bin_table(variable, merged, frame), float(parts.sum()), float(expected.max()))
+
+
+def _require_resolution(compared: list[Cohort], shared: list[Bin], counts: Matrix) -> None:
+    """A small index must mean that the cohorts are alike, and not that their bins had to be merged."""
+    rows = counts.sum(axis=1)
+    index = terms(counts, rows).sum()
+    if np.isinf(index):
+        return
+    least = index + hidden_shift(compared, shared, counts)
+    if least > max(2 * index, NO_SHIFT):
+        raise errors.TooFewRows(
+            f"the index is {least:.2g} or more, but where the cohorts overlap some lender has too few rows to count", REMEDY
+        )
+    mixed = np.array([not _is_one_value(compared, part) for part in shared])
+    if index < NO_SHIFT and mixed.any() and sum(part != ONLY_MISSING for part in shared) == 1:
+        raise errors.TooFewRows("no two bins have 50 rows of both cohorts at every lender", REMEDY)
+    largest = (counts / rows[:, None]).min(axis=0)[mixed].max(initial=0)
+    if largest > 2 / 3:
+        _arguments.warn(f"one bin holds {largest:.0%} of both cohorts or more, and the index shows no shift within it")
+
+
+def _is_one_value(compared: list[Cohort], part: Bin) -> bool:
+    if not part.is_interval:
+        return len(part.codes) + part.missing == 1
+    cells = [cell for cohort in compared for cell in cohort.cells if cell.bin.overlaps(part)]
+    return all(cell.pure and cell.mode == cells[0].mode for cell in cells)

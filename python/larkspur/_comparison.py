@@ -1,0 +1,113 @@
+"""Bins in which two cohorts, each with a partition of its own, can both be counted."""
+
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from ._bins import Bin, common_bins, indicators
+from ._labels import Matrix
+from ._partition import Cell, count_in
+from ._survey import Survey, probe
+
+LEAST_SHARE = 0.1
+LEAST_EXPECTED_ROWS = 15
+"""That a cohort has no rows on one side of an edge counts only if the other has so large a share there, and the first
+would have had so many rows. A thin tail is often empty by chance."""
+
+
+class Cohort(NamedTuple):
+    survey: Survey
+    values: str
+    cells: list[Cell]
+
+
+class _Cut(NamedTuple):
+    """An edge within a bin, with the rows of the cohort `own` that lie up to it."""
+
+    own: int
+    edge: float
+    below: float
+
+
+def shared_bins(cohorts: Sequence[Cohort]) -> tuple[list[Bin], Matrix]:
+    """The bins, and a row of counts for each cohort. No count is asked for beyond those of the partitions.
+
+    An edge is kept if both have it, or if one has it and all of the other's rows in that bin lie on one side.
+    """
+    found = []
+    for part in common_bins([cell.bin for cohort in cohorts for cell in cohort.cells]):
+        found += _divided(cohorts, part)
+    return [part for part, _ in found], np.array([counts for _, counts in found]).T
+
+
+def terms(counts: Matrix, rows: Matrix) -> Matrix:
+    """Each bin's part of the stability index. It is infinite where only one cohort has rows."""
+    expected, actual = counts / rows[:, None]
+    with np.errstate(divide="ignore"):
+        found: Matrix = (actual - expected) * np.log(actual / expected)
+    return found
+
+
+def hidden_shift(cohorts: Sequence[Cohort], bins: Sequence[Bin], counts: Matrix) -> float:
+    """How much the index would rise at least, if each bin could be divided at an edge of one cohort."""
+    rows, hidden = counts.sum(axis=1), 0.0
+    for part, totals in zip(bins, counts.T):
+        gains = [0.0]
+        for own, edge, below in _cuts(cohorts, part) if totals.all() else ():
+            others = _inside(cohorts[1 - own], part)
+            fewest = sum(cell.count for cell in others if _top(cell) <= edge)
+            most = sum(cell.count for cell in others if cell.bin.is_interval and cell.least <= edge)
+            low = np.full(2, below)
+            low[1 - own] = np.clip(below / totals[own] * totals[1 - own], fewest, most)
+            halves = np.maximum(np.column_stack([low, totals - low]), 1)
+            gains.append(terms(halves, rows).sum() - terms(totals[:, None], rows).sum())
+        hidden += max(gains)
+    return hidden
+
+
+def _divided(cohorts: Sequence[Cohort], part: Bin) -> list[tuple[Bin, Matrix]]:
+    totals = np.array([count_in(cohort.cells, part) for cohort in cohorts])
+    cuts = list(_cuts(cohorts, part)) if totals.all() else []
+    divisions = []
+    for own, other in ((0, 1), (1, 0)):
+        survey, values, _ = cohorts[other]
+        least = cohorts[own].survey.rows * max(LEAST_SHARE, LEAST_EXPECTED_ROWS / survey.rows)
+        tried = [
+            (rows, cut, side)
+            for cut in cuts
+            for side, rows in enumerate((cut.below, totals[own] - cut.below))
+            if cut.own == own and rows >= least
+        ]
+        if tried:
+            bins = [_halves(part, cut.edge)[side] for _, cut, side in tried]
+            [found] = survey.answer([probe(indicators(values, bins), len(bins))])
+            divisions += [one for one, answer in zip(tried, found) if answer == 0]
+    if not divisions:
+        return [(part, totals)]
+    rows, cut, side = max(divisions, key=lambda one: one[0] / cohorts[one[1].own].survey.rows)
+    alone = np.where(np.arange(2) == cut.own, rows, 0)
+    return list(zip(_halves(part, cut.edge), (totals - alone, alone) if side else (alone, totals - alone)))
+
+
+def _cuts(cohorts: Sequence[Cohort], part: Bin) -> Iterator[_Cut]:
+    for own, cohort in enumerate(cohorts):
+        cells = _inside(cohort, part)
+        for edge in map(_top, cells):
+            if part.lower < edge < part.upper:
+                yield _Cut(own, edge, sum(cell.count for cell in cells if _top(cell) <= edge))
+
+
+def _inside(cohort: Cohort, part: Bin) -> list[Cell]:
+    return [cell for cell in cohort.cells if cell.bin.overlaps(part)]
+
+
+def _top(cell: Cell) -> float:
+    """Missing cells go with the top of a bin."""
+    return cell.most if cell.bin.is_interval and not cell.bin.missing else math.inf
+
+
+def _halves(part: Bin, edge: float) -> tuple[Bin, Bin]:
+    return Bin(part.lower, edge), replace(part, lower=edge)
