@@ -2,10 +2,11 @@
 
 import http.client
 import json
+import math
 import ssl
 import time
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -14,6 +15,8 @@ from . import errors
 CONNECT_SECONDS = 5
 ANSWER_SECONDS = 30
 PAUSE_SECONDS = 0.2
+PLANNING_WAITS = (2, 4, *[8] * 14)
+"""While a leader is busy planning, a script is sent again and awaited for so many times ANSWER_SECONDS: an hour in all."""
 
 
 class Coordinators:
@@ -32,25 +35,39 @@ class Coordinators:
         self._token = token
         self._patience = patience
 
-    def call(self, method: str, path: str, body: dict[str, Any] | None = None, held: float = 0) -> Any:
-        """`held` is how long the coordinator may keep the request before it answers."""
+    def call(
+        self, method: str, path: str, body: dict[str, Any] | None = None, held: float = 0, deadline: float = math.inf
+    ) -> Any:
+        """`held` is how long the coordinator may keep the request before it answers.
+
+        If none has answered by the `deadline`, on the monotonic clock, it raises TimeoutError.
+        """
         payload = None if body is None else json.dumps(body, allow_nan=False).encode()
         give_up_at = time.monotonic() + held + self._patience
         address, turn = self._leader, 0
+        wait, planning_waits = held + ANSWER_SECONDS, list(PLANNING_WAITS if method == "POST" else ())
         while True:
             try:
-                status, location, content = self._exchange(address, method, path, payload, held)
+                left = max(0, deadline - time.monotonic()) + CONNECT_SECONDS
+                status, location, content = self._exchange(address, method, path, payload, min(wait, left))
             except ssl.SSLCertVerificationError as distrust:
                 raise errors.Unavailable(
                     f"{address} is not trusted: {distrust.verify_message}", "Give connect() the consortium's ca.pem."
                 ) from None
             except (OSError, http.client.HTTPException) as failure:
+                if isinstance(failure, TimeoutError) and planning_waits and self._leads(address):
+                    wait = planning_waits.pop(0) * ANSWER_SECONDS
+                    give_up_at = time.monotonic() + wait + self._patience
+                    continue
                 obstacle, location = str(failure) or type(failure).__name__, ""
             else:
                 if status not in (307, 502, 503, 504):
                     self._leader = address
                     return _answer(status, content, (body or {}).get("script", ""))
-                obstacle = "it is not ready"
+                obstacle = _obstacle(content)
+            wait = held + ANSWER_SECONDS
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"no coordinator answered in time ({address}: {obstacle})")
             if time.monotonic() > give_up_at:
                 raise errors.Unavailable(f"no coordinator answers ({address}: {obstacle})", "Is the cluster up?")
             turn += 1
@@ -59,16 +76,27 @@ class Coordinators:
             if turn > 1:
                 time.sleep(PAUSE_SECONDS)
 
+    def _leads(self, address: str) -> bool:
+        with suppress(OSError, http.client.HTTPException):
+            return self._exchange(address, "GET", "/v1/jobs?limit=1", None, ANSWER_SECONDS / 3)[0] == 200
+        return False
+
     def _exchange(
-        self, address: str, method: str, path: str, payload: bytes | None, held: float
+        self, address: str, method: str, path: str, payload: bytes | None, wait: float
     ) -> tuple[int, str, bytes]:
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
         with closing(http.client.HTTPSConnection(address, timeout=CONNECT_SECONDS, context=self._trust)) as link:
             link.connect()
-            link.sock.settimeout(held + ANSWER_SECONDS)
+            link.sock.settimeout(wait)
             link.request(method, path, payload, headers)
             reply = link.getresponse()
             return reply.status, reply.getheader("Location", ""), reply.read()
+
+
+def _obstacle(content: bytes) -> str:
+    with suppress(ValueError, KeyError, TypeError):
+        return str(json.loads(content)["error"]["message"])
+    return "it is not ready"
 
 
 def _answer(status: int, content: bytes, script: str) -> Any:

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from . import evidence, stability, summaries, validation
+from . import errors, evidence, stability, summaries, validation
 from ._coordinators import Coordinators
 from .catalog import Dataset
 from .job import Job, Progress, Result
@@ -79,11 +79,16 @@ class Client:
         tolerance: float | None = None,
         force: Mapping[str, str] | None = None,
         progress: Progress = None,
+        request_id: str | None = None,
     ) -> Result:
         """Submits a script and waits for its result. An interrupt cancels the job."""
-        job = self.submit(script, args, tolerance=tolerance, force=force)
+        request_id = request_id or str(uuid.uuid4())
+        job = self.submit(script, args, tolerance=tolerance, force=force, request_id=request_id)
         try:
             return job.result(progress=progress)
+        except errors.Unavailable as error:
+            error.job_id = job.id
+            raise _repeatable(error, request_id) from None
         except KeyboardInterrupt:
             job.cancel()
             raise
@@ -102,8 +107,12 @@ class Client:
         A `request_id` that you have used before gives that job again, or `RequestIdReused` if the script or its
         arguments differ.
         """
-        body = _body(script, args, force) | {"tolerance": tolerance, "request_id": request_id or str(uuid.uuid4())}
-        return self.job(self._coordinators.call("POST", "/v1/jobs", body)["id"])
+        request_id = request_id or str(uuid.uuid4())
+        body = _body(script, args, force) | {"tolerance": tolerance, "request_id": request_id}
+        try:
+            return self.job(self._coordinators.call("POST", "/v1/jobs", body)["id"])
+        except errors.Unavailable as error:
+            raise _repeatable(error, request_id) from None
 
     def explain(self, script: Script, args: Arguments | None = None, *, force: Mapping[str, str] | None = None) -> Plan:
         """Plans a script without reading a row. It raises what `submit` would."""
@@ -126,6 +135,12 @@ class Client:
 
     def __repr__(self) -> str:
         return f"<Client of {', '.join(self._coordinators.addresses)}>"
+
+
+def _repeatable(error: errors.Unavailable, request_id: str) -> errors.Unavailable:
+    advice = f'The job may have been accepted: send it again with request_id="{request_id}", and it will not run twice.'
+    error.request_id, error.hint = request_id, f"{error.hint} {advice}" if error.hint else advice
+    return error
 
 
 def _local_cluster(folder: Path) -> Any:

@@ -148,6 +148,10 @@ class RequestIdReused(LarkspurError):
 
 
 class Unavailable(LarkspurError):
-    """No coordinator could be reached. Jobs that were accepted are not affected."""
+    """No coordinator could be reached. Jobs that were accepted are not affected.
+
+    A submission may have been accepted all the same. Sent again with this `request_id`, it does not run twice.
+    """
 
     code = "UNAVAILABLE"
+    request_id: str | None = None

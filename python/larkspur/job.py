@@ -96,7 +96,8 @@ class Job:
         deadline = float("inf") if timeout is None else time.monotonic() + timeout
         while True:
             wait = min(POLL_SECONDS if report else 10 * POLL_SECONDS, max(0, deadline - time.monotonic()))
-            job: dict[str, Any] = self._coordinators.call("GET", f"{self._path}?wait={wait:.3f}", held=wait)
+            path = f"{self._path}?wait={wait:.3f}"
+            job: dict[str, Any] = self._coordinators.call("GET", path, held=wait, deadline=deadline)
             status = Status.from_reply(job)
             if status.ended:
                 return job

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -42,6 +43,7 @@ import org.larkspur.planner.cost.Estimate;
 public final class ScriptedEngine implements Engine {
     public static final Estimate ESTIMATE = new Estimate(3, 100, 50, 1, 64, 0.25, 0, 0);
 
+    public final AtomicInteger planned = new AtomicInteger();
     public final List<AttemptId> started = new CopyOnWriteArrayList<>();
     public final List<AttemptId> interrupted = new CopyOnWriteArrayList<>();
     public final Map<JobId, JobRequest> requests = new ConcurrentHashMap<>();
@@ -59,6 +61,7 @@ public final class ScriptedEngine implements Engine {
 
     @Override
     public Explanation explain(Submission submission, RunOptions options) {
+        planned.incrementAndGet();
         if (submission.script().equals("trip")) {
             throw new StackOverflowError("a secret");
         }

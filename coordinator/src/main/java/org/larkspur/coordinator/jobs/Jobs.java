@@ -39,6 +39,7 @@ public final class Jobs implements Leadership, AutoCloseable {
     private final Function<AttemptId, Optional<String>> waitReasons;
     private final JobDocuments documents;
     private final Explainer explainer;
+    private final SubmissionsInFlight inFlight = new SubmissionsInFlight();
     private volatile Dispatcher dispatcher;
 
     /** @param waitReasons says what a running attempt is waiting for, if anything */
@@ -79,6 +80,12 @@ public final class Jobs implements Leadership, AutoCloseable {
      * @throws RequestIdReused if that earlier job has another script or other arguments
      */
     public JobId submit(JobRequest request, String requestId) throws IOException, InterruptedException {
+        try (SubmissionsInFlight.Claim _ = inFlight.claim(request.submission().analyst(), requestId)) {
+            return accept(request, requestId);
+        }
+    }
+
+    private JobId accept(JobRequest request, String requestId) throws IOException, InterruptedException {
         AnalystId analyst = request.submission().analyst();
         Dispatcher leading = leading();
         Optional<Job> earlier = ledger.requested(analyst, requestId);

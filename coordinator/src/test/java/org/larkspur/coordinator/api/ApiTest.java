@@ -166,6 +166,7 @@ class ApiTest {
         }
 
         assertThat(ids).hasSize(1);
+        assertThat(cluster.engine.planned).hasValue(1);
         ada.awaitEnd(ids.iterator().next());
         assertThat(cluster.engine.started).hasSize(1);
         assertThat(cluster.leader().as("bob").submit(body)).isNotIn(ids);
