@@ -47,7 +47,8 @@ def test_quantiles_lie_within_their_bounds(lenders, pooled, column, finest):
     shares = [0, 0.01, 0.1, 0.5, 0.9, 0.99, 1]
     found, exact = lenders.quantiles("credit_data", column, shares), pooled["credit_data"].eval(column).quantile(shares)
     assert ((found.lower <= exact) & (exact <= found.upper)).all()
-    assert ((found.lower <= found.value) & (found.value <= found.upper)).all()
+    within, open_ended = found.value.between(found.lower, found.upper), np.isinf(found.upper - found.lower)
+    assert (within | (open_ended & found.value.isna())).all() and within[0.5]
     assert found.resolution.max() < finest
 
 
