@@ -197,7 +197,8 @@ class Estimator(Preparation):
                 variable, lambda own: ask(probe(f"is.nan({own.selection.values(variable)})", 1))
             )
             if missing != 0:
-                raise errors.ScriptError(_unfilled(encoder), f"{variable.hint_to_filter} Or fit with impute=<a number>.")
+                remedy = f"{variable.hint_to_filter} Or fit with impute=<a number>."
+                raise errors.ScriptError(_unfilled(encoder), remedy)
 
         survey.run(together(check(e) for e in self._encoders + self._offsets if self._needs_every_cell(e)))
 

@@ -7,6 +7,27 @@ import numpy as np
 from ._labels import Matrix
 
 SWEEPS = 100
+SINGULAR = 1e-11
+
+
+def shows_dependence(information: Matrix, withheld: Matrix) -> bool:
+    """Whether some columns, among which no cell is withheld, depend on each other. Their coefficients are then arbitrary."""
+    if withheld[-1, -1]:
+        return False
+    scatter = information[:-1, :-1] - np.outer(information[-1, :-1], information[-1, :-1]) / information[-1, -1]
+    known = withheld[:-1, :-1] == 0
+    varies = scatter.diagonal() > 1e-9 * information.diagonal()[:-1]
+    usable = known.diagonal() & (withheld[-1, :-1] == 0) & varies
+    # The features of one column have the same cells withheld, so each column starts one set.
+    for partners in np.unique(known[usable] & usable, axis=0) if usable.any() else ():
+        chosen = partners.copy()
+        for feature in np.flatnonzero(partners):
+            if chosen[feature]:
+                chosen &= known[feature]
+        scale = np.sqrt(scatter.diagonal()[chosen])
+        if np.linalg.eigvalsh(scatter[np.ix_(chosen, chosen)] / np.outer(scale, scale))[0] < SINGULAR:
+            return True
+    return False
 
 
 def approximate_errors(information: Matrix, withheld: Matrix, widths: Sequence[int]) -> Matrix:

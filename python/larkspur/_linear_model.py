@@ -13,12 +13,12 @@ from ._bins import Bins
 from ._classing import Label, binary_label
 from ._encoders import Encoder, Numeric
 from ._estimator import Estimator
-from ._information import approximate_errors
+from ._information import approximate_errors, shows_dependence
 from ._labels import Matrix, table
 from ._links import LINKS
 from ._selection import Columns, Selection
 from ._snapshot import restarting
-from ._survey import Question, Survey, Task, ask, in_own_terms, probe, together
+from ._survey import UNSTABLE, Question, Survey, Task, ask, in_own_terms, probe, together
 from .client import Arguments
 from .job import Result
 from .scorecard import Scorecard
@@ -216,7 +216,10 @@ class LinearModel(Estimator):
         if self._pairs_are_common(survey, encoders):
             with suppress(errors.TooFewRows):
                 return self._solve_with_hessian(survey, args, encoders, values)
-        self._run(survey, "glm.dml", {**args, "hessian": False}, encoders, values)
+        result = self._run(survey, "glm.dml", {**args, "hessian": False}, encoders, values)
+        if "information" in result and shows_dependence(result["information"], result["withheld"]):
+            del self.provenance_
+            raise errors.NumericallyUnstable("the columns do not determine the coefficients", UNSTABLE)
 
     def _solve_with_hessian(
         self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]

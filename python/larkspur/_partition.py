@@ -168,7 +168,8 @@ class _Intervals:
             bounds = max(window[0], edges[i]), min(window[1], edges[j])
             sides = [(i, k) in lawful for k in inner], [(k, j) in lawful for k in inner]
             narrower = _window(bounds, edges[i + 1 : j], *sides)
-            span = _span(cell.span, edges[i + 1 : j], [(i, k) in empty for k in inner], [(k, j) in empty for k in inner])
+            bare = [(i, k) in empty for k in inner], [(k, j) in empty for k in inner]
+            span = _span(cell.span, edges[i + 1 : j], *bare)
             # The way down from a far value, such as a code of 999999999999, must leave levels for the other rows.
             left = levels if narrower and _spans_magnitudes(narrower) else levels - 1
             tasks.append(self._divide(Cell(parts[i, j], count, span=span), narrower, before + earlier, left))

@@ -105,8 +105,8 @@ class Preparation:
         fill = float(quantile(cells, 0.5).value if by_median else fill)
         if math.isnan(fill) and missing != 0:
             raise errors.TooFewRows(
-                f"'{variable.name}' has missing values, and some lender has too few rows to find what to fill them with",
-                f'Give impute=<a number>, or "fillna({variable.expression}, <a number>)" in its place, or widen `where`.',
+                f"'{variable.name}' has missing values, and some lender has too few rows to learn a fill from",
+                f'Give impute=<a number>, or "fillna({variable.expression}, <a number>)", or widen `where`.',
             )
         lower, upper = (yield from _limits(values, cells, self.winsorize)) if self.winsorize else (-math.inf, math.inf)
         return Numeric(variable, fill, lower, upper, bool(missing == 0), bool(self.missing_indicator and missing == 1))

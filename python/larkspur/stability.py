@@ -100,9 +100,8 @@ def _require_resolution(compared: list[Cohort], shared: list[Bin], counts: Matri
         return
     least = index + hidden_shift(compared, shared, counts)
     if least > max(2 * index, NO_SHIFT):
-        raise errors.TooFewRows(
-            f"the index is {least:.2g} or more, but where the cohorts overlap some lender has too few rows to count", REMEDY
-        )
+        problem = "where the cohorts overlap, some lender has too few rows to count"
+        raise errors.TooFewRows(f"the index is {least:.2g} or more, but {problem}", REMEDY)
     mixed = np.array([not _is_one_value(compared, part) for part in shared])
     if index < NO_SHIFT and mixed.any() and sum(part != ONLY_MISSING for part in shared) == 1:
         raise errors.TooFewRows("no two bins have 50 rows of both cohorts at every lender", REMEDY)

@@ -2,7 +2,6 @@
 
 import larkspur
 import numpy as np
-import pandas as pd
 import pytest
 from larkspur import GLM, PCA, LogisticRegression, Ridge, errors
 from larkspur._coding import coded_columns
@@ -146,7 +145,8 @@ def test_a_description_is_that_of_pandas_or_is_withheld(client, where):
         column = COHORTS[where][name]
         exact = {"count": column.count(), "missing": column.isna().sum()}
         for measure, value in (exact | {one: column.agg(one) for one in ("mean", "std", "min", "max")}).items():
-            assert measure in row.withheld.split(", ") or row[measure] == pytest.approx(value, rel=1e-9), (name, measure)
+            is_withheld = measure in row.withheld.split(", ")
+            assert is_withheld or row[measure] == pytest.approx(value, rel=1e-9), (name, measure)
         assert where is not None or name == "score" or "mean" not in row.withheld
         assert where is not None or "50%" not in row.withheld
         for share in (0.25, 0.5, 0.75):
@@ -192,19 +192,21 @@ def test_a_fill_that_cannot_be_learned_is_asked_for(client, impute):
 
 
 @pytest.mark.parametrize(
-    "model, where", [(LogisticRegression(impute=None), "age < 50"), (Ridge(impute="median"), SMALL)], ids=repr
+    "model, label, where",
+    [(LogisticRegression(impute=None), "y", "age < 50"), (Ridge(impute="median"), "x + ltv", SMALL)],
+    ids=["by choice", "in a small cohort"],
 )
-def test_a_model_without_a_fill_scores_no_missing_cell(client, tmp_path, model, where):
-    model.set_params(client=client).fit("loans", "y", ["x + 0 * gappy"], where=f"notna(gappy) and {where}")
+def test_a_model_without_a_fill_scores_no_missing_cell(client, tmp_path, model, label, where):
+    model.set_params(client=client).fit("loans", label, ["x + 0 * gappy"], where=f"notna(gappy) and {where}")
     model.save(tmp_path / "model")
     model = larkspur.load(tmp_path / "model", client)
     assert np.isfinite(model.decision_function(LOANS.dropna(subset="gappy"))).all()
-    assert model.score("loans", "y", where="notna(gappy)") > 0
+    assert model.score("loans", label, where="notna(gappy)") > 0
     with pytest.raises(ValueError, match="nothing to fill them with"):
         model.predict(LOANS)
     for measure in (model.validate, model.score):
         with pytest.raises(errors.ScriptError, match="nothing to fill them with"):
-            measure("loans", "y")
+            measure("loans", label)
 
 
 @pytest.mark.parametrize(
@@ -280,4 +282,22 @@ def test_a_weight_of_one_changes_no_standard_error(client):
         Ridge(1e4, client=client).fit("loans", "y", ["x", "ltv"], sample_weight=weight).summary()
         for weight in (None, "1 + 0 * x")
     )
-    pd.testing.assert_frame_equal(plain[["coefficient", "std_error"]], weighted[["coefficient", "std_error"]], rtol=1e-9)
+    assert_allclose(plain[["coefficient", "std_error"]], weighted[["coefficient", "std_error"]], rtol=1e-9)
+
+
+@pytest.fixture
+def without_hessian(monkeypatch):
+    monkeypatch.setattr(larkspur._estimator.Estimator, "_pairs_are_common", lambda *_: False)
+
+
+def test_a_fit_without_a_hessian_refuses_columns_that_depend_on_each_other(client, without_hessian):
+    with pytest.raises(errors.NumericallyUnstable, match="depend on others"):
+        LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", "home", "ltv", "2 * x + ltv"])
+
+
+def test_a_fit_without_a_hessian_is_exact_for_a_label_far_from_zero(client, without_hessian):
+    columns = ["x", "x + ltv", "x + age * 0.1", "log(income)"]
+    model = GLM(client=client).fit("loans", "1000000 + y", columns)
+    *slopes, intercept = np.linalg.lstsq(model.preprocess(LOANS).assign(one=1), LOANS.y, rcond=None)[0]
+    assert np.linalg.norm(model.coef_ - slopes) < 1e-9 * np.linalg.norm(slopes)
+    assert model.intercept_ == pytest.approx(1e6 + intercept, rel=1e-12)
