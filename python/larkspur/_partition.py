@@ -33,6 +33,7 @@ class Cell:
     """A bin with its count. `mode` is a value that enough of its rows share, and `pure` says that all of them do.
 
     `span` is an interval outside which the probes found none of its numbers. It may be far narrower than the bin.
+    `absent` estimates how many of its rows are missing cells, where those are many but may not be counted.
     """
 
     bin: Bin
@@ -40,6 +41,7 @@ class Cell:
     mode: float | None = None
     pure: bool = False
     span: tuple[float, float] = (-math.inf, math.inf)
+    absent: float = 0
 
     @property
     def least(self) -> float:

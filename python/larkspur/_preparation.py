@@ -101,7 +101,7 @@ class Preparation:
             [fill] = yield from ask(optional(total if missing else f"mean({values})"))
         by_median = self.impute is not None and not math.isfinite(fill)
         shares = [0.5] * by_median + [self.winsorize, 1 - self.winsorize] * bool(self.winsorize)
-        cells = (yield from partition_near(survey, values, shares)) if shares else []
+        cells = (yield from partition_near(survey, variable, shares)) if shares else []
         fill = float(quantile(cells, 0.5).value if by_median else fill)
         if math.isnan(fill) and missing != 0:
             raise errors.TooFewRows(
@@ -118,7 +118,7 @@ def _limits(values: str, cells: Sequence[Cell], share: float) -> Task[tuple[floa
     if len(cells) < 3:
         return -math.inf, math.inf
     edges = [cell.bin.upper for cell in cells[:-1]]
-    below = np.cumsum([cell.count for cell in cells[:-1]]) / sum(cell.count for cell in cells)
+    below = np.cumsum([cell.count for cell in cells[:-1]]) / sum(cell.count - cell.absent for cell in cells)
     lows = [(edge, Bin(-math.inf, math.nextafter(edge, -math.inf)), part) for edge, part in zip(edges[:-1], below)]
     highs = [(edge, Bin(edge, math.inf), 1 - part) for edge, part in zip(edges[1:], below[1:])]
     lower, upper = yield from together(_nearest_limit(values, side, share) for side in (lows, highs))

@@ -64,7 +64,10 @@ class LogisticRegression(LinearModel):
     _has_classes = True
 
     def predict(self, X: Any) -> Any:
-        return self.classes_[(self.decision_function(X) > 0).astype(int)]
+        scores = self.decision_function(X)
+        if np.isnan(scores).any():
+            raise ValueError("some rows have infinite values that leave them no score, and so no class")
+        return self.classes_[(scores > 0).astype(int)]
 
     def _arguments(self) -> Arguments:
         _arguments.positive("C", self.C)

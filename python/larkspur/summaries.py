@@ -66,7 +66,7 @@ def quantiles(
     variable = survey.selection.variable(column)
     if variable.levels:
         raise ValueError(f"'{column}' is {variable.kind}, and has no quantiles: ask for its histogram")
-    cells = survey.run(partition_near(survey, survey.selection.values(variable), shares))
+    cells = survey.run(partition_near(survey, variable, shares))
     found = [quantile(cells, share) for share in shares]
     return table({name: [getattr(one, name) for one in found] for name in Quantile._fields}, shares)
 
@@ -114,8 +114,11 @@ def means(
     cells = _grouped([Cell(part, count_in(cells, part)) for part in shared], bins)
     member = indicators(keys, [cell.bin for cell in cells])
     questions = []
-    for column in values:
+    for column, infinite in zip(values, survey.answer([probe(f"abs({column}) == Inf", 1) for column in values])):
         totals = f"colSums({member} * replace(target = {column}, pattern = NaN, replacement = 0))"
+        if infinite != 0:
+            # Times 0, an infinity is NaN in every other bin.
+            totals = f"colSums(replace(target = {member} * {column}, pattern = NaN, replacement = 0))"
         means = f"{totals} / colSums({member} & !is.nan({column}))"
         questions.append(Question(f"ifRefused({means}, NaN)", len(cells)))
     frame = {"count": [int(cell.count) for cell in cells]}
@@ -200,7 +203,7 @@ def _description(survey: Survey, variable: Variable, shares: list[float]) -> Tas
         row = _counts(survey, cells)
         row["top"] = max(cells, key=lambda cell: cell.count).bin.label(variable.kind, variable.levels)
         return row if variable.kind == "text" else row | (yield from _moments(values, row["count"]))
-    cells = yield from partition_near(survey, values, shares)
+    cells = yield from partition_near(survey, variable, shares)
     row = _counts(survey, cells)
     found = [quantile(cells, share) for share in shares]
     row |= {_percent(share): one.value for share, one in zip(shares, found)}

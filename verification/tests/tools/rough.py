@@ -39,6 +39,8 @@ def _loans() -> pd.DataFrame:
             "stray_income": np.where(np.arange(ROWS) % 997 == 0, np.where(age < 40, 1e7, 1), income),
             "int.rate": random.uniform(1, 9, ROWS),
             "y": (random.logistic(size=ROWS) < x + (home == "N/A") - 0.5).astype(int),
+            # Missing in half of one lender's rows, and in five of the other's.
+            "uneven": pd.Series(x).mask((np.arange(ROWS) % 2 == 0) & (np.arange(ROWS) < SPLIT["north"] + 10)),
         }
     )
 

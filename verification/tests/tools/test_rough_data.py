@@ -167,6 +167,19 @@ def test_quantiles_are_near_those_of_pandas_or_are_not_given(client, column):
     assert np.isnan(found.value[0.0]) or found.value[0.0] == lower[0]
 
 
+def test_missing_cells_that_may_not_be_counted_are_not_ranked_as_high_values(client):
+    found, exact = client.quantiles("loans", "uneven"), LOANS.uneven.quantile([0.25, 0.5, 0.75])
+    assert exact.between(found.lower, found.upper).all()
+    assert_allclose(found.value, exact, atol=0.1)
+    model = Ridge(client=client).fit("loans", "ltv", ["uneven"])
+    assert model.preprocess({"uneven": [np.nan]}).uneven.item() == pytest.approx(exact[0.5], abs=0.1)
+
+
+def test_an_infinity_spoils_only_the_mean_of_its_own_bin(client):
+    found = client.means("loans", ["ratio"], by="debt > 0")
+    assert_allclose(found.ratio, LOANS.ratio.groupby(LOANS.debt > 0).mean().fillna(np.inf), rtol=1e-9)
+
+
 @pytest.mark.parametrize("column", ["log_debt", "ratio"])
 def test_a_score_with_infinities_is_validated(client, column):
     found = client.validate("loans", column, "y")
