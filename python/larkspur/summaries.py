@@ -14,19 +14,22 @@ from ._labels import labelled, table
 from ._partition import Cell, count_in, partition
 from ._quantiles import Quantile, partition_near, quantile
 from ._selection import Columns, Variable
+from ._snapshot import Snapshot, restarting
 from ._survey import Question, Survey, Task, ask, optional, probe, together
 
 if TYPE_CHECKING:
     from .client import Client
 
 
+@restarting
 def count(client: "Client", dataset: str, *, where: str | None = None) -> int:
     """How many rows pass the filter."""
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     survey.answer([])
     return survey.rows
 
 
+@restarting
 def describe(
     client: "Client",
     dataset: str,
@@ -37,7 +40,7 @@ def describe(
 ) -> Any:
     """A row for each column. A statistic that some site would refuse is NaN, and is listed under "withheld"."""
     shares = _shares("percentiles", percentiles)
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     variables = survey.selection.variables(columns)
     rows = survey.run(together(_description(survey, variable, shares) for variable in variables))
     numbers = ["count", "missing", "mean", "std", "min", *map(_percent, shares), "max", "resolution"]
@@ -48,6 +51,7 @@ def describe(
     return table(frame, [variable.name for variable in variables])
 
 
+@restarting
 def quantiles(
     client: "Client",
     dataset: str,
@@ -58,18 +62,19 @@ def quantiles(
 ) -> Any:
     """For each share, an estimate, and bounds that hold the quantile of the pooled rows."""
     shares = _shares("q", q)
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     variable = survey.selection.variable(column)
     if variable.levels:
         raise ValueError(f"'{column}' is {variable.kind}, and has no quantiles: ask for its histogram")
-    cells = survey.run(partition_near(survey, survey.selection.values(variable), shares))
+    cells = survey.run(partition_near(survey, variable, shares))
     found = [quantile(cells, share) for share in shares]
     return table({name: [getattr(one, name) for one in found] for name in Quantile._fields}, shares)
 
 
+@restarting
 def histogram(client: "Client", dataset: str, column: str, bins: Bins = 10, *, where: str | None = None) -> Any:
     """Exact counts, in at most `bins` bins of about equal counts, or between the possible edges nearest to `bins`."""
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     variable = survey.selection.variable(column)
     check_bins(bins)
     cells = _grouped(survey.run(partition(survey, survey.selection.values(variable), variable.levels)), bins)
@@ -79,6 +84,7 @@ def histogram(client: "Client", dataset: str, column: str, bins: Bins = 10, *, w
     )
 
 
+@restarting
 def means(
     client: "Client",
     dataset: str,
@@ -93,7 +99,7 @@ def means(
     If a site would refuse one of a column's means they are all NaN, since the rest would give that one away.
     """
     check_bins(bins)
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     variables = _numeric(survey, columns)
     if by is None:
         found = survey.run(together(_mean(survey, variable) for variable in variables))
@@ -108,8 +114,11 @@ def means(
     cells = _grouped([Cell(part, count_in(cells, part)) for part in shared], bins)
     member = indicators(keys, [cell.bin for cell in cells])
     questions = []
-    for column in values:
+    for column, infinite in zip(values, survey.answer([probe(f"abs({column}) == Inf", 1) for column in values])):
         totals = f"colSums({member} * replace(target = {column}, pattern = NaN, replacement = 0))"
+        if infinite != 0:
+            # Times 0, an infinity is NaN in every other bin.
+            totals = f"colSums(replace(target = {member} * {column}, pattern = NaN, replacement = 0))"
         means = f"{totals} / colSums({member} & !is.nan({column}))"
         questions.append(Question(f"ifRefused({means}, NaN)", len(cells)))
     frame = {"count": [int(cell.count) for cell in cells]}
@@ -117,9 +126,10 @@ def means(
     return bin_table(group, [cell.bin for cell in cells], frame)
 
 
+@restarting
 def correlation(client: "Client", dataset: str, columns: Columns = None, *, where: str | None = None) -> Any:
     """Pearson's correlations, each on the rows that have both columns. One that a site would refuse is NaN."""
-    survey = Survey(client, dataset, where)
+    survey = Survey(Snapshot(client), dataset, where)
     variables = _numeric(survey, columns)
     values = [survey.selection.values(variable) for variable in variables]
     missing = survey.run(together(ask(probe(f"is.nan({column})", 1)) for column in values))
@@ -193,7 +203,7 @@ def _description(survey: Survey, variable: Variable, shares: list[float]) -> Tas
         row = _counts(survey, cells)
         row["top"] = max(cells, key=lambda cell: cell.count).bin.label(variable.kind, variable.levels)
         return row if variable.kind == "text" else row | (yield from _moments(values, row["count"]))
-    cells = yield from partition_near(survey, values, shares)
+    cells = yield from partition_near(survey, variable, shares)
     row = _counts(survey, cells)
     found = [quantile(cells, share) for share in shares]
     row |= {_percent(share): one.value for share, one in zip(shares, found)}
@@ -213,11 +223,13 @@ def _moments(values: str, present: float) -> Task[dict[str, float]]:
     def filled(value: float) -> str:
         return f"replace(target = {values}, pattern = NaN, replacement = {_dml.number(value)})"
 
+    if present == 0:
+        return dict.fromkeys(["mean", "std", "min", "max"], math.nan)
     questions = [optional(f"min({filled(math.inf)})"), optional(f"max({filled(-math.inf)})")]
     least, most, *total = yield questions + [optional(f"sum({filled(0)})")] * bool(present > 0)
     mean = total[0][0] / present if total else math.nan
     squares = math.nan
-    if not math.isnan(mean):
+    if math.isfinite(mean):
         [squares] = yield from ask(optional(f"sum(({filled(mean)} - {_dml.number(mean)}) ^ 2)"))
     return {"mean": mean, "std": math.sqrt(squares / max(present - 1, 1)), "min": least[0], "max": most[0]}
 
