@@ -284,9 +284,73 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 
 | Entry | Subject |
 |---|---|
+| [0501](0501-entries-under-a-snapshot.md) | L1: entries that never committed survived under a snapshot |
+| [0502](0502-jobs-age-by-the-ledgers-clock.md) | Jobs age by the ledger's own clock |
+| [0503](0503-each-analyst-has-a-share-of-the-ledger.md) | Each analyst has a share of the ledger |
+| [0504](0504-sound-ledgers-set-aside.md) | L4: a passing failure to write set sound ledgers aside |
+| [0505](0505-a-gap-in-the-ledger.md) | L5: a coordinator with a gap in its ledger voted, and hung all once elected |
+| [0506](0506-one-byte-at-a-lone-coordinator.md) | L6: a lone coordinator turned one damaged byte into the loss of sound results |
+| [0507](0507-a-rebuild-gives-what-was-published.md) | A rebuild gives what was published, or stops (L7) |
+| [0508](0508-a-rollback-outlives-every-restart.md) | A rollback outlives every restart |
+| [0509](0509-log-files-replaced-under-a-site.md) | The log's files are replaced under a running site |
+| [0510](0510-an-archive-is-made-once.md) | An archive is made once |
+| [0511](0511-catching-up-under-load.md) | L11: a follower never caught up under load, and broken transfers filled its disk |
+| [0512](0512-a-first-start-that-was-used-is-kept.md) | A first start that was used is kept (L12) |
+| [0513](0513-a-publication-passes-over-no-data.md) | A publication passes over no data (L13) |
+| [0514](0514-the-logs-folder-is-synced.md) | L14: the log's folder was not synced before an acknowledgement |
+| [0521](0521-odd-cells-do-not-make-a-column-text.md) | Odd cells do not make a column text (W1) |
+| [0522](0522-no-fill-of-zero.md) | A missing cell is never filled with an invented number |
+| [0523](0523-columns-of-a-dataset-with-other-keys.md) | A column of another dataset must have the same keys |
+| [0524](0524-a-missing-flag-is-not-true.md) | A missing flag is neither true nor false |
+| [0525](0525-one-version-for-each-call.md) | One call of the client sees one version of each site |
+| [0526](0526-the-end-of-a-sequence.md) | The end of a sequence |
+| [0527](0527-items-of-a-list.md) | Items of a list |
+| [0528](0528-psi-of-cohorts-that-hardly-overlap.md) | The stability index of cohorts that hardly overlap |
+| [0529](0529-infinite-and-far-values.md) | Infinite and far values stay in their bins |
+| [0530](0530-values-that-have-not-arrived.md) | Values that have not arrived |
+| [0531](0531-a-signature-for-each-built-in.md) | A signature for each built-in |
+| [0532](0532-the-position-of-an-extreme.md) | The position of an extreme |
+| [0533](0533-unlisted-differences-from-systemds.md) | Unlisted differences from SystemDS |
+| [0534](0534-f-and-t-on-billions-of-rows.md) | F and t on billions of rows |
+| [0535](0535-log-likelihood-from-the-score.md) | The log-likelihood is taken from the score |
+| [0536](0536-no-parameter-is-passed-over.md) | An estimator uses each parameter or refuses it |
+| [0537](0537-one-meaning-at-home-and-at-the-sites.md) | An expression or a model means the same at home as at the sites |
+| [0538](0538-an-option-wins-over-the-environment.md) | An option wins over the environment (W18) |
+| [0539](0539-a-pooled-run-pairs-rows-as-a-cluster-does.md) | A pooled run orders and pairs rows as a cluster does (W19) |
+| [0540](0540-levels-that-differ-by-a-space.md) | Levels that differ by a space (W20) |
+| [0541](0541-levels-of-transposed-columns.md) | Levels of transposed columns, and dates in digits |
 | [0551](0551-every-loop-is-stepped.md) | Every loop is stepped (R1) |
 | [0552](0552-a-steady-error-in-a-surrogate.md) | A surrogate's steady error was judged by one draw (R2) |
 | [0553](0553-iterates-that-were-not-sampled.md) | Iterates that were not sampled got made-up values (R3) |
 | [0554](0554-a-recorded-aggregate-and-the-coefficients-error.md) | The coefficients' error never reached a recorded aggregate (R4) |
 | [0555](0555-a-link-that-rises-and-falls.md) | A link that rises and falls was predicted (R5) |
+| [0556](0556-values-that-no-run-disturbed.md) | Four kinds of value that no perturbed run disturbed (R6) |
+| [0558](0558-chaos-late-in-a-long-loop.md) | Chaos that began after 2,048 turns was not seen (R8) |
+| [0571](0571-names-are-charged-like-cells.md) | Names are charged like cells |
+| [0572](0572-plans-before-admission.md) | H2: one script ran a site out of memory, and other jobs then hung there |
+| [0573](0573-evidence-by-threshold.md) | H3: column means by segment killed a site |
+| [0574](0574-a-catalog-has-a-limit.md) | A site's catalog has a limit |
+| [0575](0575-a-new-site-holds-nothing-until-it-speaks.md) | A new site holds nothing until it speaks |
+| [0577](0577-a-candidate-that-never-asks-again.md) | H7: a coordinator that failed to store its vote never stood again |
+| [0586](0586-read-buffers.md) | H16: a site passed its memory limit through buffers that nobody paid for |
+| [0590](0590-a-job-waits-for-its-thread.md) | A job waits for its thread |
+| [0591](0591-a-leader-gets-past-a-forgotten-fence.md) | A leader gets past a forgotten fence |
+| [0592](0592-a-ledger-keeps-its-coordinators.md) | H22: going from one coordinator to three hung, with no error |
 | [0593](0593-a-try-at-prediction-harmed-the-job.md) | A try at prediction failed or stalled a good job (H23) |
+| [0594](0594-a-reply-that-stops-halfway.md) | A reply that stops halfway (H24) |
+| [0595](0595-a-torn-tail-with-a-hole.md) | A torn tail with a hole in it |
+| [0603](0603-a-step-names-its-script.md) | A step names its script |
+| [0604](0604-approving-text-and-dates.md) | Approving scripts on text and dates |
+| [0609](0609-skip-holds-without-a-list-of-columns.md) | `skip` holds without a list of columns (S9) |
+| [0610](0610-token-changes-are-kept.md) | `token` keeps every change, and the file's owner (S10) |
+| [0621](0621-pandas-without-numexpr.md) | The tests do not depend on whether numexpr is installed |
+| [0623](0623-a-submission-waits-for-its-planning.md) | A submission waits for its planning |
+| [0624](0624-failures-that-wait-for-a-use.md) | Failures that wait for a use |
+| [0625](0625-limits-of-the-decoder.md) | P5: an unlisted limit of 32 datasets gave INTERNAL |
+| [0627](0627-a-failed-publication-counts-for-nothing.md) | A failed publication counts for nothing (P7) |
+| [0700](0700-what-the-ledger-deletes.md) | Where the ledger deletes, truncates or replaces a file |
+| [0701](0701-damage-spread-by-snapshots.md) | A snapshot spread the leader's damage |
+| [0720](0720-what-the-boundary-log-deletes.md) | What the boundary log deletes, and why each is safe |
+| [0730](0730-what-the-store-and-the-command-delete.md) | What the store and the command delete, truncate or replace |
+| [0760](0760-fits-without-a-hessian.md) | Two flaws of a fit without a Hessian |
+| [0761](0761-missing-cells-in-the-top-bin.md) | Missing cells in the top bin are not high values |

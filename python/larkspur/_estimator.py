@@ -5,7 +5,6 @@ import json
 import math
 import os
 import re
-import warnings
 from collections.abc import Mapping
 from dataclasses import dataclass
 from importlib import resources
@@ -14,14 +13,15 @@ from typing import Any, ClassVar, Self
 
 import numpy as np
 
-from . import _dml, _encoders, errors
+from . import _arguments, _dml, _encoders, errors
 from ._classing import Label
 from ._coding import coded_columns
 from ._encoders import Encoder, Numeric
 from ._labels import Matrix, table
 from ._preparation import Preparation
 from ._selection import Selection, Variable
-from ._survey import Question, Survey, in_own_terms, optional, probe, together
+from ._snapshot import Snapshot
+from ._survey import Question, Survey, Task, ask, in_own_terms, optional, probe, together
 from .catalog import Column
 from .client import Arguments, Client, connect
 from .job import Result
@@ -86,8 +86,12 @@ class Estimator(Preparation):
         """A saved model must not carry its analyst's token."""
         return self.__dict__ | {"client": None}
 
+    def _snapshot(self) -> Snapshot:
+        return Snapshot(self.client or connect())
+
     def _survey(self, dataset: str, where: str | None) -> Survey:
-        return Survey(self.client or connect(), dataset, where)
+        """The only one of its call, since it has a snapshot of its own."""
+        return Survey(self._snapshot(), dataset, where)
 
     def _prepare(self, survey: Survey, variables: list[Variable], label: Label | None, chosen: bool) -> list[Encoder]:
         """A column that some site would refuse is an error if it was chosen. Otherwise it is left out, with a warning."""
@@ -100,15 +104,16 @@ class Estimator(Preparation):
             if blank == encoders:
                 remedy = 'Each lender needs 50 rows in every bin, and of each class for encoding="woe". Widen `where`.'
                 raise errors.TooFewRows(problem, remedy)
-            warnings.warn(f"left out of the model: {problem}", stacklevel=3)
+            _arguments.warn(f"left out of the model: {problem}")
         encoders = [encoder for encoder in encoders if encoder.features]
         spreads = survey.answer([optional(f"sum(colVars({_fitting_dml(survey.selection, e)}))") for e in encoders])
-        if refused := [encoder for encoder, spread in zip(encoders, spreads) if np.isnan(spread)]:
+        if refused := [encoder for encoder, spread in zip(encoders, spreads) if not np.isfinite(spread)]:
+            _require_finite(survey, refused)
             problem = f"at some lender, a few rows make up nearly all the variation in {_names(refused)}"
             if chosen or refused == encoders:
                 remedy = 'For a long tail, try winsorize=0.01, a logarithm or encoding="woe".'
                 raise errors.TooFewRows(problem, f"{remedy} Otherwise leave it out of `columns`.")
-            warnings.warn(f"left out of the model: {problem}", stacklevel=3)
+            _arguments.warn(f"left out of the model: {problem}")
         return [encoder for encoder in encoders if encoder not in refused]
 
     def _pairs_are_common(self, survey: Survey, encoders: list[Encoder]) -> bool:
@@ -143,10 +148,10 @@ class Estimator(Preparation):
         text = (resources.files(__package__) / "scripts" / script).read_text(encoding="utf-8")
         with in_own_terms(selection):
             text = READS.sub(lambda _: selection.script() + lines, text, count=1)
-            self.result_ = survey.client.run(text, args, tolerance=self.tolerance)
-        survey.require_same_data(self.result_.versions)
+            self.result_ = survey.snapshot.run(text, selection.datasets_read, args, tolerance=self.tolerance)
         self._encoders = encoders
         self.feature_names_in_ = np.array([column.name for column in self._inputs()], dtype=object)
+        self.short_names_ = {name: short for name in self.feature_names_in_ if (short := selection.short_name(name))}
         self.n_features_in_ = len(self.feature_names_in_)
         self.feature_names_ = np.array([name for encoder in encoders for name in encoder.features], dtype=object)
         self.provenance_ = {
@@ -171,8 +176,31 @@ class Estimator(Preparation):
         return self._transformed(X, self._encoders)
 
     def _transformed(self, X: Any, encoders: list[Encoder]) -> Matrix:
-        columns = coded_columns(X, self._inputs())
-        return np.hstack([encoder.transform(encoder.variable.term.values(columns)) for encoder in encoders])
+        columns = coded_columns(X, self._inputs(), getattr(self, "short_names_", None))
+        values = [encoder.variable.term.values(columns) for encoder in encoders]
+        for encoder, cells in zip(encoders, values):
+            if self._needs_every_cell(encoder) and np.isnan(cells).any():
+                raise ValueError(f"{_unfilled(encoder)}. Fill them in, or leave those rows out.")
+        return np.hstack([encoder.transform(cells) for encoder, cells in zip(encoders, values)])
+
+    def _needs_every_cell(self, encoder: Encoder) -> bool:
+        if isinstance(encoder, Numeric):
+            return self.impute is None or math.isnan(encoder.fill)
+        return self.impute is None and not any(part.missing for part in encoder.bins)
+
+    def _require_scorable(self, survey: Survey) -> None:
+        """Holds the sites' rows to what `_transformed` asks of one's own."""
+
+        def check(encoder: Encoder) -> Task[None]:
+            variable = encoder.variable
+            [missing] = yield from survey.at_sites_of(
+                variable, lambda own: ask(probe(f"is.nan({own.selection.values(variable)})", 1))
+            )
+            if missing != 0:
+                remedy = f"{variable.hint_to_filter} Or fit with impute=<a number>."
+                raise errors.ScriptError(_unfilled(encoder), remedy)
+
+        survey.run(together(check(e) for e in self._encoders + self._offsets if self._needs_every_cell(e)))
 
 
 def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:
@@ -192,6 +220,24 @@ def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:
 
 def _fitting_dml(selection: Selection, encoder: Encoder) -> str:
     return encoder.features_dml(selection.values(encoder.variable), fitting=True)
+
+
+def _require_finite(survey: Survey, encoders: list[Encoder]) -> None:
+    """As scikit-learn does. Only a stored column can fail this, since an infinite result counts as missing."""
+    selection = survey.selection
+    encoders = [e for e in encoders if isinstance(e, Numeric) and not selection.is_filtered_elsewhere(e.variable)]
+    questions = [probe(f"rowSums(abs({_fitting_dml(selection, e)}) == Inf) > 0", 1) for e in encoders]
+    for encoder, found in zip(encoders, survey.answer(questions) if questions else []):
+        if found != 0:
+            raise errors.ScriptError(
+                f"'{encoder.variable.name}' has infinite values",
+                f'To count them as missing, give "({encoder.variable.expression}) / 1" in its place. '
+                'Or give encoding="woe" or "onehot", which put them in the outermost bins.',
+            )
+
+
+def _unfilled(encoder: Encoder) -> str:
+    return f"'{encoder.variable.name}' has missing values, and this model has nothing to fill them with"
 
 
 def _names(encoders: list[Encoder]) -> str:

@@ -13,11 +13,12 @@ from ._bins import Bins
 from ._classing import Label, binary_label
 from ._encoders import Encoder, Numeric
 from ._estimator import Estimator
-from ._information import approximate_errors
+from ._information import approximate_errors, shows_dependence
 from ._labels import Matrix, table
 from ._links import LINKS
 from ._selection import Columns, Selection
-from ._survey import Survey, Task, ask, in_own_terms, probe, together
+from ._snapshot import restarting
+from ._survey import UNSTABLE, Question, Survey, Task, ask, in_own_terms, probe, together
 from .client import Arguments
 from .job import Result
 from .scorecard import Scorecard
@@ -27,6 +28,7 @@ from .scorecard import Scorecard
 class LinearModel(Estimator):
     max_iter: int = 100
 
+    @restarting
     def fit(
         self,
         X: str,
@@ -38,9 +40,11 @@ class LinearModel(Estimator):
         offset: str | None = None,
     ) -> Self:
         """`X` names a dataset, `y` the label, and `where` a cohort, as in 'term == "long" and fold(5, 7) != 1'."""
+        return self._fit(self._survey(X, where), y, columns, sample_weight, offset)
+
+    def _fit(self, survey: Survey, y: str, columns: Columns, sample_weight: str | None, offset: str | None) -> Self:
         _arguments.whole_number("max_iter", self.max_iter, 1)
         args = {"max_iter": self.max_iter, **self._arguments()}
-        survey = self._survey(X, where)
         variables = survey.selection.variables(columns, but=[y, sample_weight, offset])
         self._check_preparation(variables, self._has_classes)
         if y in [variable.name for variable in variables]:
@@ -100,29 +104,35 @@ class LinearModel(Estimator):
             raise ValueError("points are proportional to the log of the odds, so a scorecard needs the logit link")
         return Scorecard.of(self, points, odds, pdo, good)
 
+    @restarting
     def validate(self, X: str, y: str, *, where: str | None = None, bins: Bins = 10) -> Any:
         """A `Validation` for a label of two classes, and otherwise a `RegressionValidation`. Rows are not weighted."""
         self._require_fit()
-        survey = self._survey(X, where)
-        return self._validate(survey, self._predictions(survey.selection), y, bins)
+        return self._validate(self._survey(X, where), y, bins)
 
+    @restarting
     def score(self, X: str, y: str, *, where: str | None = None) -> float:
         """At the sites: the share of labels that the likelier class gets right, or otherwise R squared."""
+        self._require_fit()
+        survey = self._survey(X, where)
         if not self._has_classes:
-            return float(self.validate(X, y, where=where).r2)
+            return float(self._validate(survey, y).r2)
         script = 'write(mean((prediction - 0.5) * (y - 0.5) > 0), "right")'
-        with in_own_terms(self._survey(X, where).selection):
-            return float(self.evaluate(script, X, y, where=where)["right"].item())
+        with in_own_terms(survey.selection):
+            return float(self._evaluate(survey, script, y, {}, None)["right"].item())
 
+    @restarting
     def log_likelihood(self, X: str, y: str, *, where: str | None = None) -> float:
         """Of a label of two classes, for AIC or a likelihood-ratio test. Rows are not weighted."""
         self._require_classes("log_likelihood")
         self._require_fit()
         survey = self._survey(X, where)
+        self._require_scorable(survey)
         label = survey.run(binary_label(survey, y))
-        log_loss, _ = survey.run(validation.losses(self._predictions(survey.selection), label, probability=True))
-        return -log_loss
+        total = validation.log_loss(label, self._logs(self._scores(survey.selection)))
+        return -float(survey.run(ask(Question(f"as.matrix({total})")))[0])
 
+    @restarting
     def psi(
         self,
         X: str,
@@ -134,9 +144,12 @@ class LinearModel(Estimator):
     ) -> stability.Stability:
         """The stability of the predictions between two cohorts, as `Client.psi` gives a column's."""
         self._require_fit()
-        surveys = stability.cohorts(self._survey(X, None).client, X, expected, actual, actual_dataset)
+        surveys = stability.cohorts(self._snapshot(), X, expected, actual, actual_dataset)
+        for survey in surveys:
+            self._require_scorable(survey)
         return stability.compare(surveys, None, self._predictions, bins)
 
+    @restarting
     def evaluate(
         self,
         script: str,
@@ -152,7 +165,12 @@ class LinearModel(Estimator):
         `columns` defines further names on the same rows, as in {"exposure": "Amount"}.
         """
         self._require_fit()
-        survey = self._survey(X, where)
+        return self._evaluate(self._survey(X, where), script, y, columns or {}, args)
+
+    def _evaluate(
+        self, survey: Survey, script: str, y: str, columns: Mapping[str, str], args: Arguments | None
+    ) -> Result:
+        self._require_scorable(survey)
         selection = survey.selection
         label = survey.run(self._label(survey, y))
         values = {
@@ -161,14 +179,14 @@ class LinearModel(Estimator):
             "score": self._scores(selection),
             "prediction": self._predictions(selection),
         }
-        further = {name: selection.values(selection.variable(column)) for name, column in (columns or {}).items()}
+        further = {name: selection.values(selection.variable(column)) for name, column in columns.items()}
         for name in further:
             if not name.isidentifier() or name in values or selection.defines(name):
                 raise ValueError(f"'{name}' cannot name a column in the script: choose another word")
         lines = "".join(f"{name} = {dml}\n" for name, dml in (values | further).items())
         prefix = f"# Evaluates a fitted {type(self).__name__}.\n{selection.script()}{lines}"
         try:
-            return survey.client.run(prefix + script, args, tolerance=self.tolerance)
+            return survey.snapshot.run(prefix + script, selection.datasets_read, args, tolerance=self.tolerance)
         except errors.LarkspurError as error:
             own_line = (error.line or 0) - prefix.count("\n")
             error.line, error.source = (own_line, error.source) if own_line > 0 else (None, None)
@@ -198,7 +216,10 @@ class LinearModel(Estimator):
         if self._pairs_are_common(survey, encoders):
             with suppress(errors.TooFewRows):
                 return self._solve_with_hessian(survey, args, encoders, values)
-        self._run(survey, "glm.dml", {**args, "hessian": False}, encoders, values)
+        result = self._run(survey, "glm.dml", {**args, "hessian": False}, encoders, values)
+        if "information" in result and shows_dependence(result["information"], result["withheld"]):
+            del self.provenance_
+            raise errors.NumericallyUnstable("the columns do not determine the coefficients", UNSTABLE)
 
     def _solve_with_hessian(
         self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]
@@ -232,10 +253,21 @@ class LinearModel(Estimator):
     def _predictions(self, selection: Selection) -> str:
         return selection.define(LINKS[self._link].dml(self._scores(selection)))
 
-    def _validate(self, survey: Survey, predictions: str, y: str, bins: Bins) -> Any:
+    def _logs(self, scores: str) -> tuple[str, str]:
+        logs_dml = LINKS[self._link].logs_dml
+        assert logs_dml is not None, "every link for two classes has them"
+        return logs_dml(scores)
+
+    def _validate(self, survey: Survey, y: str, bins: Bins = 10) -> Any:
+        self._require_scorable(survey)
+        return self._validate_scores(survey, self._scores(survey.selection), y, bins)
+
+    def _validate_scores(self, survey: Survey, scores: str, y: str, bins: Bins) -> Any:
+        predictions = survey.selection.define(LINKS[self._link].dml(scores))
         if self._has_classes:
             sites = survey.selection.sites(self._encoders[0].variable)
-            return validation.of_scores(survey, predictions, sites, y, bins, probability=True)
+            return validation.of_scores(survey, predictions, sites, y, bins, self._logs(scores))
+        survey.run(_complete_numbers(survey, "y", y))
         return validation.of_predictions(survey, predictions, y, self.across_sites_)
 
     def _require_classes(self, method: str) -> None:
@@ -251,11 +283,16 @@ def _complete_numbers(survey: Survey, role: str, name: str) -> Task[str]:
 
     def faults(own: Survey) -> Task[Matrix]:
         values = own.selection.values(variable)
-        return ask(probe(f"cbind(is.nan({values}), {values} < {0 if role == 'weight' else '-Inf'})", 2))
+        least = 0 if role == "weight" else "-Inf"
+        return ask(probe(f"cbind(is.nan({values}), abs({values}) == Inf, {values} < {least})", 3))
 
-    missing, negative = yield from survey.at_sites_of(variable, faults)
+    missing, infinite, negative = yield from survey.at_sites_of(variable, faults)
     if missing != 0:
         raise errors.ScriptError(f"{argument} '{name}' has missing values", variable.hint_to_filter)
+    if infinite != 0:
+        raise errors.ScriptError(
+            f"{argument} '{name}' has infinite values", f'Add "notna(({variable.expression}) / 1)" to `where`.'
+        )
     if negative != 0:
         raise errors.ScriptError(f"{argument} '{name}' has negative values")
     return survey.selection.values(variable)

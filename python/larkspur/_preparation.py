@@ -46,15 +46,32 @@ class Preparation:
             check_bins(bins)
         _arguments.between("min_frequency", self.min_frequency, 0, 0.5)
         _arguments.between("winsorize", self.winsorize, 0, 0.25)
-        if not (isinstance(self.impute, Real) and math.isfinite(self.impute)):
+        _arguments.true_or_false("monotonic", self.monotonic)
+        _arguments.true_or_false("missing_indicator", self.missing_indicator)
+        if not (_arguments.is_number(self.impute) and math.isfinite(self.impute)):
             _arguments.one_of("impute, unless it is a number,", self.impute, ("mean", "median", None))
+        self._require_effect(variables)
+
+    def _require_effect(self, variables: Sequence[Variable]) -> None:
+        """Refuses a parameter that the chosen encodings would pass over."""
+        binned = [v.name for v in variables if self._encoding(v) != "auto" and not v.levels]
+        edges = not isinstance(self.bins, Mapping | Real)
+        if idle := [name for name in self.bins if name not in binned] if isinstance(self.bins, Mapping) else []:
+            raise ValueError(f"bins for '{idle[0]}' need a number or a date, with encoding=\"onehot\" or \"woe\"")
+        if edges and not binned:
+            raise ValueError('edges in bins need a number or a date, with encoding="onehot" or "woe"')
+        if self.monotonic and not any(self._encoding(variable) == "woe" for variable in variables):
+            raise ValueError('monotonic=True needs encoding="woe"')
+
+    def _encoding(self, variable: Variable) -> str:
+        return self.encoding.get(variable.name, "auto") if isinstance(self.encoding, Mapping) else self.encoding
 
     def _learn(self, survey: Survey, variable: Variable, label: Label | None) -> Task[Encoder]:
-        encoding = self.encoding.get(variable.name, "auto") if isinstance(self.encoding, Mapping) else self.encoding
+        encoding = self._encoding(variable)
         bins = self.bins.get(variable.name, DEFAULT_BINS) if isinstance(self.bins, Mapping) else self.bins
         if encoding == "woe" and label is not None:
             fine = yield from classed_variable(survey, variable, label)
-            classes = coarse_classes(fine, bins, self.monotonic)
+            classes = coarse_classes(fine, bins, self.monotonic).with_rare_pooled(self.min_frequency)
             return Binned(variable, classes.bins, weights(classes).tolist())
         return (yield from survey.at_sites_of(variable, lambda own: self._learn_alone(own, variable, encoding, bins)))
 
@@ -79,12 +96,18 @@ class Preparation:
             raise errors.ScriptError(f"'{variable.name}' has missing values", 'Give impute="mean", or filter them out.')
         countable = not np.isnan([missing, present]).any()
         fill = float(self.impute) if isinstance(self.impute, Real) else math.nan
-        if self.impute in ("mean", None) and countable:
+        if self.impute == "mean" and countable:
             total = f"sum(replace(target = {values}, pattern = NaN, replacement = 0)) / sum(!is.nan({values}))"
             [fill] = yield from ask(optional(total if missing else f"mean({values})"))
-        shares = [0.5] * math.isnan(fill) + [self.winsorize, 1 - self.winsorize] * bool(self.winsorize)
-        cells = (yield from partition_near(survey, values, shares)) if shares else []
-        fill = float(np.nan_to_num(quantile(cells, 0.5).value if math.isnan(fill) else fill))
+        by_median = self.impute is not None and not math.isfinite(fill)
+        shares = [0.5] * by_median + [self.winsorize, 1 - self.winsorize] * bool(self.winsorize)
+        cells = (yield from partition_near(survey, variable, shares)) if shares else []
+        fill = float(quantile(cells, 0.5).value if by_median else fill)
+        if math.isnan(fill) and missing != 0:
+            raise errors.TooFewRows(
+                f"'{variable.name}' has missing values, and some lender has too few rows to learn a fill from",
+                f'Give impute=<a number>, or "fillna({variable.expression}, <a number>)", or widen `where`.',
+            )
         lower, upper = (yield from _limits(values, cells, self.winsorize)) if self.winsorize else (-math.inf, math.inf)
         return Numeric(variable, fill, lower, upper, bool(missing == 0), bool(self.missing_indicator and missing == 1))
 
@@ -95,7 +118,7 @@ def _limits(values: str, cells: Sequence[Cell], share: float) -> Task[tuple[floa
     if len(cells) < 3:
         return -math.inf, math.inf
     edges = [cell.bin.upper for cell in cells[:-1]]
-    below = np.cumsum([cell.count for cell in cells[:-1]]) / sum(cell.count for cell in cells)
+    below = np.cumsum([cell.count for cell in cells[:-1]]) / sum(cell.count - cell.absent for cell in cells)
     lows = [(edge, Bin(-math.inf, math.nextafter(edge, -math.inf)), part) for edge, part in zip(edges[:-1], below)]
     highs = [(edge, Bin(edge, math.inf), 1 - part) for edge, part in zip(edges[1:], below[1:])]
     lower, upper = yield from together(_nearest_limit(values, side, share) for side in (lows, highs))

@@ -4,7 +4,8 @@ import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
-from ._expressions import Term, chain, parse, spelled
+from . import errors
+from ._expressions import Term, chain, condition, finite, parse, spelled
 from .catalog import Column, Dataset, Holding, suggestion
 
 Columns = str | Sequence[str] | None
@@ -56,13 +57,14 @@ class Selection:
             raise TypeError(f"where must be text such as 'age <= 30', not a {type(where).__name__}")
         self.dataset = catalog[dataset]
         self.where = where
+        self.datasets_read: set[str] = set()
         self._catalog = catalog
         self._names: dict[str, str] = {}
         conditions = [] if where is None else self._filter(where).conjuncts()
-        site = next((condition for condition in conditions if condition.operator == "site"), None)
+        site = next((one for one in conditions if one.operator == "site"), None)
         self.holdings = self.dataset.federation_map if site is None else [self._holding(*site.operands)]
         self._range = "" if site is None else _range_of(self.holdings[0])
-        conditions = [condition for condition in conditions if condition is not site]
+        conditions = [one for one in conditions if one is not site]
         self._conditions = [one for one in conditions if beside is None or self._sites(one) <= self.sites(beside)]
         self._cohort = self._define(self._dml(chain("And", self._conditions)), "cohort") if self._conditions else None
 
@@ -74,9 +76,7 @@ class Selection:
         plain = name.replace(" ", "_").isidentifier() and not {"not", "and", "or"} & set(name.split())
         if plain or name in self.dataset.columns or name in self._catalog or self._holds(dataset, column):
             return Variable(name, Term("column", (self._column(name),)))
-        term = parse(name, self._column)
-        unbounded = any(part.operator in ("Div", "FloorDiv", "Pow", "log", "exp") for part in term.terms())
-        return Variable(name, Term("Finite", (term,)) if unbounded and term.kind == "number" else term)
+        return Variable(name, finite(parse(name, self._column)))
 
     def variables(self, columns: Columns, but: Sequence[str | None] = ()) -> list[Variable]:
         """By default, every column of the main dataset but those behind `but`, such as the label."""
@@ -96,13 +96,19 @@ class Selection:
         """The name, in the script, of a variable's values on the cohort."""
         return self._on_cohort(self._dml(variable.term))
 
+    def short_name(self, name: str) -> str | None:
+        """`dataset.column` without the dataset, unless that is the name of another column."""
+        holder, column = self._find(name)
+        is_other = holder != self.dataset.name and column in self.dataset.columns
+        return column if name == f"{holder}.{column}" and not is_other else None
+
     def sites(self, variable: Variable) -> frozenset[str]:
         """Those that hold its columns."""
         return self._sites(variable.term)
 
     def is_filtered_elsewhere(self, variable: Variable) -> bool:
         """Then an aggregate of it on the cohort takes a masked product."""
-        return not all(self._sites(condition) <= self.sites(variable) for condition in self._conditions)
+        return not all(self._sites(one) <= self.sites(variable) for one in self._conditions)
 
     def size(self) -> str:
         return f"nrow({self._on_cohort(f'{self._read(self.dataset.name)}[, 1]')})"
@@ -130,7 +136,7 @@ class Selection:
         term = parse(where, self._column)
         if term.kind != "boolean" and (term.kind != "number" or term.operator != "column"):
             raise ValueError(f"where must be a condition such as 'age <= 30' or 'fold(5, 7) != 1', not '{where}'")
-        return term
+        return condition(term)
 
     def _holding(self, site: str) -> Holding:
         holdings = {held.site: held for held in self.dataset.federation_map if held.rows > 0}
@@ -142,6 +148,7 @@ class Selection:
         return self._names.setdefault(dml, f"{prefix}{len(self._names) + 1}")
 
     def _read(self, dataset: str) -> str:
+        self.datasets_read.add(dataset)
         return self._define(f"read({json.dumps(dataset, ensure_ascii=False)}){self._range}", "data")
 
     def _dml(self, term: Term) -> str:
@@ -179,6 +186,11 @@ class Selection:
         else:
             holder = self._catalog[dataset]
         holder.position(column)
+        if holder is not self.dataset and holder.name not in self.dataset.same_keys_as:
+            raise errors.KeyMismatch(
+                f"'{name}' cannot stand beside the rows of '{self.dataset.name}': '{holder.name}' has other keys",
+                f"To see it by itself, give '{holder.name}' as the dataset.",
+            )
         return holder.name, column
 
 

@@ -7,6 +7,7 @@ from . import _arguments, errors
 from ._estimator import Estimator
 from ._labels import Matrix, labelled
 from ._selection import Columns
+from ._snapshot import restarting
 
 
 @dataclass(eq=False, repr=False)
@@ -22,8 +23,12 @@ class PCA(Estimator):
     _: KW_ONLY
     standardize: bool = True
 
+    @restarting
     def fit(self, X: str, y: None = None, columns: Columns = None, *, where: str | None = None) -> Self:
         """`X` names a dataset, and `where` a cohort, as in "age <= 30". By default, text columns are left out."""
+        if y is not None:
+            raise ValueError(f"a PCA takes no label: to choose columns, give columns={y!r}")
+        _arguments.true_or_false("standardize", self.standardize)
         args: dict[str, int] = {"standardize": bool(self.standardize)}
         if self.n_components is not None:
             _arguments.whole_number("n_components", self.n_components, 1)

@@ -203,7 +203,10 @@ public final class Coordinators implements AutoCloseable {
                     new ApiConfig(apiAddress, credentials.sslContext(), folder.resolve("tokens"), apis),
                     ledger,
                     jobs,
-                    new Sites(() -> new Catalog(List.of(LOANS)), () -> List.of(lenderHealth)),
+                    new Sites(
+                            () -> new Catalog(List.of(LOANS)),
+                            () -> List.of(lenderHealth),
+                            () -> lenderHealth.version().isEmpty() ? List.of(LENDER) : List.of()),
                     new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
             ledger.start(this);
         }
@@ -224,6 +227,14 @@ public final class Coordinators implements AutoCloseable {
                     cable.cut(silent);
                 }
             });
+        }
+
+        /** Starts this node, and returns once the link from the other has carried that many bytes and gone silent. */
+        public void startUntilCut(Node from, long bytes) throws IOException {
+            Cable cable = cables.get(List.of(from, this));
+            cable.cutAfter(bytes);
+            start();
+            await().atMost(PATIENCE).until(cable::isCut);
         }
 
         public void awaitRole(ReplicaStatus.Role role) {

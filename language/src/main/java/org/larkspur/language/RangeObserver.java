@@ -9,8 +9,11 @@ public interface RangeObserver {
     /** Where an aggregate stands towards the script's loops. */
     record Place(int line, boolean inLoop, boolean restsOnLoop) {}
 
-    /** Whether ranges are cut back after each turn of a loop, and decisions in loops are let pass. */
-    boolean cutsLoops();
+    /**
+     * Whether the ranges are to prove the result by themselves. They are then not cut back in loops, and the run fails if it
+     * makes a size, a parameter or a name of a rounded value, which would leave its range behind.
+     */
+    boolean proves();
 
     /** Hears of each value that goes into a recipe for the sites. */
     void broadcasts(RangedMatrix value);

@@ -2,6 +2,7 @@ package org.larkspur.masked;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +13,10 @@ import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Declined;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Variety;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.kernels.ring.RingMatrix;
@@ -24,6 +28,7 @@ import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.scan.BufferNeeds;
 import org.larkspur.site.scan.Tile;
 import org.larkspur.site.store.Pin;
 import org.slf4j.Logger;
@@ -113,7 +118,18 @@ public final class MaskedJoins implements MaskedExchange {
         if (bytes > WorkMemory.LARGEST_MASKED_PRODUCT) {
             return CompletableFuture.failedFuture(Declined.because(Refusal.TOO_LARGE));
         }
-        if (!buffers.tryTake(bytes)) {
+        Optional<Runnable> cursors;
+        try {
+            // A host has two at once.
+            cursors = here.site()
+                    .evaluator()
+                    .roomForCursors(
+                            2 * BufferNeeds.mostBytesOfCursor(assignment.side().roots()));
+        } catch (Declined tooLarge) {
+            return CompletableFuture.failedFuture(tooLarge);
+        }
+        if (cursors.isEmpty() || !buffers.tryTake(bytes)) {
+            cursors.ifPresent(Runnable::run);
             return CompletableFuture.failedFuture(new CancellationException());
         }
         CompletableFuture<AdditiveShare> share = new CompletableFuture<>();
@@ -131,6 +147,7 @@ public final class MaskedJoins implements MaskedExchange {
                 share.completeExceptionally(e);
             } finally {
                 buffers.giveBack(bytes);
+                cursors.get().run();
             }
         });
         return share;
@@ -174,15 +191,21 @@ public final class MaskedJoins implements MaskedExchange {
         }
     }
 
-    /** Each of the two passes has a tile of rows for every node of the operand. */
-    private static long buffersOf(ProductAssignment assignment) {
-        long columns = RowExpr.inputsFirst(assignment.side().roots()).stream()
-                .mapToLong(RowExpr::cols)
+    /** Each of the two passes has a tile of rows for every node of the operand, and its factors padded to a panel's width. */
+    private long buffersOf(ProductAssignment assignment) {
+        List<RowExpr> nodes = RowExpr.inputsFirst(assignment.side().roots());
+        long columns = nodes.stream().mapToLong(RowExpr::cols).sum();
+        long widest = nodes.stream().mapToLong(RowExpr::cols).max().orElse(0);
+        long weights = nodes.stream()
+                .filter(node -> node.op().unperturbed() instanceof RowOp.Product)
+                .mapToLong(node -> (widest + node.input(0).cols()) * node.cols())
                 .sum();
+        Rules rules = new Rules(here.site().policy().current().threshold());
         MaskedProductShape shape = assignment.shape();
         long cells = (long) BLOCKS_HELD * MaskedProductShape.BLOCK_CELLS
                 + (long) PRODUCTS_HELD * shape.callerCols() * shape.hostCols();
-        return 2 * columns * Tile.ROWS * Double.BYTES
+        return 2 * (columns * Tile.ROWS + weights) * Double.BYTES
+                + Variety.mostBytes(rules) * assignment.side().resultRows()
                 + cells * RingMatrix.CELL_BYTES
                 + (long) SUPPLIES_HELD * assignment.suppliesBytes();
     }

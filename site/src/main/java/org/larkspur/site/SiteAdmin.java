@@ -10,15 +10,20 @@ import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Optional;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.site.boundary.MissingLine;
+import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.Published;
 import org.larkspur.site.store.Secret;
 
-/** The operator's side of publishing. Whoever can read the site's secret may publish; nobody else can. */
+/** What a site's operator does to it. Whoever can read the site's secret may publish; nobody else can. */
 public final class SiteAdmin {
     static final String PATH = "/publish";
 
@@ -33,14 +38,14 @@ public final class SiteAdmin {
      *
      * @throws ImportException if the site refuses the folder, in which case nothing has changed
      */
-    public static DataVersion publish(SiteConfig config, Path folder) throws IOException {
+    public static Published publish(SiteConfig config, Path folder) throws IOException {
         long deadline = System.nanoTime() + TIME_TO_LISTEN.toNanos();
         while (true) {
             try {
-                Optional<DataVersion> version =
+                Optional<Published> published =
                         ask(config, folder.toAbsolutePath().normalize().toString());
-                if (version.isPresent()) {
-                    return version.get();
+                if (published.isPresent()) {
+                    return published.get();
                 }
             } catch (ConnectException e) {
                 if (System.nanoTime() - deadline > 0) {
@@ -51,12 +56,28 @@ public final class SiteAdmin {
         }
     }
 
+    /**
+     * Lets a site that has lost lines of its boundary log serve again, once the log says so. The site must be stopped.
+     *
+     * @return the number of the line that records the loss
+     */
+    public static long recordLogLoss(SiteConfig config, String reason) throws IOException {
+        try (FileChannel lock =
+                FileChannel.open(SiteMain.lockFileOf(config), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new IOException(config.name() + " is running; stop it first");
+            }
+            return new RecordedLoss(config.site(), config.boundaryLog(), config.boundaryLogCopy())
+                    .write(new MissingLine(config.markDir()).read(), reason);
+        }
+    }
+
     static String proof(SiteConfig config, String folder) throws IOException {
         return "Bearer " + HexFormat.of().formatHex(new Secret(config.siteSecret()).derive("publish " + folder));
     }
 
     /** Empty while the site is starting. */
-    private static Optional<DataVersion> ask(SiteConfig config, String folder) throws IOException {
+    private static Optional<Published> ask(SiteConfig config, String folder) throws IOException {
         URI address = URI.create(
                 "http://" + config.http().host() + ":" + config.http().port() + PATH);
         HttpURLConnection call = (HttpURLConnection) address.toURL().openConnection(Proxy.NO_PROXY);
@@ -67,7 +88,7 @@ public final class SiteAdmin {
                 request.write(folder.getBytes(UTF_8));
             }
             return switch (call.getResponseCode()) {
-                case HttpURLConnection.HTTP_OK -> Optional.of(new DataVersion(text(call.getInputStream())));
+                case HttpURLConnection.HTTP_OK -> Optional.of(published(text(call.getInputStream())));
                 case HttpURLConnection.HTTP_UNAVAILABLE -> Optional.empty();
                 case HttpURLConnection.HTTP_BAD_REQUEST -> throw new ImportException(text(call.getErrorStream()));
                 default -> throw new IOException(config.name() + " could not publish: " + text(call.getErrorStream()));
@@ -75,6 +96,12 @@ public final class SiteAdmin {
         } finally {
             call.disconnect();
         }
+    }
+
+    /** A site of an earlier release gives only the version. */
+    private static Published published(String reply) {
+        String[] parts = reply.split("\n", 2);
+        return new Published(new DataVersion(parts[0]), parts.length > 1 ? parts[1] : "");
     }
 
     private static String text(InputStream body) throws IOException {

@@ -11,6 +11,7 @@ import java.util.ServiceLoader;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
@@ -80,14 +81,15 @@ public record SiteNode(
                 log,
                 Math.max(2, config.scanThreads())));
         Gateway gateway = new Gateway(config.markDir(), store, policy, log, evaluator, joins, Scheduler.system());
+        FatalErrors.beforeExit(gateway::dying);
         ProtocolVersion protocol = new ProtocolVersion();
         gateway.dial(
                 new LinkDialer(credentials, protocol),
                 config.coordinators().stream()
                         .map(at -> new Endpoint(at.name(), at.host(), at.port()))
                         .toList());
-        LogArchiver archiver =
-                new LogArchiver(config.boundaryLog(), config.boundaryLogCopy(), config.boundaryLogArchives());
+        LogArchiver archiver = new LogArchiver(
+                config.boundaryLog(), config.boundaryLogCopy(), config.boundaryLogArchives(), config.markDir());
         archiver.start(Scheduler.system());
         return new SiteNode(store, evaluator, log, archiver, gateway, protocol);
     }
@@ -129,6 +131,14 @@ public record SiteNode(
                 new Secret(config.siteSecret()),
                 () -> policy.current().threshold(),
                 GRACE);
+    }
+
+    /** Why the boundary log lets nothing leave, if it does not. */
+    Optional<String> logFault() {
+        if (gateway.logRolledBack()) {
+            return Optional.of("boundary log rolled back");
+        }
+        return log.failing() ? Optional.of("boundary log unwritable") : Optional.empty();
     }
 
     /** Does the store's upkeep on the calling thread, and returns only if the store can no longer be trusted. */

@@ -2,6 +2,7 @@ package org.larkspur.accuracy.ranges;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,8 +67,8 @@ public final class AggregateHistory {
         /** For each cell, the furthest that a run was from it, for errors of their real size. Null if none was compared. */
         private double[] moved;
 
-        /** For each cell, bit 0 if some run had it negative, and bit 1 if some had it positive. */
-        private byte[] signs;
+        /** The cells that some run had negative. */
+        private final BitSet negative = new BitSet(0);
 
         Matrix answer() {
             return answer;
@@ -77,26 +78,22 @@ public final class AggregateHistory {
             return moved == null ? 0 : moved[cell];
         }
 
-        /** A sum of squares is so, however little else is sure of it. */
-        boolean isNeverNegative(int cell) {
-            return signs != null && (signs[cell] & 1) == 0;
-        }
-
-        boolean isNeverPositive(int cell) {
-            return signs != null && (signs[cell] & 2) == 0;
+        boolean wasNegative(int cell) {
+            return answer.values()[cell] < 0 || negative.get(cell);
         }
 
         private void compare(Matrix other, double amplification) {
             double[] own = answer.values();
             moved = moved == null ? new double[own.length] : moved;
-            signs = signs == null ? new byte[own.length] : signs;
+
             for (int cell = 0; cell < own.length; cell++) {
                 double theirs = other.values()[cell];
                 double apart = Double.compare(own[cell], theirs) == 0 ? 0 : Math.abs(own[cell] - theirs);
                 moved[cell] =
                         Math.max(moved[cell], Double.isNaN(apart) ? Double.POSITIVE_INFINITY : apart / amplification);
-                signs[cell] |=
-                        (byte) ((Math.min(own[cell], theirs) < 0 ? 1 : 0) | (Math.max(own[cell], theirs) > 0 ? 2 : 0));
+                if (theirs < 0) {
+                    negative.set(cell);
+                }
             }
         }
 

@@ -73,8 +73,8 @@ public final class ClaimedRanges implements RangeObserver {
     }
 
     @Override
-    public boolean cutsLoops() {
-        return false;
+    public boolean proves() {
+        return true;
     }
 
     @Override

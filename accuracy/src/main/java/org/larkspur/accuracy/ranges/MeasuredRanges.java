@@ -34,9 +34,6 @@ public final class MeasuredRanges implements RangeObserver {
     private static final int ALLOWED_PLACES = 8192;
     private static final int MOST_CELLS_ALLOWED_SINGLY = 4096;
 
-    /** Each costs the sites a slow pass. */
-    private static final int MOST_CHECKS = 128;
-
     private static final int MOST_CHECKS_OF_A_LOOP = 4;
     private static final long MOST_CELLS_OF_CHECKS = 1 << 20;
 
@@ -72,8 +69,8 @@ public final class MeasuredRanges implements RangeObserver {
     }
 
     @Override
-    public boolean cutsLoops() {
-        return true;
+    public boolean proves() {
+        return false;
     }
 
     @Override
@@ -95,6 +92,8 @@ public final class MeasuredRanges implements RangeObserver {
         }
         boolean rounds = !(aggregate instanceof Fragment.Extremes)
                 || check.map(known -> known.rounded()[known.roots().getFirst()]).orElse(false);
+        boolean squares = Squares.areSummedBy(aggregate);
+        boolean gram = Squares.areOnTheDiagonalOf(aggregate);
         RangedMatrix.Builder ranges = new RangedMatrix.Builder(answer);
         for (int cell = 0; cell < answer.values().length; cell++) {
             double value = answer.values()[cell];
@@ -107,11 +106,10 @@ public final class MeasuredRanges implements RangeObserver {
                 radius = Math.max(
                         radius,
                         rounds && value != Math.rint(value) ? SumRanges.MOST_PLACES * PLACE * Math.abs(value) : 0);
+                boolean neverNegative =
+                        (squares || (gram && cell % (answer.cols() + 1) == 0)) && !entry.wasNegative(cell);
                 ranges.full(
-                        cell,
-                        new Range(
-                                entry.isNeverNegative(cell) ? Math.max(0, value - radius) : value - radius,
-                                entry.isNeverPositive(cell) ? Math.min(0, value + radius) : value + radius));
+                        cell, new Range(neverNegative ? Math.max(0, value - radius) : value - radius, value + radius));
             }
         }
         return ranges.build();
@@ -123,7 +121,9 @@ public final class MeasuredRanges implements RangeObserver {
             return true;
         }
         Lineage name = check.lineage();
-        if (wanted.size() < MOST_CHECKS && cellsOfChecks < MOST_CELLS_OF_CHECKS && !wanted.containsKey(name)) {
+        if (wanted.size() < RangeCheck.MOST_IN_A_STEP
+                && cellsOfChecks < MOST_CELLS_OF_CHECKS
+                && !wanted.containsKey(name)) {
             wanted.put(name, new WantedCheck(check, place.line()));
             cellsOfChecks += check.allowance().values().length
                     + check.steps().stream()

@@ -27,6 +27,9 @@ import org.larkspur.algebra.rows.RowOp;
 public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<Integer> roots, Matrix allowance) {
     public static final int MOST_STEPS = 1024;
 
+    /** Each costs a site a slow pass. */
+    public static final int MOST_IN_A_STEP = 128;
+
     /** Which of a cell's ranges must be within the allowance. */
     public enum Scope {
         /** What comes through jumps, poles and clamps. */

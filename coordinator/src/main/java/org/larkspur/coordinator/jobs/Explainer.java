@@ -56,13 +56,21 @@ final class Explainer implements AutoCloseable {
         workers.shutdownNow();
     }
 
+    private Future<Explanation> begin(JobRequest request) {
+        try {
+            return workers.submit(() -> {
+                try (JobMemory.Account account = memory.open()) {
+                    return ScopedValue.where(MemoryAccount.OF_JOB, account)
+                            .call(() -> engine.explain(request.submission(), request.options()));
+                }
+            });
+        } catch (OutOfMemoryError _) {
+            throw new Overloaded("the coordinator can start no more threads just now");
+        }
+    }
+
     private Explanation run(JobRequest request) throws InterruptedException {
-        Future<Explanation> plan = workers.submit(() -> {
-            try (JobMemory.Account account = memory.open()) {
-                return ScopedValue.where(MemoryAccount.OF_JOB, account)
-                        .call(() -> engine.explain(request.submission(), request.options()));
-            }
-        });
+        Future<Explanation> plan = begin(request);
         try {
             // A second at a time, so that a pause of the whole process is not held against the script.
             for (long second = 0; second < TIME_LIMIT.toSeconds(); second++) {
@@ -77,9 +85,11 @@ final class Explainer implements AutoCloseable {
                     "the script could not be planned in %d seconds".formatted(TIME_LIMIT.toSeconds()),
                     "Split it into smaller scripts.");
         } catch (ExecutionException e) {
-            throw e.getCause() instanceof LarkspurException refusal
-                    ? refusal
-                    : new IllegalStateException("planning failed", e.getCause());
+            throw switch (e.getCause()) {
+                case LarkspurException refusal -> refusal;
+                case OutOfMemoryError _ -> new Overloaded("the coordinator ran out of memory while planning");
+                case null, default -> new IllegalStateException("planning failed", e.getCause());
+            };
         } finally {
             plan.cancel(true);
         }

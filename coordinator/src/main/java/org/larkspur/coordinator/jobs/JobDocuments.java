@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.driver.JobResult;
@@ -32,6 +35,10 @@ public final class JobDocuments {
 
     /** An entry has room for two documents, or pieces of one. */
     private static final int PIECE_BYTES = LeaderTerm.MAX_ATTACHED_BYTES / 2;
+
+    private static final String SHARE_IS_FULL = "your recent jobs fill your share of the space for results";
+    private static final String WAIT_FOR_ROOM =
+            "None is dropped in its first 7 days. Try again when your oldest jobs have reached that age.";
 
     private final Ledger ledger;
 
@@ -61,6 +68,19 @@ public final class JobDocuments {
     Optional<RecoveryLog> recovery(JobId id) {
         return RecoveryLog.resuming(
                 ledger.pieces(id, Document.RECOVERY), index -> ledger.readPiece(id, Document.RECOVERY, index));
+    }
+
+    void checkRoomForJob(AnalystId analyst) {
+        if (ledger.isFullFor(analyst)) {
+            throw new Overloaded(SHARE_IS_FULL, WAIT_FOR_ROOM);
+        }
+    }
+
+    /** A result's size is not known when its job is accepted, and a thousand may be accepted at once. */
+    void checkRoomForResult(AnalystId analyst) {
+        if (ledger.isOverfullFor(analyst)) {
+            throw new LarkspurException(ErrorCode.LIMIT_EXCEEDED, SHARE_IS_FULL, WAIT_FOR_ROOM);
+        }
     }
 
     boolean hasEnded(JobId id) {
@@ -105,27 +125,49 @@ public final class JobDocuments {
 
     /** A plan is only for reading, so one that is too long is cut to its estimate rather than fail the job. */
     private static byte[] encodePlan(Explanation plan) {
-        byte[] whole = toJson(plan);
-        return whole.length <= PIECE_BYTES
-                ? whole
-                : toJson(new Explanation(
-                        plan.estimate(), List.of(), List.of(), plan.warnings(), "The plan was too long to keep."));
+        String note = "The plan was too long to keep.";
+        return toJson(plan)
+                .or(() -> toJson(new Explanation(plan.estimate(), List.of(), List.of(), plan.warnings(), note)))
+                .orElseGet(
+                        () -> encode(new Explanation(plan.estimate(), List.of(), List.of(), List.of(), note), "plan"));
     }
 
-    private static byte[] encode(Object document, String what) {
-        byte[] bytes = toJson(document);
-        if (bytes.length > PIECE_BYTES) {
-            throw new LarkspurException(
-                    ErrorCode.LIMIT_EXCEEDED, "the " + what + " is too long to store", "Shorten it.");
-        }
-        return bytes;
+    static byte[] encode(Object document, String what) {
+        return toJson(document)
+                .orElseThrow(() -> new LarkspurException(
+                        ErrorCode.LIMIT_EXCEEDED, "the " + what + " is too long to store", "Shorten it."));
     }
 
-    private static byte[] toJson(Object document) {
+    /** Empty if it does not fit in a piece. It stops there, since one string that occurs often can make gigabytes. */
+    private static Optional<byte[]> toJson(Object document) {
+        Piece piece = new Piece();
         try {
-            return JSON.writeValueAsBytes(document);
+            JSON.writeValue(piece, document);
+            return Optional.of(piece.bytes.toByteArray());
         } catch (IOException e) {
+            if (piece.overflowed) {
+                return Optional.empty();
+            }
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static final class Piece extends OutputStream {
+        final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        boolean overflowed;
+
+        @Override
+        public void write(int one) throws IOException {
+            write(new byte[] {(byte) one}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] more, int from, int length) throws IOException {
+            if (length > PIECE_BYTES - bytes.size()) {
+                overflowed = true;
+                throw new IOException("the document does not fit in a piece");
+            }
+            bytes.write(more, from, length);
         }
     }
 }

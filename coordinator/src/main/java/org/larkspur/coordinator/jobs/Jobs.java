@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -39,10 +40,22 @@ public final class Jobs implements Leadership, AutoCloseable {
     private final Function<AttemptId, Optional<String>> waitReasons;
     private final JobDocuments documents;
     private final Explainer explainer;
+    private final ThreadFactory threads;
+    private final SubmissionsInFlight inFlight = new SubmissionsInFlight();
     private volatile Dispatcher dispatcher;
 
     /** @param waitReasons says what a running attempt is waiting for, if anything */
     public Jobs(Ledger ledger, Engine engine, JobLimits limits, Function<AttemptId, Optional<String>> waitReasons) {
+        this(ledger, engine, limits, waitReasons, Attempt.DEEP_THREADS);
+    }
+
+    Jobs(
+            Ledger ledger,
+            Engine engine,
+            JobLimits limits,
+            Function<AttemptId, Optional<String>> waitReasons,
+            ThreadFactory threads) {
+        this.threads = threads;
         this.ledger = ledger;
         this.engine = engine;
         this.limits = limits;
@@ -53,7 +66,7 @@ public final class Jobs implements Leadership, AutoCloseable {
 
     @Override
     public void lead(LeaderTerm leaderTerm) {
-        Dispatcher next = new Dispatcher(leaderTerm, documents, engine, limits);
+        Dispatcher next = new Dispatcher(leaderTerm, documents, engine, limits, threads);
         try {
             next.enqueue(ledger.unfinished());
         } finally {
@@ -79,6 +92,12 @@ public final class Jobs implements Leadership, AutoCloseable {
      * @throws RequestIdReused if that earlier job has another script or other arguments
      */
     public JobId submit(JobRequest request, String requestId) throws IOException, InterruptedException {
+        try (SubmissionsInFlight.Claim _ = inFlight.claim(request.submission().analyst(), requestId)) {
+            return accept(request, requestId);
+        }
+    }
+
+    private JobId accept(JobRequest request, String requestId) throws IOException, InterruptedException {
         AnalystId analyst = request.submission().analyst();
         Dispatcher leading = leading();
         Optional<Job> earlier = ledger.requested(analyst, requestId);
@@ -86,6 +105,7 @@ public final class Jobs implements Leadership, AutoCloseable {
             return repeated(earlier.get(), request);
         }
         leading.checkRoomFor(analyst);
+        documents.checkRoomForJob(analyst);
         JobId id = new JobId(UUID.randomUUID().toString());
         JobDocuments.accept(leading.leaderTerm(), id, requestId, request, explain(request));
         Optional<Job> accepted = ledger.job(id);

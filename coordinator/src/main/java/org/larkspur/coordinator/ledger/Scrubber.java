@@ -2,8 +2,12 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.id.JobId;
@@ -36,7 +40,7 @@ final class Scrubber {
         try {
             return machine.packs().read(extent);
         } catch (IOException damage) {
-            byte[] copy = copyFromPeers(piece, extent).orElseThrow(() -> damage);
+            byte[] copy = copyFrom(new ArrayList<>(peers), piece, extent).orElseThrow(() -> damage);
             try {
                 machine.packs().overwrite(extent, copy);
                 LOG.warn("repaired {} from another coordinator: {}", piece, damage.getMessage());
@@ -49,7 +53,50 @@ final class Scrubber {
 
     /** Answers a peer from this disk alone, with no bytes if it has no sound copy. */
     static byte[] readForPeer(LedgerMachine machine, byte[] request) throws IOException {
-        Piece piece = LedgerEntry.JSON.readValue(request, Piece.class);
+        return readOwn(machine, LedgerEntry.JSON.readValue(request, Piece.class));
+    }
+
+    static Map<String, Map<Piece, Extent>> piecesByPack(JobTable.Image image) {
+        Map<String, Map<Piece, Extent>> byPack = new HashMap<>();
+        for (JobTable.Row row : image.rows()) {
+            row.without(Document.RECOVERY).documents().forEach((document, extents) -> {
+                for (int i = 0; i < extents.size(); i++) {
+                    byPack.computeIfAbsent(extents.get(i).pack(), _ -> new LinkedHashMap<>())
+                            .put(new Piece(row.job().id(), document, i), extents.get(i));
+                }
+            });
+        }
+        return byPack;
+    }
+
+    /**
+     * A snapshot is about to replace this disk's packs, and must not spread the leader's damage. A piece that came damaged
+     * is taken from this disk, or from a peer.
+     */
+    void mend(Map<Piece, Extent> pieces, PackFiles received) throws IOException {
+        List<PeerClient> answering = new ArrayList<>(peers);
+        for (Map.Entry<Piece, Extent> piece : pieces.entrySet()) {
+            Extent extent = piece.getValue();
+            try {
+                received.read(extent);
+            } catch (IOException damage) {
+                Optional<byte[]> copy = Optional.of(readOwn(machine, piece.getKey()))
+                        .filter(own -> isCopyOf(extent, own))
+                        .or(() -> copyFrom(answering, piece.getKey(), extent));
+                if (copy.isPresent()) {
+                    received.overwrite(extent, copy.get());
+                } else {
+                    LOG.error("{} came damaged, and no sound copy can be reached", piece.getKey());
+                }
+            }
+        }
+    }
+
+    private static boolean isCopyOf(Extent extent, byte[] bytes) {
+        return bytes.length == extent.length() && Checksum.of(bytes) == extent.checksum();
+    }
+
+    private static byte[] readOwn(LedgerMachine machine, Piece piece) {
         List<Extent> extents = machine.table()
                 .row(piece.job())
                 .map(row -> row.documents().get(piece.document()))
@@ -84,15 +131,20 @@ final class Scrubber {
         }
     }
 
-    /** The checksum is this coordinator's own, so a peer that lags or is damaged cannot slip in other bytes. */
-    private Optional<byte[]> copyFromPeers(Piece piece, Extent extent) {
-        for (PeerClient peer : peers) {
+    /**
+     * The checksum is the extent's own, so a peer that lags or is damaged cannot slip in other bytes.
+     *
+     * @param answering loses the peers that do not answer
+     */
+    private static Optional<byte[]> copyFrom(List<PeerClient> answering, Piece piece, Extent extent) {
+        for (PeerClient peer : List.copyOf(answering)) {
             try {
                 byte[] copy = peer.call(PeerCall.PIECE, LedgerEntry.JSON.writeValueAsBytes(piece));
-                if (copy.length == extent.length() && Checksum.of(copy) == extent.checksum()) {
+                if (isCopyOf(extent, copy)) {
                     return Optional.of(copy);
                 }
             } catch (IOException e) {
+                answering.remove(peer);
                 LOG.debug("a peer could not be asked for {}", piece, e);
             }
         }

@@ -24,12 +24,26 @@ import org.larkspur.gate.view.ViewFinder;
  * @param condition whether any value but zero takes a row, and not only a one
  */
 public record InnerFilter(RowExpr vector, boolean condition) {
+    /** A proof is over before its thread does anything else, so a small one does not grow with the work in hand. */
+    private static final long BYTES_OF_ANY_THREAD = 1 << 20;
+
     /** The inputs of a node that may filter it. */
     public static List<InnerFilter> of(
             RowExpr node, Map<RowExpr, ColumnView> views, Rules rules, DatasetStatistics datasets) {
         List<InnerFilter> filters = suspects(node, views);
         filters.removeIf(filter -> Exemptions.isStored(filter.vector, views, rules, datasets));
         return filters;
+    }
+
+    /** The heap to charge for what it takes to find the filters among some nodes, and to hold one tally of each. */
+    public static long mostBytes(List<RowExpr> nodes) {
+        long columns = nodes.stream()
+                .flatMap(node -> suspects(node, Map.of()).stream())
+                .filter(filter -> !(filter.vector.op() instanceof RowOp.Constant) || filter.condition)
+                .distinct()
+                .mapToLong(filter -> filter.vector.cols())
+                .sum();
+        return FilterEvidence.BYTES * columns + Math.max(0, Piecewise.mostBytes(nodes) - BYTES_OF_ANY_THREAD);
     }
 
     /** The filters anywhere inside one aggregate's operands. */

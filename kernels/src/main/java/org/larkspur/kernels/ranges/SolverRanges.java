@@ -94,7 +94,18 @@ public final class SolverRanges {
                     abs(factor),
                     Cellwise.tabulate(inner.rows(), inner.cols(), (row, col) -> col <= row ? inner.get(row, col) : 0));
         };
-        return bounded(factor, bound, square);
+        return bounded(factor, bound, withMirror(square));
+    }
+
+    /** For a decomposition of a matrix that is taken for symmetric, of which an engine may read either triangle. */
+    public static RangedMatrix withMirror(RangedMatrix square) {
+        RangedMatrix.Builder ranges = new RangedMatrix.Builder(square.value());
+        for (int cell = 0; cell < square.size(); cell++) {
+            int mirror = cell % square.cols() * square.cols() + cell / square.cols();
+            ranges.full(cell, square.full().get(cell).with(square.full().get(mirror)));
+            ranges.kink(cell, square.kink().get(cell));
+        }
+        return ranges.build();
     }
 
     /** @param values eigenvalues in a column, or singular values on a diagonal */

@@ -5,13 +5,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Dates;
 import org.larkspur.language.operator.Span;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Labels;
 import org.larkspur.language.value.Tall;
@@ -20,20 +21,24 @@ import org.larkspur.language.value.Value;
 
 /** How the names of rows and columns pass from a built-in's operands to its result. */
 public final class Naming {
+    private static final int MOST_NAMES_IN_A_MESSAGE = 100;
+    private static final int CELLS_OF_A_TEXT = 12;
+
     private Naming() {}
 
     static void defineIn(Library library) {
         library.define(
                 "colnames",
                 "X",
-                call -> texts(Labels.of(call.value("X")).cols().stream().map(Column::name)));
+                call -> texts(call, Labels.of(call.value("X")).cols().stream().map(Column::name)));
         library.define(
                 "rownames",
                 "X",
-                call -> texts(Labels.of(call.value("X")).rows().stream().map(Column::name)));
-        library.define("levels", "X", call -> texts(levelsOf(call.value("X")).stream()));
+                call -> texts(call, Labels.of(call.value("X")).rows().stream().map(Column::name)));
+        library.define("levels", "X", call -> texts(call, levelsOf(call.value("X")).stream()));
     }
 
+    @SuppressWarnings("ReferenceEquality") // An operand's own list of names has been charged for already.
     public static Value of(Call call, Value result) {
         List<Value> operands = call.name().endsWith("bind") ? Rearranging.parts(call) : call.all();
         List<Labels> given = operands.stream().map(Labels::of).toList();
@@ -46,27 +51,38 @@ public final class Naming {
             case "[", "[<-", "removeEmpty" -> Labels.of(result);
             case "==" -> Labels.of(result).isEmpty() ? cellwise(given, result) : Labels.of(result);
             case "as.matrix", "ifRefused" -> first;
-            case "ifelse" -> chosenFrom(given.subList(1, 3), cellwise(given, result));
+            case "ifelse" ->
+                !haveSameLevels(operands.subList(1, 3))
+                        ? Labels.of(result)
+                        : chosenFrom(
+                                List.of(choice(call, "yes", "no"), choice(call, "no", "yes")), cellwise(given, result));
             case "min", "max", "pmin", "pmax" -> chosenFrom(given, cellwise(given, result));
-            case "replace" -> new Labels(plain(first.rows()), afterReplacing(call, first.cols()));
+            case "replace" -> new Labels(afterReplacing(call, first.rows()), afterReplacing(call, first.cols()));
             case "t" -> first.turned();
             case "inv", "inverse" -> new Labels(plain(first.cols()), plain(first.rows()));
             case "%*%" -> new Labels(plain(first.rows()), plain(second.cols()));
             case "solve" ->
                 new Labels(plain(first.cols().isEmpty() ? second.rows() : first.cols()), plain(second.cols()));
-            case "diag" -> new Labels(first.rows(), first.rows());
-            case "cbind", "append" -> sideBySide(operands, given, false);
+            case "diag" -> new Labels(plain(first.rows()), plain(first.rows()));
+            case "cbind", "append" -> sideBySide(call, operands, given, false);
             case "rbind" ->
-                sideBySide(operands, given.stream().map(Labels::turned).toList(), true)
+                sideBySide(call, operands, given.stream().map(Labels::turned).toList(), true)
                         .turned();
-            case "table", "ctable" -> new Labels(groups(first, false), groups(second, first.isEmpty()));
-            case "aggregate" -> new Labels(groups(second, false), plain(first.cols()));
+            case "table", "ctable" -> new Labels(groups(call, first, false), groups(call, second, first.isEmpty()));
+            case "aggregate" -> new Labels(groups(call, second, false), plain(first.cols()));
             case "order", "rev", "matrix", "outer", "quantile", "fold", "lower.tri", "upper.tri" -> Labels.NONE;
-            case String name when name.startsWith("row") -> new Labels(first.rows(), List.of());
+            case String name when name.startsWith("row") -> new Labels(plain(first.rows()), List.of());
             case String name when name.startsWith("col") -> new Labels(List.of(), plain(first.cols()));
             default -> cellwise(given, result);
         };
-        return labels.on(result);
+        Value named = labels.on(result);
+        for (List<Column> axis :
+                List.of(Labels.of(named).rows(), Labels.of(named).cols())) {
+            if (given.stream().noneMatch(own -> own.rows() == axis || own.cols() == axis)) {
+                call.graph().meter().allocate(Labels.cellsOf(axis));
+            }
+        }
+        return named;
     }
 
     /** The position, from 1, of the row or column of that name. */
@@ -77,13 +93,13 @@ public final class Naming {
                     "there is no %s named '%s'".formatted(what, name),
                     names.isEmpty()
                             ? "This matrix has no names there; use a position."
-                            : "The names are " + names + ".");
+                            : "The names are " + some(names) + ".");
         }
         return Central.integer(names.indexOf(name) + 1);
     }
 
     /** {@code column == "rent"}, or a comparison with a date. */
-    static Value compare(Call call, BinaryOp function, Value column, String text) {
+    static Value compare(Call call, Value column, String text, Function<Central, Value> comparison) {
         String name = Labels.of(column).only().map(Column::name).orElse("");
         List<String> levels = levelsOf(column);
         double code = levels.isEmpty() ? Dates.parse(text) : levels.indexOf(text) + 1;
@@ -100,16 +116,27 @@ public final class Naming {
                                     .toPlainString()));
         } else if (!levels.isEmpty() && code == 0) {
             throw Errors.script(
-                    "column '%s' has no level '%s'".formatted(name, text), "Its levels are " + levels + ".");
+                    "column '%s' has no level '%s'".formatted(name, text), "Its levels are " + some(levels) + ".");
         }
-        Value result = column == call.value("x")
-                ? call.apply(function, column, Central.number(code))
-                : call.apply(function, Central.number(code), column);
+        Value result = comparison.apply(Central.number(code));
         return new Labels(List.of(), List.of(Column.number(name + "=" + text))).on(result);
     }
 
+    /** A number such as 20200101 would be taken for days since 1970, which lie beyond any date that a file can hold. */
+    static void requireDays(Graph graph, Value dates, Value other) {
+        if (holdsDates(dates) && other instanceof Central number && number.isScalar()) {
+            graph.check(
+                    () -> !(number.number() >= 1000_01_01 && number.number() <= 9999_12_31),
+                    () -> Errors.script(
+                            "a date column is compared with a number such as 20200101, but it holds days since 1970",
+                            "Write the date in quotes, as in \"2020-01-01\"."),
+                    number);
+        }
+    }
+
     private static boolean holdsDates(Value value) {
-        List<Column> columns = Labels.of(value).cols();
+        Labels labels = Labels.of(value);
+        List<Column> columns = labels.cols().isEmpty() ? labels.rows() : labels.cols();
         return !columns.isEmpty() && columns.stream().allMatch(column -> column.kind() == Column.Kind.DATE);
     }
 
@@ -118,8 +145,29 @@ public final class Naming {
      * by cell, in a comparison or a choice.
      */
     static void requireSameLevels(List<Value> operands) {
+        List<List<String>> levels = unlikeLevels(operands);
+        if (!levels.isEmpty()) {
+            throw Errors.script(
+                    "two text columns with different levels are compared or mixed: %s and %s"
+                            .formatted(some(levels.get(0)), some(levels.get(1))),
+                    "Compare each with a level, or give both the same levels in the schema.");
+        }
+    }
+
+    static boolean haveSameLevels(List<Value> operands) {
+        return unlikeLevels(operands).isEmpty();
+    }
+
+    /** A text column that has been transposed is a row, and has its levels there. */
+    private static List<List<String>> unlikeLevels(List<Value> operands) {
+        List<List<String>> ofColumns = unlikeLevels(operands, Labels::cols);
+        return ofColumns.isEmpty() ? unlikeLevels(operands, Labels::rows) : ofColumns;
+    }
+
+    private static List<List<String>> unlikeLevels(List<Value> operands, Function<Labels, List<Column>> side) {
         List<List<Column>> axes = operands.stream()
-                .map(operand -> Labels.of(operand).cols())
+                .map(Labels::of)
+                .map(side)
                 .filter(axis -> axis.stream().anyMatch(column -> column.kind() == Column.Kind.TEXT))
                 .toList();
         int width = axes.stream().mapToInt(List::size).max().orElse(0);
@@ -133,16 +181,33 @@ public final class Naming {
                     .distinct()
                     .toList();
             if (levels.size() > 1) {
-                throw Errors.script(
-                        "two text columns with different levels are compared or mixed: %s and %s"
-                                .formatted(levels.get(0), levels.get(1)),
-                        "Compare each with a level, or give both the same levels in the schema.");
+                return levels;
             }
         }
+        return List.of();
+    }
+
+    /** A number that is chosen in place of a text column's code stands for that level, if there is one. */
+    private static Labels choice(Call call, String own, String other) {
+        List<String> levels = levelsOf(call.value(other));
+        if (!levels.isEmpty() && call.value(own) instanceof Central code && code.isScalar()) {
+            double number = call.number(own);
+            if (Double.isNaN(number) || (number >= 1 && number <= levels.size() && number == Math.rint(number))) {
+                return Labels.of(call.value(other));
+            }
+        }
+        return Labels.of(call.value(own));
     }
 
     /** A choice among dates is a date, and one among codes of the same levels is such a code. */
     private static Labels chosenFrom(List<Labels> choices, Labels names) {
+        return withChosenColumns(
+                        choices.stream().map(Labels::turned).toList(),
+                        withChosenColumns(choices, names).turned())
+                .turned();
+    }
+
+    private static Labels withChosenColumns(List<Labels> choices, Labels names) {
         List<Column> first = choices.getFirst().cols();
         if (choices.stream().anyMatch(choice -> choice.cols().size() != first.size())
                 || first.stream().allMatch(column -> column.kind() == Column.Kind.NUMBER)) {
@@ -220,26 +285,38 @@ public final class Naming {
         return first;
     }
 
-    private static Labels sideBySide(List<Value> parts, List<Labels> given, boolean turned) {
+    private static Labels sideBySide(Call call, List<Value> parts, List<Labels> given, boolean turned) {
+        if (given.stream().allMatch(labels -> labels.cols().isEmpty())) {
+            return new Labels(agreed(given, Labels::rows), List.of());
+        }
+        int[] widths = parts.stream()
+                .mapToInt(value -> switch (value) {
+                    case Central part -> turned ? part.rows() : part.cols();
+                    case Tall part -> part.width();
+                    default -> 1;
+                })
+                .toArray();
+        call.graph()
+                .meter()
+                .reserve(Labels.cellsOf(IntStream.of(widths).asLongStream().sum(), 0));
         List<Column> cols = new ArrayList<>();
         for (int i = 0; i < parts.size(); i++) {
-            int width = switch (parts.get(i)) {
-                case Central part -> turned ? part.rows() : part.cols();
-                case Tall part -> part.width();
-                default -> 1;
-            };
             cols.addAll(
                     given.get(i).cols().isEmpty()
-                            ? Collections.nCopies(width, Column.number(""))
+                            ? Collections.nCopies(widths[i], Column.number(""))
                             : given.get(i).cols());
         }
-        return new Labels(
-                agreed(given, Labels::rows),
-                given.stream().allMatch(labels -> labels.cols().isEmpty()) ? List.of() : cols);
+        return new Labels(agreed(given, Labels::rows), cols);
     }
 
     /** @param qualified whether to write "home=rent" for "rent", as one-hot columns need */
-    private static List<Column> groups(Labels codes, boolean qualified) {
+    private static List<Column> groups(Call call, Labels codes, boolean qualified) {
+        codes.only().filter(_ -> qualified).ifPresent(column -> {
+            long levels = column.levels().size();
+            call.graph()
+                    .meter()
+                    .reserve(Labels.cellsOf(levels, levels * column.name().length()));
+        });
         return codes.only().stream()
                 .flatMap(column -> column.levels().stream()
                         .map(level -> Column.number(qualified ? column.name() + "=" + level : level)))
@@ -256,7 +333,16 @@ public final class Naming {
         return axis;
     }
 
-    private static Items texts(Stream<String> strings) {
-        return Items.of(strings.map(Text::of).toList());
+    private static Items texts(Call call, Stream<String> strings) {
+        Items texts = Items.of(strings.limit(Items.MAX_TOTAL + 1L).map(Text::of).toList());
+        call.graph().meter().allocate((long) CELLS_OF_A_TEXT * texts.total());
+        return texts;
+    }
+
+    private static String some(List<String> names) {
+        return names.size() <= MOST_NAMES_IN_A_MESSAGE
+                ? names.toString()
+                : "%s and %d more"
+                        .formatted(names.subList(0, MOST_NAMES_IN_A_MESSAGE), names.size() - MOST_NAMES_IN_A_MESSAGE);
     }
 }

@@ -147,6 +147,7 @@ final class Machine {
         Value result = Naming.of(call, builtin.body().apply(call));
         if (result instanceof Items list) {
             graph.meter().work(WORK_OF_AN_ITEM * list.values().size());
+            graph.meter().allocate(list.values().size());
         }
         drop(positions.length);
         if (builtin.results() > 1) {
@@ -197,6 +198,10 @@ final class Machine {
     void visitLive(Consumer<Lazy<?>> visitor) {
         frames.forEach(frame -> frame.visitLive(visitor));
         stack.forEach(value -> value.visit(visitor));
+    }
+
+    void visitUsed(Consumer<Lazy<?>> visitor) {
+        frames.forEach(frame -> frame.visitUsed(visitor));
     }
 
     int depth() {

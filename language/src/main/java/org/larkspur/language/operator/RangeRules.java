@@ -25,14 +25,20 @@ public final class RangeRules {
 
     private static final double LONG_SUM = SumRanges.MOST_PLACES * Math.ulp(1.0);
 
-    /** Of eigenvalues or singular values. */
-    public static final RangeRule SPECTRUM = step -> SolverRanges.ofSpectrum(step.input(0), step.result());
-
     private RangeRules() {}
 
+    /** Of eigenvalues, or else of singular values. */
+    public static RangeRule spectrum(boolean symmetric) {
+        return step -> SolverRanges.ofSpectrum(decomposed(step, symmetric), step.result());
+    }
+
     /** Of the vectors that go with those values. */
-    public static RangeRule vectors(Supplier<Matrix> values) {
-        return step -> SolverRanges.ofVectors(step.input(0), values.get(), step.result());
+    public static RangeRule vectors(boolean symmetric, Supplier<Matrix> values) {
+        return step -> SolverRanges.ofVectors(decomposed(step, symmetric), values.get(), step.result());
+    }
+
+    private static RangedMatrix decomposed(RangeRule.Step step, boolean symmetric) {
+        return symmetric ? SolverRanges.withMirror(step.input(0)) : step.input(0);
     }
 
     private static Supplier<Matrix> ruled(Object operator, Supplier<Matrix> recipe, RangeRule rule) {

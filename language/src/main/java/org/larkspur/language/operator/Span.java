@@ -41,13 +41,20 @@ public sealed interface Span {
         double number = graph.need(value).get(0, 0);
         if (value.type() != Central.Type.INTEGER) {
             Discontinuities.at(graph, value).atWholes(number);
-            graph.decides(value, "an index or a size", range -> whole(range.low()) != whole(range.high()));
+            graph.decides(value, "an index or a size", Span::straddlesWhole);
         }
         return whole(number);
     }
 
-    /** Rounds down, but not from just below a whole number that a division was meant to give. */
+    static boolean straddlesWhole(org.larkspur.kernels.ranges.Range range) {
+        return Math.floor(range.low()) != Math.floor(range.high());
+    }
+
+    /** Rounds down, even from just below a whole number, as SystemDS does. */
     static long whole(double number) {
-        return (long) Math.floor(number + 4 * Math.ulp(number));
+        if (Math.abs(number) > 0x1p53) {
+            throw Errors.script("a size or an index is infinite, or beyond 2^53", "Look for a division by zero.");
+        }
+        return (long) Math.floor(number);
     }
 }

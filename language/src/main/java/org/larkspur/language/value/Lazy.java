@@ -51,6 +51,9 @@ public final class Lazy<T> {
     /** Only in a rehearsal, and only for a central value that a plan lists. */
     Rehearsal.Origin origin;
 
+    /** Only in a pooled run, and only for a matrix with a row or a column for each borrower. */
+    PooledRows pooledRows;
+
     /** How many round trips away it is, as of the last sweep. */
     int trips;
 
@@ -61,6 +64,9 @@ public final class Lazy<T> {
 
     /** Only in a run that carries ranges. */
     RangeTracker.Track track;
+
+    /** The verdicts on which a recipe for the sites is right. Its aggregates are asked beside them, and then wait for them. */
+    Lazy<?>[] conditions = NO_INPUTS;
 
     Lazy(Kind kind, int line, Supplier<T> recipe, Lazy<?>[] inputs) {
         this.kind = kind;
@@ -91,6 +97,19 @@ public final class Lazy<T> {
     /** Whether it has failed for a gate's refusal, from which a script can recover. */
     boolean isRefused() {
         return state == State.FAILED && failure.code() == ErrorCode.TOO_FEW_ROWS;
+    }
+
+    /** Whether the failure is the run's, and not just that of a value, which the script might never use. */
+    static boolean endsTheRun(LarkspurException failure) {
+        return switch (failure.code()) {
+            case SCRIPT_ERROR, UNSUPPORTED, NUMERICALLY_UNSTABLE, TOO_FEW_ROWS -> false;
+            default -> true;
+        };
+    }
+
+    /** Whether it is pending or has failed. */
+    boolean isInDoubt() {
+        return state == State.PENDING || state == State.FAILED;
     }
 
     public int trips() {

@@ -73,7 +73,7 @@ public final class RangeTracker {
 
     /** Says where the next instruction is. */
     public void at(boolean insideLoop, boolean endsTurn) {
-        inLoop = insideLoop && observer.cutsLoops();
+        inLoop = insideLoop && !observer.proves();
         turn += endsTurn ? 1 : 0;
     }
 
@@ -93,6 +93,13 @@ public final class RangeTracker {
             }
         } else if (node.value instanceof Matrix result) {
             computed(node, track, inputs, result);
+        } else if (node.value instanceof Boolean) {
+            if (observer.proves()
+                    && Arrays.stream(inputs)
+                            .anyMatch(input -> input != null && input.size() == 1 && !input.isExact())) {
+                throw undecided("a size");
+            }
+            track.origin = 0;
         } else if (inputs.length == 1) {
             track.ranges = inputs[0];
             track.origin = inputs[0] == null ? 0 : mix(track.origin, contentOf(inputs[0].value()));
@@ -189,17 +196,29 @@ public final class RangeTracker {
                     for (int cell = 0; cell < ranges.size(); cell++) {
                         Range full = ranges.full().get(cell);
                         boolean kinked = !(ranges.kink().get(cell).width() <= FORGOTTEN_IN_LOOPS * full.size());
-                        if (full.isOpen() && (full.isAnything() || kinked || isUndecided.test(full))) {
+                        if (full.isOpen()
+                                && (observer.proves() || full.isAnything() || kinked || isUndecided.test(full))) {
                             return false;
                         }
                     }
                     return true;
                 },
-                () -> new LarkspurException(
-                        ErrorCode.NUMERICALLY_UNSTABLE,
-                        "rounding alone decides " + what,
-                        "Compare with a margin, such as abs(a - b) < 1e-9, or round the value first."),
+                () -> undecided(what),
                 value);
+    }
+
+    /** Hears of each node whose contents the script has waited for. */
+    void needs(Lazy<?> node) {
+        if (observer.proves() && node.value instanceof String && originOf(node) != 0) {
+            throw undecided("a string");
+        }
+    }
+
+    private static LarkspurException undecided(String what) {
+        return new LarkspurException(
+                ErrorCode.NUMERICALLY_UNSTABLE,
+                "rounding alone decides " + what,
+                "Compare with a margin, such as abs(a - b) < 1e-9, or round the value first.");
     }
 
     void writes(Progress.Output output, Central value) {

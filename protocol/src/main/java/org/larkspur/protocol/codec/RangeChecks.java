@@ -26,6 +26,7 @@ final class RangeChecks {
 
     static RangeCheck decode(Wire.RangeCheck wire, List<Fragment> fragments) {
         require(wire.getFragment() >= 0 && wire.getFragment() < fragments.size(), "a check of no fragment");
+        require(wire.getStepsCount() <= RangeCheck.MOST_STEPS, "too long a check");
         List<RangeCheck.Step> steps = wire.getStepsList().stream()
                 .map(step -> new RangeCheck.Step(
                         List.copyOf(step.getInputsList()),

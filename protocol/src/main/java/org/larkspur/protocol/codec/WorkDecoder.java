@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.protocol.Wire;
@@ -26,6 +27,7 @@ public final class WorkDecoder {
         require(step.getWork().size() <= EncodedWork.MAX_BYTES, "too large a work");
         Wire.Work work = Messages.parse(Wire.Work.getDefaultInstance(), step.getWork());
         require(work.getFragmentsCount() <= EncodedWork.MAX_FRAGMENTS, "too many fragments");
+        require(work.getNodesCount() <= EncodedWork.MAX_NODES, "too many nodes");
 
         List<RowExpr> nodes = new ArrayList<>(work.getNodesCount());
         LongFunction<RowExpr> earlier = position -> {
@@ -42,7 +44,7 @@ public final class WorkDecoder {
         work.getFragmentsList().forEach(fragment -> fragments.add(Fragments.decode(fragment, earlier)));
         Set<Lineage> retained = new HashSet<>();
         work.getRetainedList().forEach(kept -> retained.add(Identifiers.decode(kept)));
-        require(work.getChecksCount() <= EncodedWork.MAX_FRAGMENTS, "too many checks");
+        require(work.getChecksCount() <= RangeCheck.MOST_IN_A_STEP, "too many checks");
         return new Work(
                 fragments,
                 retained,
@@ -52,10 +54,12 @@ public final class WorkDecoder {
     }
 
     /**
-     * A bad definition is passed over, not thrown. Those after it may be sound and another job's, and only work that
+     * Takes only the step's dictionary entries.
+     *
+     * <p>A bad definition is passed over, not thrown. Those after it may be sound and another job's, and only work that
      * uses the bad one should be refused.
      */
-    private void learn(Wire.Step step) {
+    public void learn(Wire.Step step) {
         if (step.getForgetDictionaryEntries()) {
             dictionary.clear();
             weight = 0;

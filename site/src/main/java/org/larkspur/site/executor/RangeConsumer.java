@@ -2,7 +2,6 @@ package org.larkspur.site.executor;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.RangeCheck;
@@ -10,7 +9,6 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Declined;
-import org.larkspur.gate.Verdict;
 import org.larkspur.kernels.ranges.CellWidths;
 import org.larkspur.kernels.ranges.RangedMatrix;
 import org.larkspur.kernels.ranges.RangedRecipe;
@@ -50,20 +48,15 @@ final class RangeConsumer implements Shardable<CellWidths> {
         this.program = RowProgram.compile(request, cohort, leaves);
     }
 
-    /** The refusal, if the check fails or cannot be made. The future does not fail. */
-    static CompletableFuture<Optional<Verdict>> objectionTo(Scan scan, Request request, RangeCheck check) {
-        return CompletableFuture.completedFuture(request.keepingNothing())
-                .thenCompose(own -> {
-                    RangeConsumer consumer = new RangeConsumer(own, check);
-                    return scan.submit(own, consumer.cohort, consumer).thenApply(_ -> consumer.objection());
-                })
-                .exceptionally(failure -> Optional.of(Declined.verdictOf(failure)));
-    }
-
-    private Optional<Verdict> objection() {
-        return total != null && total.exceed(check.allowance())
-                ? Optional.of(new Verdict.Refused(Refusal.ROUNDING_DECIDES))
-                : Optional.empty();
+    /** The future fails with {@link Declined} if the check does. */
+    static CompletableFuture<Void> run(Scan scan, Request request, RangeCheck check) {
+        Request own = request.keepingNothing();
+        RangeConsumer consumer = new RangeConsumer(own, check);
+        return scan.submit(own, consumer.cohort, consumer).thenRun(() -> {
+            if (consumer.total != null && consumer.total.exceed(check.allowance())) {
+                throw Declined.because(Refusal.ROUNDING_DECIDES);
+            }
+        });
     }
 
     private long cells() {

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Set;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.site.executor.PlanMemory;
 import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.store.Snapshot;
@@ -20,6 +22,7 @@ import org.larkspur.site.store.Table;
  *
  * @param lineages one for each fragment
  * @param bytes the heap that it takes until its verdicts are there, apart from its consumers and builds
+ * @param planBytes the part of that which is for its plans
  * @param keptColumns of all the values that it keeps
  * @param recalls whether it goes on from kept values
  */
@@ -29,18 +32,18 @@ record DecodedWork(
         Set<DatasetName> datasets,
         long resultCells,
         long bytes,
+        long planBytes,
         long keptColumns,
         boolean recalls) {
     private static final int BYTES_OF_A_STEP = 32 << 10;
 
-    /** Its recipe, and its part of a compiled program. */
-    private static final int BYTES_OF_A_NODE = 512;
+    private static final int BYTES_OF_A_NODE = 256;
 
-    /** A product's factor is held as it came, as a matrix, and packed for the kernel. */
-    private static final int COPIES_OF_THE_WIRE = 3;
+    /** A product's factor is held as it came, and as a matrix. */
+    private static final int COPIES_OF_THE_WIRE = 2;
 
-    /** The evidence, which outlives the pass, and then the cell in the verdict and in the reply. */
-    private static final int BYTES_OF_A_CELL = 96;
+    /** The cell in the verdict, and the size of its terms. */
+    private static final int BYTES_OF_A_CELL = 16;
 
     static DecodedWork of(Work work, int wireBytes) {
         List<Lineage> lineages = new ArrayList<>();
@@ -62,15 +65,25 @@ record DecodedWork(
         long bytes = BYTES_OF_A_STEP
                 + (long) COPIES_OF_THE_WIRE * wireBytes
                 + (long) BYTES_OF_A_NODE * nodes.size()
-                + BYTES_OF_A_CELL * ownCells;
+                + BYTES_OF_A_CELL * ownCells
+                + work.checks().stream().mapToLong(DecodedWork::bytesOf).sum();
         long keptColumns = 0;
         boolean recalls = false;
         for (RowExpr node : nodes) {
             keptColumns += node.op() instanceof RowOp.Keep ? node.cols() : 0;
             recalls |= node.op() instanceof RowOp.Recall;
         }
-        return new DecodedWork(
-                work, lineages, datasets, cells, Math.min(bytes, WorkMemory.LARGEST_STEP), keptColumns, recalls);
+        long plans = bytes > WorkMemory.LARGEST_STEP ? 0 : PlanMemory.roomFor(work, WorkMemory.LARGEST_STEP - bytes);
+        return new DecodedWork(work, lineages, datasets, cells, bytes + plans, plans, keptColumns, recalls);
+    }
+
+    /** Its steps, and a third copy of their ranges, which is cut into rows for the pass. */
+    private static long bytesOf(RangeCheck check) {
+        return check.steps().stream()
+                .mapToLong(step -> BYTES_OF_A_NODE
+                        + (long) Double.BYTES
+                                * (step.inputs().size() + step.ends().values().length))
+                .sum();
     }
 
     /** A carried value and its successor are both held during a step. A filter may leave them far fewer rows. */

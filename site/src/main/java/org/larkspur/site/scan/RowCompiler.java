@@ -32,6 +32,8 @@ import org.larkspur.site.store.Table;
 final class RowCompiler {
     /** What a cell of element-wise work costs, in the flops of a stacked product. */
     private static final int FLOPS_PER_CELL = 8;
+    /** A step in one frame, and its place in a thread's schedule. */
+    private static final int BYTES_OF_A_STEP = 64;
 
     interface Mapping {
         void map(UnaryOp function, double[] in, double[] out, int count);
@@ -47,9 +49,11 @@ final class RowCompiler {
     private final Map<Integer, Double> constants = new HashMap<>();
     private final Map<InnerFilter, List<FilterEvidence>> filters = new HashMap<>();
     private final SequencedSet<DerivedTable> derived = new LinkedHashSet<>();
+    private final BufferNeeds footprint = new BufferNeeds();
     private long flops;
     private long bufferBytes;
-    private long scratchBytes;
+
+    private long sharedBytes;
 
     RowCompiler(Request request, CohortName cohort, RowGraph graph, Mapping mapping) {
         this.mapping = mapping;
@@ -60,20 +64,25 @@ final class RowCompiler {
 
     RowProgram compile(List<RowExpr> roots) {
         for (Value value : graph.inputsFirst()) {
+            if (value.node.op() instanceof RowOp.Source source) {
+                footprint.read(request.table(source.dataset()));
+            }
             if (value.needed()) {
                 compile(value);
             }
         }
         int[] outputs = new int[roots.size()];
         Arrays.setAll(outputs, i -> registerOf.get(graph.of(roots.get(i))));
-        RowProgram.Code code = new RowProgram.Code(steps, registers, constants(), roots, outputs, derived);
-        return new RowProgram(request, code, filters, flops, bytes());
+        RowProgram.Code code = new RowProgram.Code(steps, registers, constants(), roots, outputs, derived, footprint);
+        return new RowProgram(request, code, filters, flops, bytes(), sharedBytes);
     }
 
-    private Map<Integer, double[]> constants() {
-        Map<Integer, double[]> filled = new HashMap<>();
-        constants.forEach((register, value) -> filled.put(register, Registers.constant(value)));
-        return filled;
+    private LazyPart<Map<Integer, double[]>> constants() {
+        return new LazyPart<>(() -> {
+            Map<Integer, double[]> filled = new HashMap<>();
+            constants.forEach((register, value) -> filled.put(register, Registers.constant(value)));
+            return filled;
+        });
     }
 
     private void compile(Value value) {
@@ -99,6 +108,7 @@ final class RowCompiler {
             keep(value.node, out);
         }
         for (InnerFilter filter : value.filters) {
+            charge(0, FilterEvidence.BYTES * cols);
             List<FilterEvidence> total = filter.newEvidence(request.rules());
             filters.put(filter, total);
             steps.add(r -> new FilterStep(r[out], filter.newEvidence(request.rules()), total));
@@ -166,6 +176,7 @@ final class RowCompiler {
             }
             case RowOp.RandomFold fold -> {
                 Table hashes = request.snapshot().keyHashes().get(cohort.keys());
+                Optional.ofNullable(hashes).ifPresent(footprint::read);
                 steps.add(r -> CellSteps.randomFold(fold, hashes, r[out]));
             }
             case RowOp.Perturbed(RowOp op, Perturbation how) -> perturb(value, op, how, in, out);
@@ -245,7 +256,8 @@ final class RowCompiler {
         boolean adds = false;
         for (Split.Folded part : split.folded()) {
             PanelSource source = part.view().source();
-            chargeProduct(source.cols(), factor);
+            footprint.add(part.view());
+            chargeProduct(source.cols(), part.at().length, factor);
             if (source instanceof DerivedTable table) {
                 derived.add(table);
             }
@@ -264,15 +276,16 @@ final class RowCompiler {
                     yield borrowed;
                 }
             };
-            chargeProduct(cols, factor);
-            scratchBytes = Math.max(scratchBytes, (long) Tile.ROWS * cols * Double.BYTES);
+            chargeProduct(cols, 0, factor);
+            footprint.copy(ProductStep.panelColsFor(cols));
             steps.add(ProductStep.ofRegister(in, factor, piece.at(), out, adds));
             adds = true;
         }
     }
 
-    private void chargeProduct(int inputCols, Matrix factor) {
-        charge(2L * inputCols * factor.cols(), ProductStep.bytes(inputCols, factor));
+    private void chargeProduct(int inputCols, int rowsKept, Matrix factor) {
+        sharedBytes += ProductStep.sharedBytes(inputCols, rowsKept, factor);
+        charge(2L * inputCols * factor.cols(), ProductStep.bytes(factor));
     }
 
     private void recall(RowExpr node, int out) {
@@ -298,13 +311,13 @@ final class RowCompiler {
     }
 
     private long bytes() {
-        return registers.bytes() + bufferBytes + scratchBytes;
+        return registers.bytes() + bufferBytes + (long) BYTES_OF_A_STEP * steps.size();
     }
 
     /** Counts a cost before anything is allocated for it. */
     private void charge(long moreFlops, long moreBytes) {
         flops += moreFlops;
         bufferBytes += moreBytes;
-        ScanAdmission.checkLimits(flops, bytes());
+        ScanAdmission.checkLimits(flops, sharedBytes + bytes());
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -14,12 +15,12 @@ import org.larkspur.algebra.id.DatasetName;
 
 /** The {@code <dataset>.parquet} and {@code <dataset>.csv} files of a folder. */
 public final class SourceFiles {
-    private static final String PARQUET = ".parquet";
+    static final String PARQUET = ".parquet";
     static final String CSV = ".csv";
 
     private SourceFiles() {}
 
-    /** Hidden files, and files of other kinds, are passed over. */
+    /** Hidden files are passed over, and so are those that {@link StrayFiles} finds harmless. */
     public static SortedMap<DatasetName, Path> in(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
             throw new ImportException("there is no such folder").in(folder);
@@ -33,10 +34,19 @@ public final class SourceFiles {
                 }
             }
         }
+        StrayFiles.in(folder, datasets.keySet(), Set.of());
         if (datasets.isEmpty()) {
             throw new ImportException("there is no .parquet or .csv file in it, such as <dataset>.parquet").in(folder);
         }
         return datasets;
+    }
+
+    /** The folder's file of one dataset, whatever else it holds. */
+    public static Optional<Path> find(Path folder, DatasetName dataset) {
+        return Stream.of(PARQUET, CSV)
+                .map(suffix -> folder.resolve(dataset + suffix))
+                .filter(Files::isRegularFile)
+                .findFirst();
     }
 
     public static RowSource open(Path file, SchemaFile agreed) throws IOException {

@@ -6,6 +6,7 @@ import static org.larkspur.site.store.Disks.LOANS;
 import static org.larkspur.site.store.Disks.firstCell;
 import static org.larkspur.site.store.Disks.rows;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.ImportException;
@@ -142,6 +144,70 @@ class PublishingTest {
                     .hasMessageStartingWith(next.resolve("margins.csv") + ": column 'rate' is not a number in line 2");
             assertThat(store.current()).isSameAs(before);
             assertThat(disks.files(disks.root())).isEqualTo(files);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".publications.json.draft", ".history.json.draft"})
+    void aPublicationThatCannotBeRecordedCountsForNothing(String draft) throws Exception {
+        try (SiteStore store = disks.open(all(1))) {
+            Path obstacle = Files.createDirectory(disks.marks().resolve(draft));
+            assertThatThrownBy(() -> store.publish(Map.of(LOANS, all(2)))).isInstanceOf(IOException.class);
+            Files.delete(obstacle);
+        }
+        try (SiteStore store = disks.open(all(1))) {
+            assertThat(firstCell(store.current(), "loans")).isEqualTo(1);
+            store.publish(Map.of(LOANS, rows(LongStream.range(0, 200), key -> key == 7 ? 5 : 2)));
+            assertThat(firstCell(store.current(), "loans")).isEqualTo(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"loans.txt", "LOANS", "loans.schema.json"})
+    void aFileWithTheNameOfADatasetThatWouldStayAsItIsIsRefused(String name) throws Exception {
+        try (SiteStore store = disks.open(all(1))) {
+            Path next = disks.csv("next", "labels", 2);
+            Files.writeString(next.resolve(name), "{}");
+            assertThatThrownBy(() -> store.publish(next)).hasMessageContaining(name + ": it would be passed over");
+        }
+    }
+
+    @Test
+    void aColumnUnderSkipStaysOutOfLaterVersions() throws Exception {
+        Path first = Files.createDirectories(disks.root().resolve("first"));
+        Files.writeString(first.resolve("loans.csv"), "a,id\n" + "1,7\n".repeat(60));
+        Files.writeString(first.resolve("loans.schema.json"), "{\"skip\": [\"id\"]}");
+        try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), first)) {
+            Files.delete(first.resolve("loans.schema.json"));
+            for (String rows : List.of("a\n" + "2\n".repeat(60), "id,a\n" + "7,3\n".repeat(60))) {
+                Files.writeString(first.resolve("loans.csv"), rows);
+                store.publish(first);
+                assertThat(store.current()
+                                .tables()
+                                .get(LOANS)
+                                .holding()
+                                .schema()
+                                .names())
+                        .containsExactly("a");
+            }
+        }
+    }
+
+    @Test
+    void aPublicationSaysWhatBecameOfEachDataset() throws Exception {
+        disks.csv("first", "ages", 1);
+        disks.csv("first", "labels", 1);
+        try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), disks.csv("first", "loans", 1))) {
+            disks.csv("next", "labels", 1);
+            disks.csv("next", "loans", 2);
+            Path next = disks.csv("next", "margins", 1);
+            Files.writeString(next.resolve("notes.txt"), "");
+            assertThat(store.publishAndReport(next).summary()).isEqualTo("""
+                    Not in the folder, and served as before: ages
+                    The same rows as before: labels
+                    Replaced: loans
+                    Added: margins
+                    Not read: notes.txt""");
         }
     }
 
