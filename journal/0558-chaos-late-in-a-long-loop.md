@@ -5,7 +5,7 @@
 **Cause.** `Waypoints` kept an operation's first 2,048 values and no more. So it never saw the runs part, and no further runs were added.
 
 **Fix.** It watches the whole loop. When an operation's points fill their room, neighbours are added together, so that even a short stretch apart shows in a sum. Dropping every
-other point would hide such a stretch, and the sums are weighted, since `z` and `1 - z` on one line cancelled in plain ones. Eight runs still all picked the likelier value in 1 of 72 such jobs, so a script of at most 20 round trips now gets 32.
+other point would hide such a stretch, and the sums are weighted, since `z` and `1 - z` on one line cancelled in plain ones. Eight runs still all picked the likelier value in 1 of 72 such jobs, so a script of at most 6 round trips now gets 32.
 
 **Test.** `LuckyAgreementTest.chaosLateInALongLoopIsSeen`.
 

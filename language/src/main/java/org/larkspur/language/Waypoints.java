@@ -143,7 +143,8 @@ public final class Waypoints {
         double[] ours = own.pointsOf(turnsToAPoint);
         double[] theirs = other.pointsOf(turnsToAPoint);
         // A last point that is not full is comparable only with one of as many turns.
-        int compared = own.turns == other.turns ? theirs.length : (int) (other.turns / turnsToAPoint);
+        int compared =
+                own.turns == other.turns ? theirs.length : (int) (Math.min(own.turns, other.turns) / turnsToAPoint);
         int stretches = ours.length - STRETCH + 1;
         double far = FAR * own.largest;
         return IntStream.rangeClosed(0, compared - STRETCH)
