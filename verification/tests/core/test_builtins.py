@@ -72,7 +72,7 @@ LIKE_SYSTEMDS = [
     removeEmpty(target=A * 0, margin="rows"); nrow(removeEmpty(target=A * 0, margin="rows", empty.return=FALSE))
     table(code, coin, 3, 2); table(code, coin, w, 3, 2); ctable(k, rev(k)); table(k, rev(k), v)
     table(k, rev(k), 2, 2); colSums(toOneHot(code, 3)); aggregate(target=X, groups=code, fn="count", ngroups=3)
-    aggregate(target=M, groups=k[1:3, ], fn="sum"); table(M[, 2] + 2, k[1:3, ]); cov(X[, 1], y); cov(X[, 1], y, w); cor(X)
+    aggregate(target=M, groups=k[1:3, ], fn="sum", ngroups=2); table(M[, 2] + 2, k[1:3, ]); cov(X[, 1], y); cov(X[, 1], y, w); cor(X)
     moment(y, 3); centralMoment(y, 2); skewness(y); mse(X=X[, 1], Y=y); rmse(X=X[, 1], Y=y); mae(X=X[, 1], Y=y)
     t(y) %*% Z; t(y) %*% Zc; scaleApply(A, centres, spreads); N; normalizeApply(S, lows, highs); abs(components)
     abs(components2); abs(pcaTransform(A, components, pc, ps)); pcaInverse(A[, 1:2], S[, 1:2], pc, ps); counts; shares

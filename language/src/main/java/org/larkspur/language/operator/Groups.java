@@ -46,8 +46,8 @@ public final class Groups {
         if (alignment.isEmpty()) {
             return centralTable(graph, first, second, weights, rows, cols);
         }
-        Central height = rows.orElseGet(() -> greatest(graph, first));
-        Central width = cols.orElseGet(() -> greatest(graph, second));
+        Central height = size(graph, rows, first, cols, second);
+        Central width = size(graph, cols, second, rows, first);
         // Waiting for both at once spares a round trip.
         graph.need(Elementwise.central(graph, BinaryOp.ADD, height, width));
         Rows leader = alignment.get().leader();
@@ -158,14 +158,30 @@ public final class Groups {
         return weights == Central.ONE ? indicators : Elementwise.choose(graph, indicators, weights, Central.ZERO);
     }
 
-    /** Missing codes are in no group. Callers wait for the result, and so come here again once it is known whether there are any. */
+    /** The size that is given, or else the greatest code of the rows that have both. */
+    private static Central size(
+            Graph graph, Optional<Central> own, Value codes, Optional<Central> others, Value otherCodes) {
+        return own.orElseGet(() -> greatest(graph, codes, others.isPresent() ? codes : otherCodes));
+    }
+
     private static Central greatest(Graph graph, Value codes) {
-        Central ofAll = (Central) Reductions.fold(graph, RowFold.MAX, Axis.ALL, codes);
-        if (!ofAll.isKnown() || !Double.isNaN(ofAll.number())) {
-            return ofAll;
+        return greatest(graph, codes, codes);
+    }
+
+    /**
+     * A row whose code, or the one paired with it, is missing is in no group. Callers wait for the result, and so come here again
+     * once it is known whether there are any.
+     */
+    private static Central greatest(Graph graph, Value codes, Value paired) {
+        Central own = (Central) Reductions.fold(graph, RowFold.MAX, Axis.ALL, codes);
+        Central other = paired == codes ? own : (Central) Reductions.fold(graph, RowFold.MAX, Axis.ALL, paired);
+        if (Stream.of(own, other).noneMatch(most -> most.isKnown() && Double.isNaN(most.number()))) {
+            return own;
         }
-        Value present = Elementwise.choose(graph, Elementwise.unary(graph, UnaryOp.IS_NAN, codes), Central.ONE, codes);
-        return (Central) Reductions.fold(graph, RowFold.MAX, Axis.ALL, present);
+        Value missing =
+                Elementwise.unary(graph, UnaryOp.IS_NAN, Elementwise.binary(graph, BinaryOp.MAX, codes, paired));
+        return (Central)
+                Reductions.fold(graph, RowFold.MAX, Axis.ALL, Elementwise.choose(graph, missing, Central.ONE, codes));
     }
 
     private static Central centralTable(
@@ -181,9 +197,9 @@ public final class Groups {
         }
         // Codes that a rehearsal cannot know are most often a permutation, from order.
         int guess = longest.rows();
-        long height = Span.whole(graph.need(rows.orElseGet(() -> greatest(graph, columns[0])), guess)
+        long height = Span.whole(graph.need(size(graph, rows, columns[0], cols, columns[1]), guess)
                 .get(0, 0));
-        long width = Span.whole(graph.need(cols.orElseGet(() -> greatest(graph, columns[1])), guess)
+        long width = Span.whole(graph.need(size(graph, cols, columns[1], rows, columns[0]), guess)
                 .get(0, 0));
         if (height < 1 || width < 1) {
             throw codeBelowOne();

@@ -48,7 +48,7 @@ public sealed interface Span {
     /** Rounds down, even from just below a whole number, as SystemDS does. */
     static long whole(double number) {
         if (Math.abs(number) > 0x1p53) {
-            throw Errors.script("a size or an index is infinite, or beyond 2^53", "Look for a division by zero.");
+            throw Errors.limit("a size or an index is infinite, or beyond 2^53", "Look for a division by zero.");
         }
         return (long) Math.floor(number);
     }
