@@ -202,17 +202,27 @@ final class StartupCheck {
         }
         LogEntryProto latest = stored.membership().orElse(inFile);
         List<String> members = membersIn(latest);
-        if (!members.isEmpty() && !members.equals(config.members())) {
+        boolean differs = !members.equals(config.members());
+        if (differs && (stored.membership().isPresent() || !couldBeDamage(members))) {
             throw new IOException(
                     ("the ledger in %s belongs to the coordinators %s, but the settings list %s. A ledger's"
                                     + " coordinators cannot be changed: list those again, or begin a new ledger in an empty"
                                     + " state_dir and mark_dir")
                             .formatted(folder.root(), members, config.members()));
         }
-        if (!inFile.getConfigurationEntry().equals(latest.getConfigurationEntry()) || members.isEmpty()) {
+        if (!inFile.getConfigurationEntry().equals(latest.getConfigurationEntry()) || differs) {
             // It has no checksum, and the settings say all that it did.
             Files.deleteIfExists(file);
         }
+    }
+
+    /** One damaged byte may hide the whole list or one name in it, but makes no lone coordinator of several. */
+    private boolean couldBeDamage(List<String> members) {
+        long shared = members.stream().filter(config.members()::contains).count();
+        return members.isEmpty()
+                || ((members.size() == 1) == config.isAlone()
+                        && members.size() <= config.members().size()
+                        && shared >= config.members().size() - 1);
     }
 
     private static List<String> membersIn(LogEntryProto entry) {

@@ -156,6 +156,22 @@ class StartupCheckTest {
                 .hasMessageContaining("the settings list [coordinator-1]");
     }
 
+    @Test
+    void theListThatOutlastsTheLogRefusesOtherCoordinatorsButNotOneDamagedName() throws IOException {
+        files.segment(2, 11, 14, false);
+        Path list = Files.write(
+                folder.log().resolve("raft-meta.conf"),
+                LedgerFiles.entry(2, 5, true).toByteArray());
+        Map<String, InetSocketAddress> two = peers;
+        peers = Map.of();
+        assertThatThrownBy(() -> check(2, 14)).hasMessageContaining("the settings list [coordinator-1]");
+
+        peers = two;
+        Folders.flipByte(list, Files.size(list) - 1);
+        assertThat(check(2, 14)).containsExactly("log_11-14");
+        assertThat(list).doesNotExist();
+    }
+
     private void assertSetAside() throws IOException {
         assertThat(check(3, 14)).isEmpty();
         assertThat(Snapshots.newestIn(folder.snapshot())).isEmpty();
