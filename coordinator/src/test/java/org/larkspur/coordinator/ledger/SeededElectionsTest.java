@@ -83,17 +83,8 @@ class SeededElectionsTest {
     }
 
     private void happen(ModelReplica node, boolean withFaults) throws IOException {
-        if (withSnapshots && withFaults && node.isUp() && random.nextInt(12) == 0) {
-            switch (random.nextInt(8)) {
-                case 0 -> damage(node);
-                case 1 ->
-                    node.disk = new Disk(
-                            node.disk.term(),
-                            node.disk.votedFor(),
-                            node.disk.log(),
-                            committed(node).size());
-                default -> sendSnapshot(node);
-            }
+        if (withSnapshots && withFaults && node.isUp()) {
+            happenToLogs(node);
         }
         int draw = random.nextInt(100);
         if (draw < 50) {
@@ -110,6 +101,27 @@ class SeededElectionsTest {
             replicate(node);
         } else if (draw >= 94 && withFaults) {
             harm(node);
+        }
+    }
+
+    /** Logs must grow long, and deposed leaders must have tails, for a snapshot to fall among them. */
+    private void happenToLogs(ModelReplica node) throws IOException {
+        if (node.leading) {
+            node.propose(proposals++);
+            replicate(node);
+            sendSnapshot(node);
+        } else {
+            visitPeers(node);
+        }
+        switch (random.nextInt(30)) {
+            case 0 -> damage(node);
+            case 1, 2 ->
+                node.disk = new Disk(
+                        node.disk.term(),
+                        node.disk.votedFor(),
+                        node.disk.log(),
+                        Math.max(node.disk.snapshot(), committed(node).size()));
+            default -> deliver(true);
         }
     }
 
@@ -227,7 +239,7 @@ class SeededElectionsTest {
     }
 
     private void sendSnapshot(ModelReplica node) {
-        if (!node.leading) {
+        if (random.nextInt(4) > 0) {
             return;
         }
         long term = node.disk.term();
