@@ -108,8 +108,8 @@ class SeededElectionsTest {
     private void happenToLogs(ModelReplica node) throws IOException {
         if (node.leading) {
             node.propose(proposals++);
-            replicate(node);
             sendSnapshot(node);
+            replicate(node);
         } else {
             visitPeers(node);
         }
@@ -239,13 +239,15 @@ class SeededElectionsTest {
     }
 
     private void sendSnapshot(ModelReplica node) {
-        if (random.nextInt(4) > 0) {
-            return;
-        }
         long term = node.disk.term();
         List<Logged> committed = committed(node);
-        List<Logged> snapshot = committed.subList(0, Math.max(0, committed.size() - random.nextInt(3)));
         ModelReplica peer = peersOf(node).get(random.nextInt(2));
+        // Near the end of the peer's log, which is where a deposed leader's entries lie.
+        List<Logged> snapshot =
+                committed.subList(0, Math.clamp(peer.disk.log().size() + 1L - random.nextInt(4), 0, committed.size()));
+        if (Collections.indexOfSubList(node.disk.log(), peer.disk.log()) == 0 && random.nextInt(8) > 0) {
+            return;
+        }
         send(peer, () -> {
             List<Logged> before = peer.disk.log();
             peer.installAndCrash(term, snapshot);
