@@ -1,6 +1,7 @@
 package org.larkspur.accuracy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,7 +37,7 @@ import org.larkspur.planner.Reply;
  * result that the runs have refused by bad luck is returned, if the ranges prove it.
  */
 final class RangeVerification {
-    private static final int TRIES_AT_A_PROOF = 3;
+    private static final int TRIES_AT_A_PROOF = 6;
 
     private final Function<Rounding, PlannedRun> start;
     private final ReplySource source;
@@ -91,13 +92,22 @@ final class RangeVerification {
     }
 
     private Optional<AccuracyVerdict> refutation(double tolerance) throws InterruptedException {
+        Set<Lineage> refuted = new HashSet<>();
+        Optional<AccuracyVerdict> first = refutation(tolerance, Set.of(), refuted);
+        return first.isEmpty() || refuted.isEmpty() ? first : refutation(tolerance, Set.copyOf(refuted), refuted);
+    }
+
+    /** @param refuted gains the aggregates whose checks the sites refuse */
+    private Optional<AccuracyVerdict> refutation(double tolerance, Set<Lineage> widened, Set<Lineage> refuted) throws InterruptedException {
         try {
-            MeasuredRanges hopeful = new MeasuredRanges(history, tolerance, _ -> Finding.CONFIRMED);
+            MeasuredRanges hopeful = new MeasuredRanges(history, tolerance, widened, _ -> Finding.CONFIRMED);
             List<WantedCheck> wanted = replay(hopeful).isPresent() ? hopeful.wanted() : List.of();
             Map<Lineage, Reply> replies = ask(wanted);
             Function<Lineage, Finding> findings = check -> findingOf(replies.get(check));
-            if (wanted.stream().anyMatch(one -> findings.apply(one.check().lineage()) != Finding.CONFIRMED)) {
-                replay(new MeasuredRanges(history, tolerance, findings));
+            List<RangeCheck> open = wanted.stream().map(WantedCheck::check).filter(check -> findings.apply(check.lineage()) != Finding.CONFIRMED).toList();
+            open.stream().filter(check -> findings.apply(check.lineage()) == Finding.REFUTED).forEach(check -> refuted.add(check.fragment().lineage()));
+            if (!open.isEmpty()) {
+                replay(new MeasuredRanges(history, tolerance, widened, findings));
             }
             return Optional.empty();
         } catch (LarkspurException failure) {
@@ -106,9 +116,9 @@ final class RangeVerification {
     }
 
     private Optional<AccuracyVerdict> proof(double tolerance) throws InterruptedException {
-        Set<Lineage> widened = new HashSet<>();
+        Map<Lineage, Integer> levels = new HashMap<>();
         for (int tries = 0; tries < TRIES_AT_A_PROOF; tries++) {
-            ClaimedRanges claims = new ClaimedRanges(history, tolerance, Set.copyOf(widened));
+            ClaimedRanges claims = new ClaimedRanges(history, tolerance, Map.copyOf(levels));
             Optional<Progress.Finished> result;
             try {
                 result = replay(claims);
@@ -116,18 +126,22 @@ final class RangeVerification {
                 LarkspurException _ = ifRounding(failure);
                 return Optional.empty();
             }
-            Map<Lineage, Reply> replies = ask(result.isPresent() ? claims.wanted() : List.of());
-            List<RangeCheck> failed = claims.wanted().stream()
-                    .map(WantedCheck::check)
-                    .filter(check -> !(replies.get(check.lineage()) instanceof Reply.Value(Matrix cells)
-                            && claims.agrees(check, cells)))
-                    .toList();
+            List<WantedCheck> wanted = result.isPresent() ? claims.wanted() : List.of();
+            Map<Lineage, Reply> replies = ask(wanted);
+            Set<Lineage> failed = new HashSet<>();
+            for (WantedCheck one : wanted) {
+                Reply reply = replies.get(one.check().lineage());
+                if (findingOf(reply) == Finding.UNKNOWN) {
+                    return Optional.empty();
+                } else if (!(reply instanceof Reply.Value(Matrix cells) && claims.agrees(one.check(), cells))) {
+                    failed.add(one.check().fragment().lineage());
+                }
+            }
             if (failed.isEmpty()) {
                 return result.map(finished -> new AccuracyVerdict.Vouched(finished, claims.errors()));
-            } else if (failed.stream().anyMatch(check -> findingOf(replies.get(check.lineage())) == Finding.UNKNOWN)
-                    || !widened.addAll(failed.stream()
-                            .map(check -> check.fragment().lineage())
-                            .toList())) {
+            }
+            failed.forEach(aggregate -> levels.merge(aggregate, 1, Integer::sum));
+            if (Collections.max(levels.values()) > ClaimedRanges.WIDEST_LEVEL) {
                 break;
             }
         }

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
@@ -25,8 +24,12 @@ import org.larkspur.language.RangeObserver;
  * If the outputs' full ranges are then within the tolerance, and the sites confirm every claim, no luck is involved.
  */
 public final class ClaimedRanges implements RangeObserver {
-    private static final double NARROW = 0x1p-37;
-    private static final double WIDE = 0x1p-32;
+    /** A claim that the sites refuse is made again at the next level, up to this one. */
+public static final int WIDEST_LEVEL = 3;
+
+/** The share of its value that a cell may be off by, at each level. */
+private static final double[] SHARES = {0x1p-37, 0x1p-32, 0x1p-32, 0x1p-26};
+
     private static final int WIDE_PLACES = 1 << 14;
 
     /** Two engines may be at opposite ends of the sites' range, and a rewrite may be as far from both. */
@@ -37,16 +40,16 @@ public final class ClaimedRanges implements RangeObserver {
 
     private final AggregateHistory history;
     private final double tolerance;
-    private final Set<Lineage> widened;
+    private final Map<Lineage, Integer> levels;
     private final BroadcastRanges broadcasts = new BroadcastRanges();
     private final Map<Lineage, WantedCheck> wanted = new LinkedHashMap<>();
     private final List<Double> errors = new ArrayList<>();
 
-    /** @param widened the aggregates whose narrow claims the sites have refused */
-    public ClaimedRanges(AggregateHistory history, double tolerance, Set<Lineage> widened) {
+    /** @param levels of the aggregates whose claims the sites have refused */
+    public ClaimedRanges(AggregateHistory history, double tolerance, Map<Lineage, Integer> levels) {
         this.history = history;
         this.tolerance = tolerance;
-        this.widened = widened;
+        this.levels = levels;
     }
 
     public List<WantedCheck> wanted() {
@@ -87,19 +90,16 @@ public final class ClaimedRanges implements RangeObserver {
         if (wanted.size() == MOST_CLAIMS || answer.values().length > MOST_CELLS_OF_A_CLAIM) {
             throw unproved();
         }
-        boolean wide = widened.contains(aggregate.lineage());
+        int level = levels.getOrDefault(aggregate.lineage(), 0);
         AggregateHistory.Entry entry = history.entryOf(aggregate);
         Matrix allowance = Cellwise.tabulate(answer.rows(), answer.cols(), (row, col) -> {
             double size = Math.abs(answer.get(row, col));
-            double claim = wide
-                    ? Math.max(WIDE * size, WIDE_PLACES * entry.moved(row * answer.cols() + col))
-                    : RangeCheck.addsExactly(size) ? 0 : NARROW * size;
-            return Double.isFinite(claim) ? claim / PARTS_OF_A_CLAIM : 0;
+            return Double.isFinite(size) ? claimOf(size, entry.moved(row * answer.cols() + col), level) / PARTS_OF_A_CLAIM : RangeCheck.ANY_FINITE_WIDTH;
         });
         RangeCheck check =
                 broadcasts.checkOf(aggregate, RangeCheck.Scope.FULL, allowance).orElseThrow(ClaimedRanges::unproved);
         boolean picked = aggregate instanceof Fragment.Extremes
-                && !wide
+                && level == 0
                 && !check.rounded()[check.roots().getFirst()];
         if (picked) {
             check = new RangeCheck(
@@ -112,12 +112,20 @@ public final class ClaimedRanges implements RangeObserver {
             double radius = PARTS_OF_A_CLAIM * check.allowance().values()[cell];
             // An extreme of zero leaves a site without its sign.
             radius = value == 0 && aggregate instanceof Fragment.Extremes ? Math.max(radius, Double.MIN_VALUE) : radius;
-            ranges.full(cell, new Range(value - radius, value + radius));
+            ranges.full(cell, Double.isFinite(value) ? new Range(value - radius, value + radius) : Range.of(value));
         }
         return ranges.build();
     }
 
-    @Override
+    /** A sum that has cancelled has no digits to go by. The perturbed runs tell its scale, unless they have gone astray. */
+private static double claimOf(double size, double moved, int level) {
+if (level < 2) {
+return RangeCheck.addsExactly(size) ? 0 : SHARES[level] * size;
+}
+return Math.max(SHARES[level] * size, Double.isFinite(WIDE_PLACES * moved) ? WIDE_PLACES * moved : 0);
+}
+
+@Override
     public void writes(Progress.Output output, RangedMatrix value) {
         double radius = SolverRanges.norm(value.radii(value.full()).values());
         double error =

@@ -1,5 +1,7 @@
 package org.larkspur.accuracy.ranges;
 
+import java.util.Arrays;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,6 +34,7 @@ public final class MeasuredRanges implements RangeObserver {
     private static final double PLACE = Math.ulp(1.0);
     private static final double KEPT_AFTER_LOOPS = 0x1p-44;
     private static final int ALLOWED_PLACES = 8192;
+private static final double SMALL_KINK = 0x1p-32;
     private static final int MOST_CELLS_ALLOWED_SINGLY = 4096;
 
     private static final int MOST_CHECKS_OF_A_LOOP = 4;
@@ -50,15 +53,20 @@ public final class MeasuredRanges implements RangeObserver {
 
     private final AggregateHistory history;
     private final double tolerance;
+private final Set<Lineage> widened;
     private final Function<Lineage, Finding> findings;
     private final BroadcastRanges broadcasts = new BroadcastRanges();
     private final Map<Lineage, WantedCheck> wanted = new LinkedHashMap<>();
     private final Map<AggregateHistory.Kind, Integer> turnsSeen = new HashMap<>();
     private long cellsOfChecks;
 
-    /** @param findings by the lineage of a check */
-    public MeasuredRanges(AggregateHistory history, double tolerance, Function<Lineage, Finding> findings) {
-        this.history = history;
+    /**
+     * @param widened the aggregates whose first checks the sites have refused. They are allowed a small kink, which goes on with them
+     * @param findings by the lineage of a check
+     */
+    public MeasuredRanges(AggregateHistory history, double tolerance, Set<Lineage> widened, Function<Lineage, Finding> findings) {
+this.widened = widened;
+this.history = history;
         this.tolerance = tolerance;
         this.findings = findings;
     }
@@ -84,9 +92,11 @@ public final class MeasuredRanges implements RangeObserver {
         boolean late = place.inLoop()
                 && turnsSeen.merge(AggregateHistory.Kind.of(place.line(), aggregate), 1, Integer::sum)
                         > MOST_CHECKS_OF_A_LOOP;
-        Optional<RangeCheck> check = late
+        boolean kinked = !widened.isEmpty() && widened.contains(aggregate.lineage());
+Matrix allowance = allowance(entry, answer, kinked);
+Optional<RangeCheck> check = late
                 ? Optional.empty()
-                : broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, allowance(entry, answer));
+                : broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
         if (check.isPresent() && !mayTrust(check.get(), place)) {
             return RangedMatrix.anything(answer);
         }
@@ -108,8 +118,10 @@ public final class MeasuredRanges implements RangeObserver {
                         rounds && value != Math.rint(value) ? SumRanges.MOST_PLACES * PLACE * Math.abs(value) : 0);
                 boolean neverNegative =
                         (squares || (gram && cell % (answer.cols() + 1) == 0)) && !entry.wasNegative(cell);
-                ranges.full(
-                        cell, new Range(neverNegative ? Math.max(0, value - radius) : value - radius, value + radius));
+                double least = neverNegative ? 0 : Double.NEGATIVE_INFINITY;
+double kink = kinked && !place.inLoop() ? allowance.values()[cell] : 0;
+ranges.full(cell, new Range(Math.max(least, value - radius - kink), value + radius + kink));
+ranges.kink(cell, new Range(Math.max(least, value - kink), value + kink));
             }
         }
         return ranges.build();
@@ -137,18 +149,19 @@ public final class MeasuredRanges implements RangeObserver {
         };
     }
 
-    private static Matrix allowance(AggregateHistory.Entry entry, Matrix answer) {
-        Matrix each = Cellwise.tabulate(answer.rows(), answer.cols(), (row, col) -> {
-            double value = answer.get(row, col);
-            return ALLOWED_PLACES
-                    * Math.max(
-                            entry.moved(row * answer.cols() + col),
-                            Double.isFinite(value) ? PLACE * Math.abs(value) : 0);
+    private static Matrix allowance(AggregateHistory.Entry entry, Matrix answer, boolean kinked) {
+        return Cellwise.tabulate(answer.rows(), answer.cols(), (row, col) -> {
+            double size = Math.abs(answer.get(row, col));
+            double measured = ALLOWED_PLACES * Math.max(entry.moved(row * answer.cols() + col), PLACE * size);
+            return Double.isFinite(size) ? Math.max(measured, kinked ? SMALL_KINK * size : 0) : RangeCheck.ANY_FINITE_WIDTH;
         });
-        int cells = each.values().length;
-        return cells <= MOST_CELLS_ALLOWED_SINGLY
-                ? each
-                : Matrix.scalar(SolverRanges.norm(each.values()) / Math.sqrt(cells));
+    }
+
+    /** The cells of a large aggregate are all allowed the mean of what each might be. */
+    private static Matrix forTheWire(Matrix allowance) {
+        return allowance.values().length <= MOST_CELLS_ALLOWED_SINGLY
+                ? allowance
+                : Matrix.scalar(Arrays.stream(allowance.values()).filter(cell -> cell < RangeCheck.ANY_FINITE_WIDTH).average().orElse(RangeCheck.ANY_FINITE_WIDTH));
     }
 
     @Override

@@ -27,6 +27,9 @@ import org.larkspur.algebra.rows.RowOp;
 public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<Integer> roots, Matrix allowance) {
     public static final int MOST_STEPS = 1024;
 
+/** The allowance of a cell that is not finite. It is so in every engine, unless some row's range is unbounded or a sum overflows. */
+public static final double ANY_FINITE_WIDTH = 1e280;
+
     /** Each costs a site a slow pass. */
     public static final int MOST_IN_A_STEP = 128;
 

@@ -94,11 +94,10 @@ public final class CellWidths {
                 int cell = i * cols + j % cols;
                 double rightValue = right.value().values()[y + j];
                 double rightReach = endsOf(right).get(y + j).radiusAbout(rightValue);
-                double reach = (leftReach == 0 ? 0 : leftReach * (Math.abs(rightValue) + rightReach))
-                        + (rightReach == 0 ? 0 : rightReach * Math.abs(leftValue));
+                double reach = reachOf(leftValue, leftReach, rightValue, rightReach);
                 upper[cell] += Double.isNaN(reach) ? Double.POSITIVE_INFINITY : reach;
                 if (full) {
-                    double size = Math.abs(leftValue * rightValue);
+                    double size = Double.isFinite(leftValue) && Double.isFinite(rightValue) ? Math.abs(leftValue * rightValue) : 0;
                     sizes[cell] += size;
                     rounds[cell] |= reach != 0
                             || !RangeCheck.addsExactly(size)
@@ -108,7 +107,15 @@ public final class CellWidths {
         }
     }
 
-    /** Notes the row's NaNs, and tells whether engines may disagree on it. */
+    /** Of a product. One with a sure infinity is sure too, if the other factor's sign is. */
+private static double reachOf(double x, double xReach, double y, double yReach) {
+if ((Double.isInfinite(x) && xReach == 0 && yReach < Math.abs(y)) || (Double.isInfinite(y) && yReach == 0 && xReach < Math.abs(x))) {
+return 0;
+}
+return (xReach == 0 ? 0 : xReach * (Math.abs(y) + yReach)) + (yReach == 0 ? 0 : yReach * Math.abs(x));
+}
+
+/** Notes the row's NaNs, and tells whether engines may disagree on it. */
     private boolean survey(RangedMatrix side, int from, boolean[] lost) {
         boolean open = false;
         for (int col = 0; col < side.cols(); col++) {
