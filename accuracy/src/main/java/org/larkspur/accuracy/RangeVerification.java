@@ -98,14 +98,20 @@ final class RangeVerification {
     }
 
     /** @param refuted gains the aggregates whose checks the sites refuse */
-    private Optional<AccuracyVerdict> refutation(double tolerance, Set<Lineage> widened, Set<Lineage> refuted) throws InterruptedException {
+    private Optional<AccuracyVerdict> refutation(double tolerance, Set<Lineage> widened, Set<Lineage> refuted)
+            throws InterruptedException {
         try {
             MeasuredRanges hopeful = new MeasuredRanges(history, tolerance, widened, _ -> Finding.CONFIRMED);
             List<WantedCheck> wanted = replay(hopeful).isPresent() ? hopeful.wanted() : List.of();
             Map<Lineage, Reply> replies = ask(wanted);
             Function<Lineage, Finding> findings = check -> findingOf(replies.get(check));
-            List<RangeCheck> open = wanted.stream().map(WantedCheck::check).filter(check -> findings.apply(check.lineage()) != Finding.CONFIRMED).toList();
-            open.stream().filter(check -> findings.apply(check.lineage()) == Finding.REFUTED).forEach(check -> refuted.add(check.fragment().lineage()));
+            List<RangeCheck> open = wanted.stream()
+                    .map(WantedCheck::check)
+                    .filter(check -> findings.apply(check.lineage()) != Finding.CONFIRMED)
+                    .toList();
+            open.stream()
+                    .filter(check -> findings.apply(check.lineage()) == Finding.REFUTED)
+                    .forEach(check -> refuted.add(check.fragment().lineage()));
             if (!open.isEmpty()) {
                 replay(new MeasuredRanges(history, tolerance, widened, findings));
             }

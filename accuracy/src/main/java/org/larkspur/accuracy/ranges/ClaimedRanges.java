@@ -25,15 +25,15 @@ import org.larkspur.language.RangeObserver;
  */
 public final class ClaimedRanges implements RangeObserver {
     /** A claim that the sites refuse is made again at the next level, up to this one. */
-public static final int WIDEST_LEVEL = 3;
+    public static final int WIDEST_LEVEL = 3;
 
-/** The share of its value that a cell may be off by, at each level. */
-private static final double[] SHARES = {0x1p-37, 0x1p-32, 0x1p-32, 0x1p-26};
+    /** The share of its value that a cell may be off by, at each level. */
+    private static final double[] SHARES = {0x1p-37, 0x1p-33, 0x1p-30, 0x1p-26};
 
     private static final int WIDE_PLACES = 1 << 14;
 
-    /** Two engines may be at opposite ends of the sites' range, and a rewrite may be as far from both. */
-    private static final int PARTS_OF_A_CLAIM = 4;
+    /** Two engines may be at opposite ends of the sites' range, and a rewrite may add half as much again. */
+    private static final int PARTS_OF_A_CLAIM = 3;
 
     private static final int MOST_CLAIMS = 64;
     private static final int MOST_CELLS_OF_A_CLAIM = 4096;
@@ -68,7 +68,7 @@ private static final double[] SHARES = {0x1p-37, 0x1p-32, 0x1p-32, 0x1p-26};
             double theirs = asWritten.values()[cell];
             if (Double.compare(own.values()[cell], theirs) != 0
                     && !(Math.abs(own.values()[cell] - theirs)
-                            <= 2 * check.allowance().values()[cell])) {
+                            <= check.allowance().values()[cell])) {
                 return false;
             }
         }
@@ -94,7 +94,9 @@ private static final double[] SHARES = {0x1p-37, 0x1p-32, 0x1p-32, 0x1p-26};
         AggregateHistory.Entry entry = history.entryOf(aggregate);
         Matrix allowance = Cellwise.tabulate(answer.rows(), answer.cols(), (row, col) -> {
             double size = Math.abs(answer.get(row, col));
-            return Double.isFinite(size) ? claimOf(size, entry.moved(row * answer.cols() + col), level) / PARTS_OF_A_CLAIM : RangeCheck.ANY_FINITE_WIDTH;
+            return Double.isFinite(size)
+                    ? claimOf(size, entry.moved(row * answer.cols() + col), level) / PARTS_OF_A_CLAIM
+                    : RangeCheck.ANY_FINITE_WIDTH;
         });
         RangeCheck check =
                 broadcasts.checkOf(aggregate, RangeCheck.Scope.FULL, allowance).orElseThrow(ClaimedRanges::unproved);
@@ -118,14 +120,14 @@ private static final double[] SHARES = {0x1p-37, 0x1p-32, 0x1p-32, 0x1p-26};
     }
 
     /** A sum that has cancelled has no digits to go by. The perturbed runs tell its scale, unless they have gone astray. */
-private static double claimOf(double size, double moved, int level) {
-if (level < 2) {
-return RangeCheck.addsExactly(size) ? 0 : SHARES[level] * size;
-}
-return Math.max(SHARES[level] * size, Double.isFinite(WIDE_PLACES * moved) ? WIDE_PLACES * moved : 0);
-}
+    private static double claimOf(double size, double moved, int level) {
+        if (level < 2) {
+            return RangeCheck.addsExactly(size) ? 0 : SHARES[level] * size;
+        }
+        return Math.max(SHARES[level] * size, Double.isFinite(WIDE_PLACES * moved) ? WIDE_PLACES * moved : 0);
+    }
 
-@Override
+    @Override
     public void writes(Progress.Output output, RangedMatrix value) {
         double radius = SolverRanges.norm(value.radii(value.full()).values());
         double error =

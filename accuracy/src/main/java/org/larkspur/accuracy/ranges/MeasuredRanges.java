@@ -1,14 +1,13 @@
 package org.larkspur.accuracy.ranges;
 
-import java.util.Arrays;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -34,7 +33,7 @@ public final class MeasuredRanges implements RangeObserver {
     private static final double PLACE = Math.ulp(1.0);
     private static final double KEPT_AFTER_LOOPS = 0x1p-44;
     private static final int ALLOWED_PLACES = 8192;
-private static final double SMALL_KINK = 0x1p-32;
+    private static final double SMALL_KINK = 0x1p-32;
     private static final int MOST_CELLS_ALLOWED_SINGLY = 4096;
 
     private static final int MOST_CHECKS_OF_A_LOOP = 4;
@@ -53,7 +52,7 @@ private static final double SMALL_KINK = 0x1p-32;
 
     private final AggregateHistory history;
     private final double tolerance;
-private final Set<Lineage> widened;
+    private final Set<Lineage> widened;
     private final Function<Lineage, Finding> findings;
     private final BroadcastRanges broadcasts = new BroadcastRanges();
     private final Map<Lineage, WantedCheck> wanted = new LinkedHashMap<>();
@@ -64,9 +63,10 @@ private final Set<Lineage> widened;
      * @param widened the aggregates whose first checks the sites have refused. They are allowed a small kink, which goes on with them
      * @param findings by the lineage of a check
      */
-    public MeasuredRanges(AggregateHistory history, double tolerance, Set<Lineage> widened, Function<Lineage, Finding> findings) {
-this.widened = widened;
-this.history = history;
+    public MeasuredRanges(
+            AggregateHistory history, double tolerance, Set<Lineage> widened, Function<Lineage, Finding> findings) {
+        this.widened = widened;
+        this.history = history;
         this.tolerance = tolerance;
         this.findings = findings;
     }
@@ -93,10 +93,9 @@ this.history = history;
                 && turnsSeen.merge(AggregateHistory.Kind.of(place.line(), aggregate), 1, Integer::sum)
                         > MOST_CHECKS_OF_A_LOOP;
         boolean kinked = !widened.isEmpty() && widened.contains(aggregate.lineage());
-Matrix allowance = allowance(entry, answer, kinked);
-Optional<RangeCheck> check = late
-                ? Optional.empty()
-                : broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
+        Matrix allowance = allowance(entry, answer, kinked);
+        Optional<RangeCheck> check =
+                late ? Optional.empty() : broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
         if (check.isPresent() && !mayTrust(check.get(), place)) {
             return RangedMatrix.anything(answer);
         }
@@ -119,9 +118,9 @@ Optional<RangeCheck> check = late
                 boolean neverNegative =
                         (squares || (gram && cell % (answer.cols() + 1) == 0)) && !entry.wasNegative(cell);
                 double least = neverNegative ? 0 : Double.NEGATIVE_INFINITY;
-double kink = kinked && !place.inLoop() ? allowance.values()[cell] : 0;
-ranges.full(cell, new Range(Math.max(least, value - radius - kink), value + radius + kink));
-ranges.kink(cell, new Range(Math.max(least, value - kink), value + kink));
+                double kink = kinked && !place.inLoop() ? allowance.values()[cell] : 0;
+                ranges.full(cell, new Range(Math.max(least, value - radius - kink), value + radius + kink));
+                ranges.kink(cell, new Range(Math.max(least, value - kink), value + kink));
             }
         }
         return ranges.build();
@@ -153,7 +152,9 @@ ranges.kink(cell, new Range(Math.max(least, value - kink), value + kink));
         return Cellwise.tabulate(answer.rows(), answer.cols(), (row, col) -> {
             double size = Math.abs(answer.get(row, col));
             double measured = ALLOWED_PLACES * Math.max(entry.moved(row * answer.cols() + col), PLACE * size);
-            return Double.isFinite(size) ? Math.max(measured, kinked ? SMALL_KINK * size : 0) : RangeCheck.ANY_FINITE_WIDTH;
+            return Double.isFinite(size)
+                    ? Math.max(measured, kinked ? SMALL_KINK * size : 0)
+                    : RangeCheck.ANY_FINITE_WIDTH;
         });
     }
 
@@ -161,21 +162,20 @@ ranges.kink(cell, new Range(Math.max(least, value - kink), value + kink));
     private static Matrix forTheWire(Matrix allowance) {
         return allowance.values().length <= MOST_CELLS_ALLOWED_SINGLY
                 ? allowance
-                : Matrix.scalar(Arrays.stream(allowance.values()).filter(cell -> cell < RangeCheck.ANY_FINITE_WIDTH).average().orElse(RangeCheck.ANY_FINITE_WIDTH));
+                : Matrix.scalar(Arrays.stream(allowance.values())
+                        .filter(cell -> cell < RangeCheck.ANY_FINITE_WIDTH)
+                        .average()
+                        .orElse(RangeCheck.ANY_FINITE_WIDTH));
     }
 
     @Override
     public void writes(Progress.Output output, RangedMatrix value) {
         double size = SolverRanges.norm(value.value().values());
         double kink = SolverRanges.norm(value.radii(value.kink()).values());
-        double full = SolverRanges.norm(value.radii(value.full()).values());
-        if (!(kink <= tolerance * size && full <= Math.max(Range.BENT, tolerance) * size)) {
-            String what = kink <= tolerance * size
-                    ? "output '%s' may be nothing but rounding"
-                    : "rounding alone decides a jump, a pole or a clamp on the way to output '%s'";
+        if (!(kink <= tolerance * size)) {
             throw new LarkspurException(
                     ErrorCode.NUMERICALLY_UNSTABLE,
-                    String.format(Locale.ROOT, what, output.name()),
+                    "rounding alone decides a jump, a pole or a clamp on the way to output '" + output.name() + "'",
                     HINT,
                     output.line());
         }

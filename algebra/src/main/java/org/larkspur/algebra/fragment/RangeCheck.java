@@ -10,7 +10,6 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
-import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
@@ -27,8 +26,8 @@ import org.larkspur.algebra.rows.RowOp;
 public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<Integer> roots, Matrix allowance) {
     public static final int MOST_STEPS = 1024;
 
-/** The allowance of a cell that is not finite. It is so in every engine, unless some row's range is unbounded or a sum overflows. */
-public static final double ANY_FINITE_WIDTH = 1e280;
+    /** The allowance of a cell that is not finite. It is so in every engine, unless some row's range is unbounded or a sum overflows. */
+    public static final double ANY_FINITE_WIDTH = 1e280;
 
     /** Each costs a site a slow pass. */
     public static final int MOST_IN_A_STEP = 128;
@@ -151,9 +150,11 @@ public static final double ANY_FINITE_WIDTH = 1e280;
             RowOp op = nodes[at].op();
             require(!(op instanceof RowOp.Keep || op instanceof RowOp.Recall || op instanceof RowOp.Perturbed));
             Matrix ends = steps.get(at).ends;
-            int cells = CanonicalText.broadcastOf(op)
-                    .map(value -> value.values().length)
-                    .orElse(-1);
+            int cells = switch (op) {
+                case RowOp.Constant(Matrix row) -> row.values().length;
+                case RowOp.Product(Matrix factor) -> factor.values().length;
+                default -> -1;
+            };
             require(ends.rows() == 0 || ((ends.rows() == 2 || ends.rows() == 4) && ends.cols() == cells));
             assign(nodes, at, steps.get(at).inputs, nodes[at].inputs());
         }

@@ -7,8 +7,8 @@ import org.larkspur.algebra.fragment.RangeCheck;
 
 /** How far the ranges of some rows could move each cell of an aggregate. */
 public final class CellWidths {
-    /** A sum of many equal values may be some hundreds of last places off. */
-    private static final double LONG_SUM = 512 * Math.ulp(1.0);
+    /** A sum of many equal values may be some hundreds of last places off. A claim is three times its allowance. */
+    private static final double LONG_SUM = 128 * Math.ulp(1.0);
 
     private static final RangedMatrix ONE = RangedMatrix.exact(Matrix.scalar(1));
 
@@ -97,7 +97,9 @@ public final class CellWidths {
                 double reach = reachOf(leftValue, leftReach, rightValue, rightReach);
                 upper[cell] += Double.isNaN(reach) ? Double.POSITIVE_INFINITY : reach;
                 if (full) {
-                    double size = Double.isFinite(leftValue) && Double.isFinite(rightValue) ? Math.abs(leftValue * rightValue) : 0;
+                    double size = Double.isFinite(leftValue) && Double.isFinite(rightValue)
+                            ? Math.abs(leftValue * rightValue)
+                            : 0;
                     sizes[cell] += size;
                     rounds[cell] |= reach != 0
                             || !RangeCheck.addsExactly(size)
@@ -108,14 +110,15 @@ public final class CellWidths {
     }
 
     /** Of a product. One with a sure infinity is sure too, if the other factor's sign is. */
-private static double reachOf(double x, double xReach, double y, double yReach) {
-if ((Double.isInfinite(x) && xReach == 0 && yReach < Math.abs(y)) || (Double.isInfinite(y) && yReach == 0 && xReach < Math.abs(x))) {
-return 0;
-}
-return (xReach == 0 ? 0 : xReach * (Math.abs(y) + yReach)) + (yReach == 0 ? 0 : yReach * Math.abs(x));
-}
+    private static double reachOf(double x, double xReach, double y, double yReach) {
+        if ((Double.isInfinite(x) && xReach == 0 && yReach < Math.abs(y))
+                || (Double.isInfinite(y) && yReach == 0 && xReach < Math.abs(x))) {
+            return 0;
+        }
+        return (xReach == 0 ? 0 : xReach * (Math.abs(y) + yReach)) + (yReach == 0 ? 0 : yReach * Math.abs(x));
+    }
 
-/** Notes the row's NaNs, and tells whether engines may disagree on it. */
+    /** Notes the row's NaNs, and tells whether engines may disagree on it. */
     private boolean survey(RangedMatrix side, int from, boolean[] lost) {
         boolean open = false;
         for (int col = 0; col < side.cols(); col++) {
