@@ -12,7 +12,7 @@ from under the write. If not, the group fails and nothing is sent. Before each w
 open files give back the newest segment even if both names are gone, the copies are reconciled as at a start, and both are opened anew.
 If the result does not reach the last line written, nothing leaves, and the head is sealed so that the next start knows it too.
 
-Older segments that are gone from both copies cannot be told from archived ones. They stop nothing, and fail the audit.
+Older segments that are gone from both copies are the subject of `0800`.
 
 **Tests.** `BoundaryLogTest`, from `aLineIsInTheFilesThatAnAuditorReadsAfterTheyWereChangedUnderTheLog` on.
 

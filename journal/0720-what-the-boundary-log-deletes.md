@@ -12,6 +12,7 @@ Every place in `site.boundary` that deletes, truncates or replaces a file, after
 | `Reconciliation.splitAtGaps` | Cuts a segment at a gap | Only in the operator's step, after the loss is on record. The later lines are first written as segments of their own |
 | `Reconciliation.seals` | Deletes a seal | Only one that was read and is not a seal, and through `replace`. Any failure to read one used to delete it |
 | `Reconciliation.remove` | Deletes an old segment from both copies | Every archive has synced it, given it back, and shown its marker since. Neither copy holds a byte more than was archived. The newest two stay |
+| `Reconciliation.forgetWantedLines` | Deletes `line.wanted` | Only once that line has been found in the log, or a loss is recorded after it |
 | `BoundaryLog.seal` | Replaces a seal | With the head, which has passed through the old seal at the start, or follows a recorded loss |
 | `RecordedLoss.write` | Writes a segment | Its number is above that of every segment there is, and the site's lock is held |
 | `LogArchive.store` | Writes a compressed segment, through a draft | Only if the name is free. An archived file is never replaced, and one round runs at a time |

@@ -46,6 +46,7 @@ public final class BoundaryLog implements AutoCloseable {
     private boolean closed;
     private boolean rotating;
     private boolean reopening;
+    private boolean hadOlderSegment;
     private volatile LogHead head;
     private volatile boolean failing;
     private final AtomicLong commits = new AtomicLong();
@@ -64,6 +65,7 @@ public final class BoundaryLog implements AutoCloseable {
         for (LogFolder copy : folders) {
             copies.add(new LogCopy(copy, newestSegment(), disk));
         }
+        this.hadOlderSegment = reconciliation.newestFirst().size() > 1;
         this.writer = FatalErrors.essential("boundary-log").start(this::writeUntilClosed);
     }
 
@@ -180,11 +182,22 @@ public final class BoundaryLog implements AutoCloseable {
                 written.stream().mapToLong(LogHead::seq).max().orElse(0));
         for (LogHead line : written) {
             if (!holds(line, found)) {
-                throw new LinesLostException("both copies of the boundary log lack line %d, which was written to %s"
-                        .formatted(line.seq(), folders.getFirst().path()));
+                throw lossOf(line);
             }
         }
+        for (LogHead line : reconciliation.wantedLines()) {
+            if (!RecordedLoss.liesBetween(line, found)
+                    && !hashOfLine(folders.getFirst(), line.seq()).equals(Optional.of(line.hash()))) {
+                throw lossOf(line);
+            }
+        }
+        reconciliation.forgetWantedLines();
         return found;
+    }
+
+    private LinesLostException lossOf(LogHead line) {
+        return new LinesLostException("both copies of the boundary log lack line %d, which was written to %s"
+                .formatted(line.seq(), folders.getFirst().path()));
     }
 
     private long newestSegment() throws IOException {
@@ -282,7 +295,7 @@ public final class BoundaryLog implements AutoCloseable {
         for (LogCopy copy : copies) {
             Optional<byte[]> held = copy.committedBytes();
             if (held.isPresent()) {
-                reconciliation.putBack(copy.firstSeq(), held.get(), head);
+                reconciliation.putBack(copy.firstSeq(), held.get(), head, hadOlderSegment);
             }
         }
         try {
@@ -304,9 +317,10 @@ public final class BoundaryLog implements AutoCloseable {
         rotating |= copies.getFirst().size() >= fileBytes;
         if (rotating) {
             for (LogCopy copy : copies) {
-                copy.open(head.seq() + 1);
+                copy.rotateTo(head.seq() + 1);
             }
             rotating = false;
+            hadOlderSegment = true;
         }
     }
 

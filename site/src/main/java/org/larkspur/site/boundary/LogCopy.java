@@ -40,6 +40,15 @@ final class LogCopy implements AutoCloseable {
 
     /** Continues in the file that starts at this line. */
     void open(long firstSeq) throws IOException {
+        open(firstSeq, false);
+    }
+
+    /** The same, unless the open file is no longer in place. It may then be the only one that has its lines. */
+    void rotateTo(long firstSeq) throws IOException {
+        open(firstSeq, true);
+    }
+
+    private void open(long firstSeq, boolean rotating) throws IOException {
         Durable.createFolder(folder.path());
         Path path = folder.file(firstSeq);
         if (Files.notExists(path)) {
@@ -47,6 +56,9 @@ final class LogCopy implements AutoCloseable {
         }
         // Asked first, so that a file which is replaced between the two calls counts as replaced.
         Object found = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+        if (rotating && !isInPlace()) {
+            throw disturbance();
+        }
         Durable.sync(folder.path());
         FileChannel next = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
         FileChannel last = file;
@@ -100,8 +112,7 @@ final class LogCopy implements AutoCloseable {
         file.force(false);
         // A write to a file that was cut just before leaves it at the right size, with zeros in place of its lines.
         if (!isInPlace() || (committed > 0 && read(committed - 1, 1)[0] != '\n')) {
-            disturbed = true;
-            throw new IOException(folder.file(firstSeq) + " was replaced, cut or deleted");
+            throw disturbance();
         }
     }
 
@@ -122,6 +133,11 @@ final class LogCopy implements AutoCloseable {
     @Override
     public void close() throws IOException {
         file.close();
+    }
+
+    private IOException disturbance() {
+        disturbed = true;
+        return new IOException(folder.file(firstSeq) + " was replaced, cut or deleted");
     }
 
     private byte[] read(long position, int length) throws IOException {

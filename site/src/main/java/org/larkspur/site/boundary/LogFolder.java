@@ -56,6 +56,11 @@ record LogFolder(Path path) {
         return path.resolve("head.seal");
     }
 
+    /** Names a line that was not archived, and may have been lost with the segment after it. */
+    Path wantedLine() {
+        return path.resolve("line.wanted");
+    }
+
     /** The file's lines as they were written, whether or not it is compressed. */
     static byte[] read(Path file) throws IOException {
         try (InputStream stored = Files.newInputStream(file);

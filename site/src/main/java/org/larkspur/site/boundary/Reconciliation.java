@@ -85,10 +85,28 @@ final class Reconciliation {
         return firstSeqs.descendingSet();
     }
 
-    /** The heads as of the last orderly stop. A seal that is read and makes no sense is set aside. */
+    /** The heads as of the last orderly stop. */
     List<LogHead> seals() throws IOException {
+        return headsIn(first.seal(), second.seal());
+    }
+
+    /** Lines that must be in the log itself, since they cannot have been archived. */
+    List<LogHead> wantedLines() throws IOException {
+        return headsIn(first.wantedLine(), second.wantedLine());
+    }
+
+    void forgetWantedLines() throws IOException {
+        for (LogFolder copy : List.of(first, second)) {
+            if (Files.deleteIfExists(copy.wantedLine())) {
+                Durable.sync(copy.path());
+            }
+        }
+    }
+
+    /** A file that is read and makes no sense is set aside. */
+    private static List<LogHead> headsIn(Path... files) throws IOException {
         List<LogHead> seals = new ArrayList<>();
-        for (Path seal : List.of(first.seal(), second.seal())) {
+        for (Path seal : files) {
             if (!Files.notExists(seal)) {
                 byte[] found = Files.readAllBytes(seal);
                 try {
@@ -106,8 +124,13 @@ final class Reconciliation {
         return repair(firstSeq, Long.MAX_VALUE);
     }
 
-    /** Puts a segment that was read from an open file back into both copies, if it is sound up to this head. */
-    void putBack(long firstSeq, byte[] held, LogHead head) throws IOException {
+    /**
+     * Puts a segment that was read from an open file back into both copies, if it is sound up to this head.
+     *
+     * @param followsOne the log had the segment before it. Whatever took this one may have taken that too, and the log
+     *     must not then pass for one whose beginning is archived
+     */
+    void putBack(long firstSeq, byte[] held, LogHead head, boolean followsOne) throws IOException {
         NavigableMap<Long, Line> sound = soundLinesOf(held);
         List<Line> lines = chain(firstSeq, sound, sound);
         if (lines.isEmpty() || !lines.getLast().head().equals(head)) {
@@ -119,6 +142,11 @@ final class Reconciliation {
                 Durable.createFolder(copy.path());
                 byte[] found = contentOf(copy.file(firstSeq));
                 if (!LogFolder.startsWith(found, whole)) {
+                    if (followsOne && !RecordedLoss.beginsSeries(firstSeq)) {
+                        JsonFile.write(
+                                copy.wantedLine(),
+                                new LogHead(firstSeq - 1, lines.getFirst().prev()));
+                    }
                     replace(copy.file(firstSeq), found, whole);
                 }
             }

@@ -39,6 +39,11 @@ public final class RecordedLoss {
         return earlier.seq() / SERIES < later.seq() / SERIES;
     }
 
+    /** Whether no line has the number before this one, as for the first line and for one that records a loss. */
+    static boolean beginsSeries(long seq) {
+        return seq % SERIES == 1;
+    }
+
     /**
      * @param missing a line that a coordinator has seen
      * @return the number of the line that was written

@@ -239,6 +239,74 @@ class BoundaryLogTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void olderSegmentsThatWentWithTheOpenOneStopTheLogAndItsNextStartUntilTheyAreBack(
+            boolean rolledBack, @TempDir Path backup) throws Exception {
+        try (BoundaryLog log = open()) {
+            Logs.append(log, 20);
+            List<Path> segments = new LogFolder(first).files();
+            for (Path file : segments) {
+                Files.copy(file, backup.resolve(file.getFileName()));
+            }
+            for (Path copy : List.of(first, second)) {
+                if (rolledBack) {
+                    rollBack(copy);
+                } else {
+                    deleteSegments(copy);
+                }
+            }
+            assertThatThrownBy(() -> Logs.append(log, 1)).hasCauseInstanceOf(LinesLostException.class);
+            assertThatThrownBy(this::open).isInstanceOf(LinesLostException.class);
+
+            for (Path file : segments) {
+                Durable.write(file, Files.readAllBytes(backup.resolve(file.getFileName())));
+            }
+            Logs.append(log, 1);
+            assertWhole(21);
+        }
+        // From then on they may be moved away like any others.
+        for (Path copy : List.of(first, second)) {
+            List<Path> segments = new LogFolder(copy).files();
+            for (Path file : segments.subList(0, segments.size() - 1)) {
+                Files.delete(file);
+            }
+        }
+        try (BoundaryLog log = open()) {
+            deleteSegments(second);
+            Logs.append(log, 1);
+        }
+    }
+
+    @Test
+    void aDeletionThatTheLogHasPartlyMendedIsNoticedToo() throws Exception {
+        BoundaryLog log = open();
+        Logs.append(log, 20);
+        List<Path> segments = new LogFolder(first).files();
+        for (Path file : segments.subList(0, segments.size() - 1)) {
+            Files.delete(file);
+        }
+        deleteSegments(second);
+        assertThatThrownBy(log::close).isInstanceOf(LinesLostException.class);
+    }
+
+    @Test
+    void theLossOfOlderSegmentsCanBeRecorded() throws Exception {
+        BoundaryLog stopped = open();
+        Logs.append(stopped, 20);
+        deleteSegments(first);
+        deleteSegments(second);
+        assertThatThrownBy(stopped::close).isInstanceOf(LinesLostException.class);
+        recordLoss(Optional.empty());
+        try (BoundaryLog log = open()) {
+            Logs.append(log, 1);
+            change(first, "deleted");
+            change(second, "deleted");
+            Logs.append(log, 1);
+        }
+        assertReportsTheLoss();
+    }
+
     @Test
     void anOrderlyStopSavesTheLinesOfDeletedFiles() throws Exception {
         try (BoundaryLog log = open()) {
@@ -266,6 +334,19 @@ class BoundaryLogTest {
             Logs.append(log, 1);
             assertWhole(8);
         }
+    }
+
+    @Test
+    void aRotationDoesNotLetGoOfAFileThatWasJustReplaced() throws Exception {
+        crashAfter(3);
+        byte[] lines = Files.readAllBytes(new LogFolder(first).file(1));
+        try (LogCopy copy = new LogCopy(new LogFolder(first), 1, FileChannel::write)) {
+            change(first, "replaced by an older one");
+            assertThatThrownBy(() -> copy.rotateTo(4)).hasMessageContaining("was replaced");
+            assertThat(copy.committedBytes().orElseThrow()).isEqualTo(lines);
+        }
+        restartAndAppendOne();
+        assertWhole(4);
     }
 
     @Test
@@ -482,6 +563,12 @@ class BoundaryLogTest {
             case "replaced by an older one" -> Durable.write(newest, firstLine);
             case "cut" -> Files.write(newest, firstLine);
             default -> Files.delete(newest);
+        }
+    }
+
+    private static void deleteSegments(Path copy) throws IOException {
+        for (Path file : new LogFolder(copy).files()) {
+            Files.delete(file);
         }
     }
 
