@@ -10,11 +10,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.source.SchemaDraft;
 import org.larkspur.site.source.SchemaFile;
 import org.larkspur.site.source.SourceFiles;
+import org.larkspur.site.source.StrayFiles;
 
 /** One site's part of one dataset: {@code DATA/<site>/<dataset>.parquet} or {@code .csv}. */
 public record DataFile(String site, String dataset, Path path) {
@@ -42,6 +45,12 @@ public record DataFile(String site, String dataset, Path path) {
         if (files.isEmpty()) {
             throw new CommandFailure(data + " holds no sites: the files belong in <site>/<dataset>.parquet or .csv");
         }
+        StrayFiles.requireNoMisnamedSchema(
+                data,
+                files.stream().map(file -> new DatasetName(file.dataset)).collect(Collectors.toSet()),
+                files.stream()
+                        .allMatch(file -> SchemaFile.isIn(data, file.dataset)
+                                || SchemaFile.isIn(file.path.getParent(), file.dataset)));
         return files;
     }
 

@@ -65,7 +65,7 @@ public record SiteNode(
         if (log.head().seq() > 0 && Files.notExists(settings.archiveFolder())) {
             log.close();
             throw new IOException(
-                    "%s has served before, but its mark_dir is lost. Set source_dir to the data that it last published, and confirm that by making the folder %s"
+                    "%s has served before, but its mark_dir is lost. Set source_dir to the data that it last published and its schemas, and confirm that by making the folder %s"
                             .formatted(config.name(), settings.archiveFolder()));
         }
         SiteStore store = SiteStore.open(settings, config.sourceDir());

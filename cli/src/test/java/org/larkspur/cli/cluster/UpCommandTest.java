@@ -86,6 +86,27 @@ class UpCommandTest {
                 .containsExactly("home");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Loans.schema.json     | {"columns": [{"name": "id", "kind": "number"}]}
+            loans.csv.schema.json | {"columns": [{"name": "id", "kind": "number"}]}
+            loan.schema.json      | {"skip": ["id"]}
+            """)
+    void refusesAMisnamedSchemaAboveTheSites(String name, String schema) throws IOException {
+        write("data/bank/loans.csv", "id\n7\n");
+        write("data/" + name, schema);
+        upToTheLaunch().failed(Exit.FAILED, name + ": it would be passed over");
+    }
+
+    @Test
+    void letsOtherFilesLieAboveTheSites() throws IOException {
+        write("data/bank/loans.csv", "id\n7\n");
+        write("data/loans.csv", "id\n7\n");
+        write("data/download.zip", "");
+        write("data/schema.md", "# The columns");
+        upToTheLaunch().failed(Exit.USAGE, "nobody");
+    }
+
     /** The folders are prepared, and then the workers of a site that does not exist are refused. */
     private Invocation upToTheLaunch() {
         return up("--data", scratch.resolve("data"), "--workers", "nobody=1");

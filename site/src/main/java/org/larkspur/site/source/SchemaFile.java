@@ -2,6 +2,7 @@ package org.larkspur.site.source;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -46,7 +47,8 @@ public record SchemaFile(
     private static final int LEVELS_SHOWN = 12;
     private static final ObjectMapper JSON = JsonMapper.builder()
             .enable(SerializationFeature.INDENT_OUTPUT, SerializationFeature.WRITE_ENUMS_USING_TO_STRING)
-            .enable(DeserializationFeature.READ_ENUMS_USING_TO_STRING)
+            .enable(DeserializationFeature.READ_ENUMS_USING_TO_STRING, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .defaultPropertyInclusion(
                     JsonInclude.Value.construct(JsonInclude.Include.NON_EMPTY, JsonInclude.Include.ALWAYS))
             .build();
@@ -78,6 +80,10 @@ public record SchemaFile(
                 folder.resolve(dataset + RARE),
                 new TypeReference<>() {},
                 shared.rare.isEmpty() ? fallback.rare : shared.rare));
+    }
+
+    public static boolean isIn(Path folder, String dataset) {
+        return Files.exists(folder.resolve(dataset + SHARED));
     }
 
     /** Writes the files that {@link #in} reads, and returns them. */
@@ -184,6 +190,9 @@ public record SchemaFile(
     }
 
     private static <T> T parse(Path file, TypeReference<T> type, T fallback) throws IOException {
+        if (Files.isSymbolicLink(file) && !Files.exists(file)) {
+            throw new ImportException("it is a link that leads nowhere").in(file);
+        }
         try {
             return Files.exists(file)
                     ? Objects.requireNonNullElse(JSON.readValue(file.toFile(), type), fallback)

@@ -17,6 +17,9 @@ public final class StrayFiles {
     private static final Pattern DATA = Pattern.compile(".*\\.(" + TABLES + "|gz|bz2|xz|zst|zip|7z|tar|tgz)");
     private static final Pattern DATA_AND_MORE = Pattern.compile(".*\\.(" + TABLES + ")[^a-z].*");
 
+    /** A larger file is taken for something else, so that it cannot fill the heap. */
+    private static final long MAX_SCHEMA_BYTES = 1 << 20;
+
     private StrayFiles() {}
 
     /**
@@ -27,26 +30,61 @@ public final class StrayFiles {
      * @throws ImportException if one looks like data or like a dataset's schema, or is named after one of the others
      */
     public static List<String> in(Path folder, Set<DatasetName> datasets, Set<DatasetName> others) throws IOException {
-        List<String> strays;
+        List<String> strays = unread(folder, datasets);
+        for (String stray : strays) {
+            String name = stray.toLowerCase(Locale.ROOT);
+            if (DATA.matcher(name).matches()
+                    || (!isNamedAfter(name, datasets)
+                            && (DATA_AND_MORE.matcher(name).matches() || isNamedAfter(name, others)))) {
+                throw passedOver(folder.resolve(stray));
+            }
+        }
+        requireNoMisnamedSchema(
+                folder, datasets, datasets.stream().allMatch(dataset -> SchemaFile.isIn(folder, dataset.name())));
+        return strays;
+    }
+
+    /**
+     * The schema of a dataset that is not here is harmless, unless it skips columns and may be meant for one that is.
+     *
+     * @param allHaveOne no dataset lacks a schema
+     */
+    public static void requireNoMisnamedSchema(Path folder, Set<DatasetName> datasets, boolean allHaveOne)
+            throws IOException {
+        for (String stray : unread(folder, datasets)) {
+            String name = stray.toLowerCase(Locale.ROOT);
+            if ((isNamedAfter(name, datasets) && (name.endsWith(SchemaFile.SHARED) || name.endsWith(SchemaFile.RARE)))
+                    || (!allHaveOne
+                            && (name.contains("schema") || name.endsWith(".json"))
+                            && skipsColumns(folder.resolve(stray)))) {
+                throw passedOver(folder.resolve(stray));
+            }
+        }
+    }
+
+    private static boolean skipsColumns(Path file) {
+        try {
+            return Files.isRegularFile(file)
+                    && Files.size(file) <= MAX_SCHEMA_BYTES
+                    && !SchemaFile.read(file, SchemaFile.NONE).skip().isEmpty();
+        } catch (IOException notASchema) {
+            return false;
+        }
+    }
+
+    private static List<String> unread(Path folder, Set<DatasetName> datasets) throws IOException {
         try (Stream<Path> entries = Files.list(folder)) {
-            strays = entries.map(entry -> entry.getFileName().toString())
+            return entries.map(entry -> entry.getFileName().toString())
                     .filter(name -> !name.startsWith(".") && datasets.stream().noneMatch(own -> isRead(name, own)))
                     .sorted()
                     .toList();
         }
-        for (String stray : strays) {
-            String name = stray.toLowerCase(Locale.ROOT);
-            boolean besideItsDataset = isNamedAfter(name, datasets);
-            boolean suspect = besideItsDataset
-                    ? name.endsWith(SchemaFile.SHARED) || name.endsWith(SchemaFile.RARE)
-                    : DATA_AND_MORE.matcher(name).matches() || isNamedAfter(name, others);
-            if (suspect || DATA.matcher(name).matches()) {
-                throw new ImportException(
-                                "it would be passed over. Only <dataset>.parquet or <dataset>.csv is read, with the <dataset>.schema.json and <dataset>.rare.json beside it. Rename or convert it, or move it away")
-                        .in(folder.resolve(stray));
-            }
-        }
-        return strays;
+    }
+
+    private static ImportException passedOver(Path file) {
+        return new ImportException(
+                        "it would be passed over. Only <dataset>.parquet or <dataset>.csv is read, with the <dataset>.schema.json and <dataset>.rare.json beside it. Rename or convert it, or move it away")
+                .in(file);
     }
 
     private static boolean isRead(String name, DatasetName dataset) {

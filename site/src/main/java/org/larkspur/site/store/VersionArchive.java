@@ -52,7 +52,7 @@ final class VersionArchive {
     }
 
     String howToStartAnew() {
-        return "set source_dir to all the data that it is to serve, move %s away, and make an empty folder in its place"
+        return "set source_dir to all the data that it is to serve and its schemas, move %s away, and make an empty folder in its place"
                 .formatted(index.getParent());
     }
 

@@ -170,6 +170,22 @@ class SchemaTest {
                 .hasMessageContaining("column 'national_id' under 'skip' is not in the file");
     }
 
+    @Test
+    void aSchemaWhoseLinkLeadsNowhereIsNotTakenForNone() throws Exception {
+        Files.createSymbolicLink(folder.resolve("loans.schema.json"), folder.resolve("unmounted/loans.schema.json"));
+        assertThatThrownBy(() -> SchemaFile.in(folder, "loans", SchemaFile.NONE))
+                .isInstanceOf(ImportException.class)
+                .hasMessageContaining("loans.schema.json");
+    }
+
+    @Test
+    void aSecondListUnderSkipDoesNotUndoTheFirst() {
+        assertThatThrownBy(() -> schema("{\"skip\": [\"id\"], \"skip\": [\"name\"]}"))
+                .isInstanceOf(ImportException.class);
+        assertThatThrownBy(() -> schema("{\"skip\": [\"id\"]}\n{\"skip\": [\"name\"]}"))
+                .isInstanceOf(ImportException.class);
+    }
+
     private SchemaFile schema(String json) throws Exception {
         write("loans.schema.json", json);
         return SchemaFile.in(folder, "loans", SchemaFile.NONE);

@@ -188,6 +188,17 @@ class SourceFilesTest {
         assertThatThrownBy(() -> SourceFiles.in(folder)).hasMessageContaining(name + ": it would be passed over");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"loan.schema.json", "loans_schema.json", "schema.json", "loans.json", "loans.schema.json.txt"})
+    void columnsUnderSkipAreNotLetThroughByTheNameOfTheirSchema(String name) throws Exception {
+        csv("key,id,a\n1,2,3\n");
+        Files.writeString(folder.resolve(name), "{\"skip\": [\"id\"]}");
+        assertThatThrownBy(() -> SourceFiles.in(folder)).hasMessageContaining(name + ": it would be passed over");
+        Files.copy(folder.resolve(name), folder.resolve("loans.schema.json"));
+        assertThat(SourceFiles.in(folder)).hasSize(1);
+    }
+
     private Path csv(String text) throws IOException {
         return Files.writeString(folder.resolve("loans.csv"), text);
     }
