@@ -71,7 +71,7 @@ public final class CoordinatorNode implements AutoCloseable {
                     Thread.sleep(DISK_WATCH_PERIOD);
                 }
                 LOG.error(
-                        "the ledger has stopped, most likely since it cannot write to its disk; the coordinator will start again once it can");
+                        "the ledger has stopped, most likely since it could not write to its disk; the coordinator will start again once it can");
             }
         }
     }
@@ -178,6 +178,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
         @Override
         public void stepDown() {
+            hub.leaveAttemptsOpen();
             jobs.stepDown();
             hub.stepDown();
         }

@@ -310,6 +310,20 @@ class GatewayTest {
     }
 
     @Test
+    void aLeaderThatStepsDownLeavesItsAttemptsVersionsPinned() throws Exception {
+        Federation job = world.open("job", LOANS);
+        world.ask(job, firstColumnOf(LOANS));
+        site.publish(LOANS, 1);
+        for (int second = 0; second < 200; second++) {
+            world.advance(1);
+        }
+        world.hub().stepDown();
+        job.close();
+        world.advance(5);
+        assertThat(site.versionsAfterUpkeep()).isEqualTo(2);
+    }
+
+    @Test
     void aSiteWhoseLogWasRolledBackFallsSilentAndTheAnchorStays() throws Exception {
         world.advance(10);
         Anchor anchor = world.hub().health().getFirst().anchor().orElseThrow();

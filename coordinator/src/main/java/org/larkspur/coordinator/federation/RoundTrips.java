@@ -173,6 +173,9 @@ final class RoundTrips {
 
     void close() {
         hub.forget(this);
+        if (hub.hasEnded(term)) {
+            return;
+        }
         for (SiteId site : asked) {
             ByteString close = Wire.ToSite.newBuilder()
                     .setClose(Wire.Close.newBuilder().setTerm(termAt(site)).setAttempt(Identifiers.encode(attempt)))
