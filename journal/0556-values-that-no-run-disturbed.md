@@ -11,6 +11,9 @@
 
 The thorough check also has one more run, which takes whatever has cancelled to within 2^-46 of its terms for exactly zero, in rows, solvers and spectra too. Random errors move a value across zero, but not onto it.
 
+**A new refusal, mended.** With the larger errors, a conjugate gradient on ten columns was refused. A late residual was within its usual wander of the goal, and so passed for a loss that no longer
+falls. `Comparisons` now looks at the next few turns: if one is a millionth of the wander and not zero, the wander was no floor. `test_a_cohort_may_have_a_filter_at_each_site` shows it.
+
 **Test.** `LuckyAgreementTest.noRoundedValueIsLeftUndisturbed`. Four of its five scripts fail at `0783a52b`. The first needs the fuzzer's data to do so, and its seeds are in `findings.dml`.
 
 **Cost.** The thorough check has five perturbed runs where it had four. Of 3,235 stable fuzzed scripts from seed 4,000, 41 were refused (1.27%), where about 1% were before.

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.language.Rounding;
 
 /**
@@ -35,6 +37,10 @@ final class Comparisons {
     /** Two runs that have drifted apart can meet again by chance, but hardly so many times running. */
     private static final int TURNS_COMPARED = 3;
 
+    /** A value that is only rounding is zero, or else hardly ever this much smaller than its usual wander. */
+    private static final double FAR_BELOW = 0x1p-20;
+
+    private static final int TURNS_AHEAD = 8;
     private static final int MOST_NOTED = 1 << 15;
 
     private record Turn(double left, double right) {
@@ -101,11 +107,21 @@ final class Comparisons {
         double usual = sorted[3 * sorted.length / 4];
         for (int turn = 0; turn < wanders.length; turn++) {
             boolean stillSo = wanders[turn] == 0 || wanders[turn] * STEADY >= usual;
-            if (stillSo && margin(own.get(turn), other.get(turn), Turn::difference) < SAFETY * usual) {
+            if (stillSo
+                    && !shrinksAfter(turn, own, other, usual)
+                    && margin(own.get(turn), other.get(turn), Turn::difference) < SAFETY * usual) {
                 return SAFETY * usual;
             }
         }
         return 0;
+    }
+
+    /** Conjugate gradient ends in a few steep steps. Its next residuals show that the usual wander was no floor. */
+    private static boolean shrinksAfter(int turn, List<Turn> own, List<Turn> other, double usual) {
+        return IntStream.range(turn + 1, Math.min(turn + TURNS_AHEAD, Math.min(own.size(), other.size())))
+                .anyMatch(later -> Stream.of(own, other)
+                        .mapToDouble(run -> Math.abs(run.get(later).left()))
+                        .allMatch(value -> value > 0 && value < FAR_BELOW * usual));
     }
 
     private static double margin(Turn own, Turn other, ToDoubleFunction<Turn> gap) {
