@@ -10,6 +10,7 @@
   <description>Federated linear algebra over data that cannot be pooled</description>
 
   <modules>
+    <module>testing</module>
     <module>algebra</module>
     <module>kernels</module>
     <module>language</module>
@@ -80,6 +81,11 @@
       <dependency>
         <groupId>org.larkspur</groupId>
         <artifactId>larkspur-coordinator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.larkspur</groupId>
+        <artifactId>larkspur-testing</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -89,5 +89,10 @@
       <version>4.3.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

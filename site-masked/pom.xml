@@ -16,5 +16,10 @@
       <groupId>org.larkspur</groupId>
       <artifactId>larkspur-site</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

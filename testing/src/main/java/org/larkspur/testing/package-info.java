@@ -1,0 +1,2 @@
+/** What the tests of several modules share. No node loads it. */
+package org.larkspur.testing;
