@@ -45,6 +45,10 @@ final class Party implements AutoCloseable {
     final SiteId id;
     Fragment.Moments side;
     final MaskedExchange joins;
+
+    /** The gate's pass over the site's rows does not end before this does. */
+    CompletableFuture<?> busyUntil = CompletableFuture.completedFuture(null);
+
     private final Path root;
     private final SiteStore store;
     private final Evaluator evaluator;
@@ -81,7 +85,11 @@ final class Party implements AutoCloseable {
     }
 
     void exchangeWith(String... peers) throws IOException {
-        SitePolicy.OPEN.withMaskedJoins(Set.of(peers)).write(root.resolve("policy.json"));
+        adopt(SitePolicy.OPEN.withMaskedJoins(Set.of(peers)));
+    }
+
+    void adopt(SitePolicy policy) throws IOException {
+        policy.write(root.resolve("policy.json"));
     }
 
     void bring(RowExpr columns, RowExpr weight, RowExpr... filters) {
@@ -100,7 +108,7 @@ final class Party implements AutoCloseable {
                 work,
                 evaluator
                         .evaluate(stamp.attempt(), ADA, store.current(), 50, work)
-                        .thenApply(List::getFirst),
+                        .thenCombine(busyUntil, (verdicts, _) -> verdicts.getFirst()),
                 wanted);
     }
 
