@@ -11,6 +11,8 @@ seeds 4022570, 3675443, 4037595, 4022286 and 3639787.
 - **An aggregate's full range is measured by the perturbed runs,** since [no site may tell a width](0770-a-check-of-ranges-tells-one-bit.md). They are sound where a recipe is nearly linear, and the sites confirm that it is.
 - **Ranges also acquit.** With refusals alone, 2.3% of the fuzzer's stable scripts were refused. A refused result is now returned if the sites confirm narrow full ranges that prove it.
 
+The fuzzer's test allows 2% of its stable scripts to be refused, and about 1.9% now are. Most of the proofs that fail do so because each claim must be some ten times wider than those it rests on.
+
 **Tests.** `RangeArithmeticTest`, `RangesTest`, `RangeConsumerTest` and `test_ties.py`, whose generator is `python3 -m verification.differential ties`.
 
 **Cost.** One more run at the centre, with about five times the arithmetic, and a job holds its aggregates until it ends, up to 32 MiB. A job that gives rounded rows to a jump, or outside a loop to a curved
@@ -27,6 +29,7 @@ The perturbed runs alone still decide in these places. The first two have tests 
 3. **An aggregate of values that a loop carries** is given 2^-44 of itself, since the runs may have drifted apart. So a gradient that is all rounding does not look it. The sites' magnitudes (`Total`) would do better.
 4. **A recipe over two groups of sites** is not checked (`PlannedRun.asWritten`). Those that `SeparateSites` can split need only a check for each piece.
 5. **A size or a parameter** that is made of a rounded value is judged only at zero and at whole numbers. The length of `seq(0, x, 0.25)` is not.
-6. **Beyond the [limits](../docs/limits.md)** the replay ends, and says nothing.
+6. **A sum of stored fractions that comes out whole at every site,** such as 0.1 in 400 rows, is moved by no run, and so is taken for exact. A check of full ranges with no allowance would tell.
+7. **Beyond the [limits](../docs/limits.md)** the replay ends, and says nothing.
 
 The older signs of luck (`RowProbe`, `NearTies`, `Trajectory`) are needless outside these places, but not inside them, so they stay.

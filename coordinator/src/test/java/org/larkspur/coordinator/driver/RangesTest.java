@@ -75,7 +75,7 @@ class RangesTest {
 
     private static Scripts on(int seed) {
         Random random = new Random(seed);
-        double fee = 0.1 + seed * 0.37;
+        double fee = 1.1037 + seed * 0.371;
         return new Scripts(
                 new MemoryConsortium().atLenders("X", table(3, (_, col) -> col == 2 ? fee : random.nextGaussian())),
                 OPENING);
