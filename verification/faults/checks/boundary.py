@@ -20,7 +20,6 @@ LEASE_SECONDS = 30
 SECONDS_BETWEEN_RENEWALS = 2
 BYTES_A_CELL_AT_MOST = 32
 BYTES_OF_ENVELOPE = 4096
-# The field of a reply that holds one cell of 0.0: three nested messages, the shape, the value, and that it is symmetric.
 
 Steps = dict[int, dict[int, float]]  # when each step was first answered, by the attempt's leader and the step
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +55,7 @@ class TextLevelsTest {
                 "ppred(X[, 1], X[, 2], 'max')",
                 "ifelse(TRUE, X[, 1], X[, 2]) == X[, 2]",
                 "ppred(X[, 1], X[, 2], '!=')",
+                "outer(X[1, 1], X[1, 2], '==')",
                 "X[, 1:2] == X[, list('past', 'home')]",
                 "X[, 'home'] == X",
                 "ifelse(is.na(X[, 1]), X[, 2], X[, 1])",
@@ -85,9 +87,24 @@ class TextLevelsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"X[, 'opened'] >= 20200101", "20200101 < t(X[, 3])"})
+    @ValueSource(
+            strings = {
+                "X[, 'opened'] >= 20200101",
+                "20200101 < t(X[, 3])",
+                "X[, 3] >= matrix('20190101 20200101', 2, 1)[2, 1]",
+                "outer(X[, 3], matrix('20190101 20200101', 1, 2), '>=')",
+                "max(X[, 3], 20200101)",
+                "replace(target = X[, 3], pattern = NaN, replacement = 20200101)",
+                "contains(target = X[, 3], pattern = 20200101)"
+            })
     void aDateInDigitsIsNotTakenForDays(String test) {
         assertThatThrownBy(() -> run("write(sum(%s), 'n')".formatted(test))).hasMessageContaining("days since 1970");
+    }
+
+    @Test
+    void theCheckOfADateFailsOnlyWhatUsesIt() {
+        assertThat(run("late = X[, 3] > as.scalar(inv(matrix(0, 1, 1))); write(1, 'n')"))
+                .isEqualTo(1);
     }
 
     private static double run(String statements) {

@@ -117,6 +117,17 @@ class PlannedRunTest {
     }
 
     @Test
+    void aPlanKnowsItsLoopsLineAndLength() {
+        Plan plan = planner(SCORED).plan(Forcing.NONE);
+
+        assertThat(plan.roots().stream()
+                        .filter(PlanNode.Loop.class::isInstance)
+                        .map(PlanNode.Loop.class::cast)
+                        .map(loop -> List.of((long) loop.line(), loop.iterations())))
+                .containsExactly(List.of(2L, 40L));
+    }
+
+    @Test
     void aLoopIsSteppedWhicheverWayIsAskedFor() {
         String stepped = planner(SCORED).explain(Forcing.NONE).text();
         for (String way : List.of("step", "predict")) {

@@ -5,6 +5,7 @@ import static org.larkspur.coordinator.driver.Scripts.table;
 
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -135,6 +136,7 @@ class LuckyAgreementTest {
                 "flag = X[, 2] > 0; v = flag / mean(flag); B = mean((v / mean(v) - v) ^ 2)",
                 "B = mean(X %*% solve(t(X) %*% X, t(X) %*% x) - x > 0)",
                 "B = floor(cor(x + 1) * 10)",
+                "m = mean(x ^ 2); B = 2 + sign(sqrt(m) ^ 2 - m)",
                 MANY_PASSES + "B = cor(x + 1); for (i in 1:26) B = B * B; B = B + 0 * sum(b)",
                 "A = t(X * exp(x / 3)) %*% X; B = 2 + sign(A - t(A))"
             })
@@ -149,6 +151,24 @@ class LuckyAgreementTest {
                 z = 0.3 + mean(x); for (i in 1:(CALM + 200)) z = ifelse(i < CALM, 2 * z - z, 3.99 * z * (1 - z))
                 B = z - 0.4; for (i in 1:60) B = tanh(3 * B)
                 """.replace("CALM", "" + calmTurns))).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sin(3.14 * z)", "(3.7 * z) %% 1", "20 * z * exp(-9 * z)"})
+    void chaosWithoutASumIsSeen(String step) {
+        assertThat(returned("z = 0.3 + mean(x); for (i in 1:200) z = " + step
+                        + "\nB = z - 0.4; for (i in 1:60) B = tanh(3 * B)"))
+                .isZero();
+    }
+
+    @Test
+    @Disabled("R8: runs count as apart only at 2% of a whole matrix, so chaos in one small cell adds no further runs")
+    void chaosInOneSmallCellIsSeen() {
+        assertThat(returned("""
+                v = matrix(1000, 3, 1); v[1, 1] = 0.3 + mean(x); first = matrix('1 0 0', 3, 1)
+                for (i in 1:200) v = v + first * (3.99 * v * (1 - v) - v)
+                B = as.scalar(v[1, 1]) - 0.4; for (i in 1:60) B = tanh(3 * B)
+                """)).isZero();
     }
 
     private static long returned(String script) {

@@ -8,6 +8,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.language.operator.Axis;
+import org.larkspur.language.operator.Decisions;
 import org.larkspur.language.operator.Elementwise;
 import org.larkspur.language.operator.MatrixProduct;
 import org.larkspur.language.operator.Reductions;
@@ -42,14 +43,21 @@ final class Arithmetic {
         library.define(
                 "replace",
                 "target, pattern, replacement",
-                call -> Elementwise.choose(
-                        call.graph(), matches(call), call.scalar("replacement"), call.value("target")));
+                call -> Naming.ifInDays(
+                        call.graph(),
+                        Elementwise.choose(
+                                call.graph(), matches(call), call.scalar("replacement"), call.value("target")),
+                        call.all()));
         library.define(
                 "contains",
                 "target, pattern",
                 call -> call.apply(
                         BinaryOp.GREATER,
-                        Reductions.fold(call.graph(), RowFold.SUM, Axis.ALL, matches(call)),
+                        Reductions.fold(
+                                call.graph(),
+                                RowFold.SUM,
+                                Axis.ALL,
+                                Naming.ifInDays(call.graph(), matches(call), call.all())),
                         Central.ZERO));
     }
 
@@ -83,8 +91,12 @@ final class Arithmetic {
             }
         } else if (function.isLogical() || function == BinaryOp.MIN || function == BinaryOp.MAX) {
             Naming.requireSameLevels(List.of(left, right));
-            Naming.requireDays(call.graph(), left, right);
-            Naming.requireDays(call.graph(), right, left);
+            if ((function == BinaryOp.AND || function == BinaryOp.OR)
+                    && left instanceof Central one
+                    && right instanceof Central other) {
+                return Decisions.connect(call.graph(), function, one, other);
+            }
+            return Naming.ifInDays(call.graph(), call.apply(function, left, right), List.of(left, right));
         }
         return call.apply(function, left, right);
     }
@@ -98,11 +110,10 @@ final class Arithmetic {
     private static Value ifElse(Call call) {
         Value yes = call.value("yes");
         Value no = call.value("no");
-        boolean picks = call.value("test") instanceof Central test
-                && test.isScalar()
-                && !isScalar(yes)
-                && !isScalar(no)
-                && (test.isKnown() || !areAlike(yes, no));
+        boolean picks = isScalar(call.value("test")) && !isScalar(yes) && !isScalar(no);
+        if (picks && call.value("test") instanceof Central test && !test.isKnown() && areAlike(yes, no)) {
+            return Decisions.pick(call.graph(), test, yes, no);
+        }
         if (yes instanceof Text || no instanceof Text || picks) {
             return call.number("test") != 0 ? yes : no;
         }
@@ -152,7 +163,7 @@ final class Arithmetic {
         if (!width.isKnown() || width.number() != 1 || !height.isKnown() || height.number() != 1) {
             throw Errors.shapes("outer, which takes a column and a row,", column, row);
         }
-        return call.apply(named(call), column, row);
+        return operator(call, named(call));
     }
 
     private static BinaryOp named(Call call) {

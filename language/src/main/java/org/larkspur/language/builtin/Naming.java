@@ -5,16 +5,20 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Dates;
+import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.Span;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Labels;
+import org.larkspur.language.value.Lazy;
+import org.larkspur.language.value.PooledRows;
 import org.larkspur.language.value.Tall;
 import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
@@ -122,16 +126,27 @@ public final class Naming {
         return new Labels(List.of(), List.of(Column.number(name + "=" + text))).on(result);
     }
 
-    /** A number such as 20200101 would be taken for days since 1970, which lie beyond any date that a file can hold. */
-    static void requireDays(Graph graph, Value dates, Value other) {
-        if (holdsDates(dates) && other instanceof Central number && number.isScalar()) {
-            graph.check(
-                    () -> !(number.number() >= 1000_01_01 && number.number() <= 9999_12_31),
-                    () -> Errors.script(
-                            "a date column is compared with a number such as 20200101, but it holds days since 1970",
-                            "Write the date in quotes, as in \"2020-01-01\"."),
-                    number);
+    /**
+     * The result, but it fails if its operands have both dates and a number such as 20200101. That would be taken for days since
+     * 1970, which lie beyond any date that a file can hold.
+     */
+    static Value ifInDays(Graph graph, Value result, List<Value> operands) {
+        if (operands.stream().noneMatch(Naming::holdsDates)) {
+            return result;
         }
+        Central[] numbers = operands.stream()
+                .filter(operand ->
+                        operand instanceof Central && PooledRows.of(operand).isEmpty())
+                .toArray(Central[]::new);
+        Lazy<Boolean> verdict = graph.verdict(
+                () -> Stream.of(numbers)
+                        .flatMapToDouble(each -> DoubleStream.of(each.matrix().values()))
+                        .noneMatch(number -> number >= 1000_01_01 && number <= 9999_12_31),
+                () -> Errors.script(
+                        "a date column meets a number such as 20200101, but it holds days since 1970",
+                        "In a comparison, write the date in quotes, as in \"2020-01-01\". Elsewhere, give its days."),
+                numbers);
+        return verdict.isKnown() ? result : Shapes.provided(graph, result, verdict);
     }
 
     private static boolean holdsDates(Value value) {

@@ -44,7 +44,7 @@ final class Resampling {
             return new Rows(tall.set(), Columns.of(graph, 1, recipe, columns), false);
         } else if (rows instanceof Central pooled && graph.datasets() instanceof Datasets.Pooled) {
             // There are no sites and no secrets here. Positions stand in for the hashes.
-            return call.tabulate(pooled.rows(), 1, (row, _) -> fold.of(row));
+            return call.tabulate(pooled.rows(), 1, (row, _) -> fold.of(row), pooled);
         }
         throw Errors.script("fold splits the rows of a dataset, not " + rows.description(), "Write fold(5, 7, X).");
     }

@@ -91,9 +91,10 @@ final class Statistics {
             return Reductions.fold(call.graph(), ofOne, Axis.ALL, call.value("x"));
         }
         Naming.requireSameLevels(call.all());
-        return call.all().stream()
+        Value result = call.all().stream()
                 .reduce((left, right) -> call.apply(ofSeveral, left, right))
                 .orElseThrow();
+        return Naming.ifInDays(call.graph(), result, call.all());
     }
 
     /** By position it takes the weights, or both sizes, or all three. */

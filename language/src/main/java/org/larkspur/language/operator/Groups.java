@@ -16,7 +16,6 @@ import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
-import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Positions;
@@ -140,11 +139,7 @@ public final class Groups {
         Lazy<Boolean> valid = graph.verdict(() -> faults.number() == 0, Groups::codeBelowOne, faults);
         Central each = graph.matrix("seq", 1, width, () -> Cellwise.tabulate(1, (int) width, (_, col) -> col + 1));
         Value marks = Elementwise.binary(graph, BinaryOp.EQUAL, Elementwise.unary(graph, UnaryOp.FLOOR, codes), each);
-        return switch (marks) {
-            case Rows rows -> rows.with(rows.columns().provided(graph, valid));
-            case Filled filled -> filled.with(graph.provided(filled.row(), valid));
-            default -> graph.provided((Central) marks, valid);
-        };
+        return Shapes.provided(graph, marks, valid);
     }
 
     private static Value weighted(Graph graph, Value cells, Value weights) {

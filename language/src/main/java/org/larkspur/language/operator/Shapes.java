@@ -11,6 +11,7 @@ import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
+import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.OuterProduct;
 import org.larkspur.language.value.Positions;
 import org.larkspur.language.value.Rows;
@@ -114,6 +115,15 @@ public final class Shapes {
                         result.rows(),
                         result.cols(),
                         graph.derive(recipe, result.cells(), height.cells()));
+    }
+
+    /** The result of a function of cells, wherever it is. Whatever uses it fails unless the verdict holds. */
+    public static Value provided(Graph graph, Value result, Lazy<Boolean> verdict) {
+        return switch (result) {
+            case Rows rows -> rows.with(rows.columns().provided(graph, verdict));
+            case Filled filled -> filled.with(graph.provided(filled.row(), verdict));
+            default -> graph.provided((Central) result, verdict);
+        };
     }
 
     public static Central width(Graph graph, Value value) {

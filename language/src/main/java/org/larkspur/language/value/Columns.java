@@ -52,10 +52,14 @@ public final class Columns {
     /** All the columns of what the recipe makes from the inputs. */
     public static Columns of(Graph graph, int count, Supplier<RowExpr> recipe, Lazy<?>... inputs) {
         requireCount(count);
+        return of(graph, count, graph.describe(recipe, inputs));
+    }
+
+    /** All the columns of a recipe. */
+    public static Columns of(Graph graph, int count, Lazy<RowExpr> source) {
         graph.meter().allocate(count / 2);
         int[] all = new int[count];
         Arrays.setAll(all, i -> i);
-        Lazy<RowExpr> source = graph.describe(recipe, inputs);
         Columns columns = new Columns(List.of(new Strip(source, count, all)), count);
         columns.joined = source;
         return columns;

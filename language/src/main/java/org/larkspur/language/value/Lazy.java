@@ -39,6 +39,9 @@ public final class Lazy<T> {
     LarkspurException failure;
     boolean restsOnPlaceholder;
 
+    /** Whether its recipe looks for itself at which of its inputs have failed. */
+    boolean outlivesInputs;
+
     /** Whether it was computed from an aggregate that is not whole. It may have come out whole all the same. */
     boolean restsOnRounding;
 
@@ -89,6 +92,11 @@ public final class Lazy<T> {
 
     public boolean isPending() {
         return state == State.PENDING;
+    }
+
+    /** Whether it is still computed although that input has failed. */
+    boolean survives(Lazy<?> failed) {
+        return kind == Kind.RECOVERING ? failed.isRefused() : outlivesInputs && !endsTheRun(failed.failure);
     }
 
     /** Whether it has failed for a gate's refusal, from which a script can recover. */

@@ -15,6 +15,11 @@ public record PooledRows(DatasetName dataset, Optional<String> keys, boolean tra
         return value instanceof Central central ? Optional.ofNullable(central.cells().pooledRows) : Optional.empty();
     }
 
+    /** Marks a new matrix that has a row for each of the source's. */
+    public static void passOn(Central source, Central result) {
+        result.cells().pooledRows = source.cells().pooledRows;
+    }
+
     /** Fails if both have a row for each borrower, and those are not the same borrowers. */
     public static void requireSame(Central one, Central other) {
         PooledRows mine = one.cells().pooledRows;
