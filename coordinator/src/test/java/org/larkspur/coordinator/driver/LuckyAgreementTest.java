@@ -5,12 +5,12 @@ import static org.larkspur.coordinator.driver.Scripts.table;
 
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.testing.KnownIssue;
 
 /** Scripts in which rounding picks one of a few answers, so that one or two perturbed runs often agree by luck. */
 class LuckyAgreementTest {
@@ -162,7 +162,7 @@ class LuckyAgreementTest {
     }
 
     @Test
-    @Disabled("R8: runs count as apart only at 2% of a whole matrix, so chaos in one small cell adds no further runs")
+    @KnownIssue("R8: runs count as apart only at 2% of a whole matrix, so chaos in one small cell is not seen")
     void chaosInOneSmallCellIsSeen() {
         assertThat(returned("""
                 v = matrix(1000, 3, 1); v[1, 1] = 0.3 + mean(x); first = matrix('1 0 0', 3, 1)
