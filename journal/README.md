@@ -354,6 +354,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0730](0730-what-the-store-and-the-command-delete.md) | What the store and the command delete, truncate or replace |
 | [0760](0760-fits-without-a-hessian.md) | Two flaws of a fit without a Hessian |
 | [0761](0761-missing-cells-in-the-top-bin.md) | Missing cells in the top bin are not high values |
+| [0780](0780-a-check-after-the-first-fixes.md) | A check after the first fixes |
 | [0790](0790-a-leader-that-steps-down-freed-versions.md) | A leader that stepped down freed its jobs' versions |
 | [0800](0800-older-segments-lost-under-a-site.md) | Older segments that are lost under a running site |
 | [0801](0801-a-skip-that-was-not-read.md) | A list under `skip` that was not read |
