@@ -10,17 +10,18 @@ import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.larkspur.algebra.id.AttemptId;
-import org.larkspur.algebra.id.JobId;
 import org.larkspur.protocol.disk.Durable;
 
 /**
  * Makes a lone coordinator a new ledger from what is whole in a damaged one: the snapshot, the log up to the damage, and
- * every job that was accepted after it. A job that was open where entries are missing may lack a piece of its outputs,
+ * every result that was begun after it. A job that was running where entries are missing may lack a piece of its outputs,
  * so its later entries are left out, and it runs again.
  */
 final class Salvage {
     private final JobTable table;
-    private final Set<JobId> acceptedSinceGap = new HashSet<>();
+    /** Starting an attempt drops the job's outputs, and so does resuming it. */
+    private final Set<AttemptId> begunSinceGap = new HashSet<>();
+
     private TermIndex last;
     private boolean pastGap;
 
@@ -68,7 +69,9 @@ final class Salvage {
         }
         if (logged.getIndex() > last.getIndex() + 1) {
             pastGap = true;
-            acceptedSinceGap.clear();
+            begunSinceGap.clear();
+            // The entry that started the ledger's clock may be missing, and until then wall times would forget jobs.
+            table.apply(new LedgerEntry(table.term(), new Command.Age(1), Map.of()));
         }
         last = TermIndex.valueOf(logged);
         if (!logged.hasStateMachineLogEntry()) {
@@ -79,9 +82,12 @@ final class Salvage {
             // The entry that opened its leader term is among the missing.
             table.apply(new LedgerEntry(0, new Command.Inaugurate(entry.term()), Map.of()));
         }
-        if (entry.command() instanceof Command.Accept accept
-                && table.row(accept.job()).isEmpty()) {
-            acceptedSinceGap.add(accept.job());
+        if (entry.term() == table.term()) {
+            switch (entry.command()) {
+                case Command.Start start -> begunSinceGap.add(start.attempt());
+                case Command.Resume resume -> begunSinceGap.add(resume.attempt());
+                default -> {}
+            }
         }
         if (!pastGap || needsNothingMissing(entry.command())) {
             table.apply(entry);
@@ -90,16 +96,10 @@ final class Salvage {
 
     private boolean needsNothingMissing(Command command) {
         return switch (command) {
-            case Command.Start start -> isWhole(start.attempt());
-            case Command.Resume resume -> isWhole(resume.attempt());
-            case Command.Extend extend -> isWhole(extend.attempt());
-            case Command.Complete complete -> isWhole(complete.attempt());
+            case Command.Extend extend -> begunSinceGap.contains(extend.attempt());
+            case Command.Complete complete -> begunSinceGap.contains(complete.attempt());
             case Command.Checkpoint _ -> false;
             default -> true;
         };
-    }
-
-    private boolean isWhole(AttemptId attempt) {
-        return acceptedSinceGap.contains(attempt.job());
     }
 }

@@ -5,6 +5,8 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
@@ -28,12 +30,20 @@ record LedgerFiles(LedgerFolder folder) {
     }
 
     Path segment(long term, long first, long last, boolean opensTerm) throws IOException {
+        return segment(LongStream.rangeClosed(first, last)
+                .mapToObj(index -> entry(term, index, opensTerm && index == first))
+                .toList());
+    }
+
+    Path segment(List<LogEntryProto> entries) throws IOException {
+        long first = entries.getFirst().getIndex();
+        long last = entries.getLast().getIndex();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         DataOutputStream out = new DataOutputStream(bytes);
         out.writeBytes("RaftLog1");
-        for (long index = first; index <= last; index++) {
+        for (LogEntryProto entry : entries) {
             ByteArrayOutputStream frame = new ByteArrayOutputStream();
-            entry(term, index, opensTerm && index == first).writeDelimitedTo(frame);
+            entry.writeDelimitedTo(frame);
             CRC32C checksum = new CRC32C();
             checksum.update(frame.toByteArray());
             frame.writeTo(out);
