@@ -88,7 +88,7 @@ final class StartupCheck {
                     setAside());
             return StoredLedger.read(folder, true);
         }
-        if (isBehind(stored) && takeBackASoundLedger()) {
+        if (stored.isEmpty() && isBehind(stored) && takeBackASoundLedger()) {
             return StoredLedger.read(folder, true);
         }
         if (mayHaveLostEntries(stored) && !stored.broken().isEmpty()) {
@@ -101,10 +101,13 @@ final class StartupCheck {
         return stored;
     }
 
-    /** Earlier releases set a ledger aside whenever it failed to open, as under a quota. */
+    /**
+     * Earlier releases set a ledger aside whenever it failed to open, as under a quota. It must hold the very entry that the
+     * mark names: one that was given up for a new ledger may well have later terms, and would win an election with them.
+     */
     private boolean takeBackASoundLedger() throws IOException {
         for (Path aside : LedgerFolder.list(config.stateDir(), ASIDE)) {
-            if (isSoundAndLateEnough(aside)) {
+            if (isSoundAndHoldsTheMark(aside)) {
                 LOG.warn("{} is sound, and takes the place of the ledger that is now in {}", aside, replaceWith(aside));
                 return true;
             }
@@ -112,10 +115,10 @@ final class StartupCheck {
         return false;
     }
 
-    private boolean isSoundAndLateEnough(Path aside) {
+    private boolean isSoundAndHoldsTheMark(Path aside) {
         try {
-            StoredLedger stored = StoredLedger.read(new LedgerFolder(aside), true);
-            return !stored.isEmpty() && !isBehind(stored);
+            return StoredLedger.read(new LedgerFolder(aside), true)
+                    .holds(promised.orElseThrow().lastEntry());
         } catch (IOException e) {
             LOG.debug("{} cannot be taken back", aside, e);
             return false;

@@ -147,6 +147,23 @@ class StartupCheckTest {
     }
 
     @Test
+    void aLedgerOfAnEarlierHistoryIsNotTakenBackHoweverLateItsTerm() throws IOException {
+        files.segment(7, 11, 20, true);
+        Files.move(folder.root(), state.resolve("damaged-1790000000000"));
+
+        assertThat(check(2, 14)).isEmpty();
+    }
+
+    @Test
+    void norDoesALongerOneReplaceALedgerThatIsMerelyBehind() throws IOException {
+        files.segment(2, 11, 20, false);
+        Files.move(folder.root(), state.resolve("damaged-1790000000000"));
+        files.segment(2, 0, 12, true);
+
+        assertThat(check(2, 14)).containsExactly("log_0-12");
+    }
+
+    @Test
     void aLedgerOfOtherCoordinatorsIsRefusedByName() throws IOException {
         files.segment(3, 11, 14, true);
         peers = Map.of();
