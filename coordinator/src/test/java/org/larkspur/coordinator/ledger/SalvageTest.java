@@ -30,7 +30,7 @@ class SalvageTest {
 
     @BeforeEach
     void lead() throws IOException {
-        write(new Command.Inaugurate(TERM));
+        write(new LedgerEntry(0, new Command.Inaugurate(TERM), Map.of()));
     }
 
     @Test
