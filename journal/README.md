@@ -358,6 +358,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0790](0790-a-leader-that-steps-down-freed-versions.md) | A leader that stepped down freed its jobs' versions |
 | [0800](0800-older-segments-lost-under-a-site.md) | Older segments that are lost under a running site |
 | [0801](0801-a-skip-that-was-not-read.md) | A list under `skip` that was not read |
+| [0810](0810-what-a-salvage-left-out.md) | A salvage left out results that were whole |
+| [0811](0811-a-ledger-from-another-history.md) | A ledger from another history could be taken back |
 | [0840](0840-the-unused-side-of-a-pending-test.md) | The unused side of a test that has not arrived |
 | [0841](0841-dates-in-digits-everywhere.md) | Dates in digits, wherever they meet a date |
 | [0842](0842-pooled-rows-from-svd-and-fold.md) | A pooled run's rows from `svd` and `fold` |
