@@ -6,9 +6,9 @@
 
 **Fix.** `StartupCheck` reads the files itself, before Ratis does. Only a `DamagedLedger` sets a ledger aside: bytes that were read and fail a checksum, a gap, or a
 pack that is too short. Every other failure is thrown, and a running coordinator tries again. A write is tried first.
-An empty ledger that is behind its mark takes back a `damaged-*` folder that is sound and holds the mark's entry, which mends what earlier releases did.
+A `damaged-*` folder is [never taken back](0811-a-ledger-from-another-history.md) unasked.
 Those folders are never deleted, since one may be the only copy. The operations guide now says when to.
 
-**Tests.** `CatchUpTest.aLedgerThatCannotBeOpenedForAWhileIsNotSetAside`, and two in `StartupCheckTest`: the image that is not understood, and the ledger that is taken back.
+**Tests.** `CatchUpTest.aLedgerThatCannotBeOpenedForAWhileIsNotSetAside`, and `StartupCheckTest.aSoundImageThatIsNotUnderstoodIsNoProofOfDamage`.
 
 **Cost.** A coordinator whose disk gives errors on reading stays down until its operator acts. New folders are numbered, not named by the clock.

@@ -18,7 +18,7 @@ L1, L4, L5 and L6 each removed something on too little evidence. These are all t
 | Ratis, at the start | what follows the last sound entry | Beyond the mark it was never acknowledged. Otherwise the file has been copied to `damaged-N`, or a lone coordinator has stopped |
 | Ratis, at the start | the snapshot, if there is no `raft-meta` | Never reached: `StartupCheck` writes that file first |
 | `StartupCheck` | a `raft-meta` that is unreadable or behind the log; a `raft-meta.conf` that is unreadable or differs from the log | The mark forbids a second vote in a term. The members have been compared with the settings |
-| `StartupCheck` | moves a damaged ledger, or an empty one in favour of a sound `damaged-*` | A rename. Nothing deletes those folders |
+| `StartupCheck` | moves a damaged ledger | A rename. Nothing deletes those folders |
 | `StartupCheck` | its probe, `accept-loss`, and a half-written salvage | They hold nothing, or only copies. Consent is for one start |
 | `HighWaterMark` | overwritten in place; emptied if a peer has seen a later one | Either way a bad mark counts as missing, and the floor then comes from all the peers |
 | `PeerHighWaterMark` | replaced by a rename | An older revision only notices fewer restored backups |

@@ -7,10 +7,8 @@ is behind its mark. It took the abandoned ledger back, since that had later term
 
 **Cause.** Any sound `damaged-*` folder whose last entry was as late as the mark counted as the one that the mark describes.
 
-**Fix.** A folder is taken back only in place of an empty ledger, and only if it holds the very entry that the mark names.
+**Fix.** No folder is taken back. We first required that it hold the very entry that the mark names, but a ledger has no identity, and an abandoned one can have the same term at that index.
 
-**What is left.** A ledger has no identity. An abandoned one that happens to have the same term at the mark's index still passes, if the present one is empty.
+**Tests.** `StartupCheckTest.aLedgerThatWasSetAsideStaysThereEvenIfItHoldsTheMarksEntry` and the two after it.
 
-**Tests.** `StartupCheckTest.aLedgerOfAnEarlierHistoryIsNotTakenBackHoweverLateItsTerm` and the one after it.
-
-**Cost.** Nothing.
+**Cost.** Where an earlier release has set sound ledgers aside, the operator moves them back by hand.

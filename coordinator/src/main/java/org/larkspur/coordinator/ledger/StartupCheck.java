@@ -88,9 +88,6 @@ final class StartupCheck {
                     setAside());
             return StoredLedger.read(folder, true);
         }
-        if (stored.isEmpty() && isBehind(stored) && takeBackASoundLedger()) {
-            return StoredLedger.read(folder, true);
-        }
         if (mayHaveLostEntries(stored) && !stored.broken().isEmpty()) {
             Path aside = Durable.createFolder(nextAside());
             LOG.error("the end of the log cannot be read; a copy is kept in {}", aside);
@@ -99,30 +96,6 @@ final class StartupCheck {
             }
         }
         return stored;
-    }
-
-    /**
-     * Earlier releases set a ledger aside whenever it failed to open, as under a quota. It must hold the very entry that the
-     * mark names: one that was given up for a new ledger may well have later terms, and would win an election with them.
-     */
-    private boolean takeBackASoundLedger() throws IOException {
-        for (Path aside : LedgerFolder.list(config.stateDir(), ASIDE)) {
-            if (isSoundAndHoldsTheMark(aside)) {
-                LOG.warn("{} is sound, and takes the place of the ledger that is now in {}", aside, replaceWith(aside));
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private boolean isSoundAndHoldsTheMark(Path aside) {
-        try {
-            return StoredLedger.read(new LedgerFolder(aside), true)
-                    .holds(promised.orElseThrow().lastEntry());
-        } catch (IOException e) {
-            LOG.debug("{} cannot be taken back", aside, e);
-            return false;
-        }
     }
 
     /** There is nobody to catch up from, so only the operator can say that what is missing is gone for good. */

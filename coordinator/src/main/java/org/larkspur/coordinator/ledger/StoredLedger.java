@@ -46,14 +46,6 @@ record StoredLedger(TermIndex snapshot, List<LogSegment> segments, List<LogSegme
         return lastEntry().compareTo(promised.lastEntry()) >= 0;
     }
 
-    boolean holds(TermIndex entry) {
-        return snapshot.equals(entry)
-                || continuing.stream()
-                        .flatMap(segment -> segment.entries().stream())
-                        .map(TermIndex::valueOf)
-                        .anyMatch(entry::equals);
-    }
-
     /** Those that a crash has torn, or that have been damaged, leaving out any that the snapshot is known to cover. */
     List<LogSegment> broken() {
         long covered = segments.stream()

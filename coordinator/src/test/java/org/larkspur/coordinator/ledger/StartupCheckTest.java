@@ -138,12 +138,12 @@ class StartupCheckTest {
     }
 
     @Test
-    void aSoundLedgerThatAnEarlierReleaseSetAsideIsTakenBack() throws IOException {
+    void aLedgerThatWasSetAsideStaysThereEvenIfItHoldsTheMarksEntry() throws IOException {
         files.segment(2, 11, 14, false);
         Files.move(folder.root(), state.resolve("damaged-1790000000000"));
-        Files.createDirectories(state.resolve("damaged-1780000000000"));
 
-        assertThat(check(2, 14)).containsExactly("log_11-14");
+        assertThat(check(2, 14)).isEmpty();
+        assertThat(aside()).hasSize(1);
     }
 
     @Test
