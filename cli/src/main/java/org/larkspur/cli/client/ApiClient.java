@@ -8,6 +8,7 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -35,11 +36,15 @@ public final class ApiClient {
     private static final Duration PAUSE = Duration.ofMillis(200);
     private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(30);
 
+    /** While a leader is busy planning, a script is sent again so many times, and awaited longer: an hour in all. */
+    private static final int PLANNING_WAITS = 16;
+
     private final HttpClient http;
     private final List<URI> coordinators;
     private final String token;
     private final Duration patience;
     private final Duration silence;
+    private final Duration scriptTimeout;
     private int current;
 
     /** @param patience how long to keep trying while no coordinator answers */
@@ -49,6 +54,18 @@ public final class ApiClient {
 
     /** @param silence how long a reply that has begun may stand still */
     ApiClient(HttpClient http, List<URI> coordinators, String token, Duration patience, Duration silence) {
+        this(http, coordinators, token, patience, silence, ANSWER_TIMEOUT);
+    }
+
+    /** @param scriptTimeout how long the reply to a script is awaited at first */
+    ApiClient(
+            HttpClient http,
+            List<URI> coordinators,
+            String token,
+            Duration patience,
+            Duration silence,
+            Duration scriptTimeout) {
+        this.scriptTimeout = scriptTimeout;
         this.silence = silence;
         this.http = http;
         this.coordinators = new ArrayList<>(coordinators);
@@ -58,9 +75,19 @@ public final class ApiClient {
 
     /** Returns the job's id, once the job is durable. */
     public String submit(SubmitRequest request) throws IOException, InterruptedException {
-        return call("POST", "/v1/jobs", Json.MAPPER.writeValueAsString(request))
-                .path("id")
-                .asText();
+        try {
+            return call("POST", "/v1/jobs", Json.MAPPER.writeValueAsString(request))
+                    .path("id")
+                    .asText();
+        } catch (CommandFailure failure) {
+            if (failure.exit() != Exit.UNAVAILABLE) {
+                throw failure;
+            }
+            throw new CommandFailure(
+                    Exit.UNAVAILABLE,
+                    failure.getMessage()
+                            + "\n  hint: The job may have been accepted. Look at 'larkspur jobs' before you run it again.");
+        }
     }
 
     public JsonNode explain(SubmitRequest request) throws IOException, InterruptedException {
@@ -105,19 +132,28 @@ public final class ApiClient {
 
     private JsonNode call(String method, String path, String body) throws IOException, InterruptedException {
         long giveUpAt = System.nanoTime() + patience.toNanos();
+        boolean isPlanned = method.equals("POST");
+        int waits = 0;
         while (true) {
             URI coordinator = coordinators.get(current);
+            Duration timeout = isPlanned ? scriptTimeout.multipliedBy(1L << Math.min(waits, 3)) : ANSWER_TIMEOUT;
             String obstacle;
             try {
-                HttpResponse<byte[]> response = send(method, coordinator.resolve(path), body);
+                HttpResponse<byte[]> response = send(method, coordinator.resolve(path), body, timeout);
                 if (response.statusCode() != 307 && response.statusCode() != 503) {
                     return answer(response);
                 }
-                obstacle = "it is not ready";
+                obstacle = obstacle(response);
                 moveOn(response.headers().firstValue("Location").map(coordinator::resolve));
             } catch (IOException e) {
                 if (e instanceof SSLHandshakeException && e.getCause() instanceof CertificateException) {
                     throw new CommandFailure(coordinator + " has a certificate that --ca does not vouch for");
+                }
+                if (isPlanned && e instanceof HttpTimeoutException && waits < PLANNING_WAITS && leads(coordinator)) {
+                    waits++;
+                    giveUpAt = System.nanoTime()
+                            + scriptTimeout.multipliedBy(8).plus(patience).toNanos();
+                    continue;
                 }
                 obstacle = Objects.requireNonNullElse(e.getMessage(), "no connection");
                 moveOn(Optional.empty());
@@ -130,12 +166,35 @@ public final class ApiClient {
         }
     }
 
-    private HttpResponse<byte[]> send(String method, URI uri, String body) throws IOException, InterruptedException {
+    private boolean leads(URI coordinator) throws InterruptedException {
+        try {
+            return send("GET", coordinator.resolve("/v1/jobs?limit=0"), "", ANSWER_TIMEOUT)
+                            .statusCode()
+                    == 200;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static String obstacle(HttpResponse<byte[]> response) {
+        try {
+            return Json.MAPPER
+                    .readTree(response.body())
+                    .path("error")
+                    .path("message")
+                    .asText("it is not ready");
+        } catch (IOException _) {
+            return "it is not ready";
+        }
+    }
+
+    private HttpResponse<byte[]> send(String method, URI uri, String body, Duration timeout)
+            throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(uri)
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/json")
-                .timeout(ANSWER_TIMEOUT)
+                .timeout(timeout)
                 .build();
         return http.send(request, _ -> new WatchedBody(silence));
     }

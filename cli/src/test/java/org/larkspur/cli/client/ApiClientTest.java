@@ -91,6 +91,42 @@ class ApiClientTest {
         assertThat(client.get("/stalls-once").asInt()).isEqualTo(42);
     }
 
+    @Test
+    @Timeout(120)
+    void waitsForPlanningWhileTheLeaderAnswers() throws Exception {
+        AtomicBoolean planned = new AtomicBoolean();
+        URI api = coordinator();
+        servers.getFirst().createContext("/v1/jobs", exchange -> {
+            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+            if (exchange.getRequestMethod().equals("GET")) {
+                planned.set(true);
+            } else {
+                requests.add(body);
+            }
+            if (planned.get()) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write("{\"id\": \"j1\"}".getBytes(StandardCharsets.UTF_8));
+                exchange.close();
+            }
+        });
+        ApiClient client = new ApiClient(
+                HttpClient.newHttpClient(),
+                List.of(api),
+                "t0k3n",
+                Duration.ZERO,
+                Duration.ofMinutes(1),
+                Duration.ofSeconds(1));
+        assertThat(client.submit(REQUEST)).isEqualTo("j1");
+        assertThat(requests).allMatch(body -> body.contains(REQUEST.requestId()));
+    }
+
+    @Test
+    void saysWhyItGaveUpAndThatTheJobMayRun() throws Exception {
+        URI api = coordinator(new Reply(503, "{\"error\": {\"message\": \"north has yet to connect\"}}"));
+        assertThatThrownBy(() -> client(Duration.ZERO, api).submit(REQUEST))
+                .hasMessageContainingAll("north has yet to connect", "may have been accepted");
+    }
+
     private static ApiClient client(Duration patience, URI... coordinators) {
         return new ApiClient(HttpClient.newHttpClient(), List.of(coordinators), "t0k3n", patience);
     }
