@@ -9,7 +9,9 @@ import numpy as np
 
 from ._bins import Bin, common_bins, indicators
 from ._labels import Matrix
+from ._makeup import is_swollen, parts_of, pieces_of, rows_in
 from ._partition import Cell, count_in
+from ._selection import Variable
 from ._survey import Survey, probe
 
 LEAST_SHARE = 0.1
@@ -66,6 +68,55 @@ def hidden_shift(cohorts: Sequence[Cohort], bins: Sequence[Bin], counts: Matrix)
             gains.append(terms(halves, rows).sum() - terms(totals[:, None], rows).sum())
         hidden += max(gains)
     return hidden
+
+
+def shift_within_cells(cohorts: Sequence[Cohort], variable: Variable, bins: Sequence[Bin], counts: Matrix) -> float:
+    """How much the index would rise at least, by what each lender alone can count within the large bins."""
+    rows, hidden = counts.sum(axis=1), 0.0
+    for part, totals in zip(bins, counts.T):
+        if (totals / rows).min() >= LEAST_SHARE:
+            ways = (_halves_by_lender if part.is_interval else _levels_by_lender)(cohorts, variable, part)
+            least = max((_least_index(bounds, rows) for bounds in ways), default=0)
+            hidden += max(0, least - terms(totals[:, None], rows).sum())
+    return hidden
+
+
+def _least_index(bounds: Matrix, rows: Matrix) -> float:
+    """`bounds` has, for each cohort, the fewest rows that each of some bins may have, and the most."""
+    fewest, most = np.maximum(bounds, 1).transpose(1, 0, 2) / rows[:, None]
+    low, high = most.min(axis=0), fewest.max(axis=0)
+    return float((np.maximum(high - low, 0) * np.log(high / low)).sum())
+
+
+def _levels_by_lender(cohorts: Sequence[Cohort], variable: Variable, part: Bin) -> Iterator[Matrix]:
+    bounds = []
+    for cohort in cohorts:
+        found = dict.fromkeys(parts_of(Cell(part, 0)), (0.0, 0.0))
+        for cell in _inside(cohort, part):
+            levels = parts_of(cell)
+            if len(levels) == 1:
+                found[cell.bin] = cell.count, cell.count
+            elif rows := rows_in(cohort.survey, variable, cell):
+                found |= dict(zip(levels, zip(*rows)))
+            else:
+                found |= dict.fromkeys(levels, (0.0, cell.count))
+        bounds.append(np.array(list(found.values())).T)
+    yield np.array(bounds)
+
+
+def _halves_by_lender(cohorts: Sequence[Cohort], variable: Variable, part: Bin) -> Iterator[Matrix]:
+    def pieces(survey: Survey, cell: Cell) -> list[Cell]:
+        is_asked = cell.bin.is_interval and is_swollen(survey, cell) and len(survey.selection.holdings) > 1
+        return pieces_of(survey, variable, cell) if is_asked else [cell]
+
+    sides = [[one for cell in _inside(cohort, part) for one in pieces(cohort.survey, cell)] for cohort in cohorts]
+    for edge in {_top(cell) for cells in sides for cell in cells} - {math.inf}:
+        bounds = []
+        for cells in sides:
+            total, fewest = sum(cell.count for cell in cells), sum(cell.count for cell in cells if _top(cell) <= edge)
+            most = sum(cell.count for cell in cells if cell.bin.is_interval and cell.least <= edge)
+            bounds.append([[fewest, total - most], [most, total - fewest]])
+        yield np.array(bounds)
 
 
 def _divided(cohorts: Sequence[Cohort], part: Bin) -> list[tuple[Bin, Matrix]]:

@@ -108,7 +108,7 @@ class Estimator(Preparation):
         encoders = [encoder for encoder in encoders if encoder.features]
         spreads = survey.answer([optional(f"sum(colVars({_fitting_dml(survey.selection, e)}))") for e in encoders])
         if refused := [encoder for encoder, spread in zip(encoders, spreads) if not np.isfinite(spread)]:
-            _require_finite(survey, refused)
+            require_finite(survey, refused)
             problem = f"at some lender, a few rows make up nearly all the variation in {_names(refused)}"
             if chosen or refused == encoders:
                 remedy = 'For a long tail, try winsorize=0.01, a logarithm or encoding="woe".'
@@ -222,7 +222,7 @@ def _fitting_dml(selection: Selection, encoder: Encoder) -> str:
     return encoder.features_dml(selection.values(encoder.variable), fitting=True)
 
 
-def _require_finite(survey: Survey, encoders: list[Encoder]) -> None:
+def require_finite(survey: Survey, encoders: list[Encoder]) -> None:
     """As scikit-learn does. Only a stored column can fail this, since an infinite result counts as missing."""
     selection = survey.selection
     encoders = [e for e in encoders if isinstance(e, Numeric) and not selection.is_filtered_elsewhere(e.variable)]

@@ -12,7 +12,7 @@ from . import _arguments, _dml, errors, stability, validation
 from ._bins import Bins
 from ._classing import Label, binary_label
 from ._encoders import Encoder, Numeric
-from ._estimator import Estimator
+from ._estimator import Estimator, require_finite
 from ._information import approximate_errors, shows_dependence
 from ._labels import Matrix, table
 from ._links import LINKS
@@ -130,7 +130,10 @@ class LinearModel(Estimator):
         self._require_scorable(survey)
         label = survey.run(binary_label(survey, y))
         total = validation.log_loss(label, self._logs(self._scores(survey.selection)))
-        return -float(survey.run(ask(Question(f"as.matrix({total})")))[0])
+        [loss] = survey.run(ask(Question(f"as.matrix({total})")))
+        if not math.isfinite(loss):
+            require_finite(survey, self._encoders)
+        return -float(loss)
 
     @restarting
     def psi(
@@ -172,7 +175,8 @@ class LinearModel(Estimator):
     ) -> Result:
         self._require_scorable(survey)
         selection = survey.selection
-        label = survey.run(self._label(survey, y))
+        tasks: list[Task[Any]] = [self._label(survey, y), self._require_scores(survey)]
+        label, _ = survey.run(together(tasks))
         values = {
             "X": _dml.cbind(encoder.features_dml(selection.values(encoder.variable)) for encoder in self._encoders),
             "y": label.values if label else selection.values(selection.variable(y)),
@@ -191,6 +195,15 @@ class LinearModel(Estimator):
             own_line = (error.line or 0) - prefix.count("\n")
             error.line, error.source = (own_line, error.source) if own_line > 0 else (None, None)
             raise
+
+    def _require_scores(self, survey: Survey) -> Task[None]:
+        """Infinite cells may cancel, and a comparison would pass over the missing score in silence."""
+        selection, variables = survey.selection, [encoder.variable for encoder in self._encoders + self._offsets]
+        if len(set(map(selection.sites, variables))) == 1 and not selection.is_filtered_elsewhere(variables[0]):
+            [missing] = yield from ask(probe(f"is.nan({self._scores(selection)})", 1))
+            if missing != 0:
+                remedy = 'Leave them out, as with "notna(ratio / 1)" in `where`.'
+                raise errors.ScriptError("some rows have infinite values that leave them no score", remedy)
 
     @property
     def _link(self) -> str:

@@ -34,6 +34,7 @@ class Cell:
 
     `span` is an interval outside which the probes found none of its numbers. It may be far narrower than the bin.
     `absent` estimates how many of its rows are missing cells, where those are many but may not be counted.
+    `pieces` are the lenders' own divisions of it, where it is swollen and a quantile lies in it.
     """
 
     bin: Bin
@@ -42,6 +43,7 @@ class Cell:
     pure: bool = False
     span: tuple[float, float] = (-math.inf, math.inf)
     absent: float = 0
+    pieces: tuple["Cell", ...] = ()
 
     @property
     def least(self) -> float:
@@ -57,6 +59,11 @@ def partition(
 ) -> Task[list[Cell]]:
     """The cells in order. Missing values come last: alone if they may be counted, and otherwise in the top bin."""
     return _of_levels(survey, values, list(levels)) if levels else _Intervals(survey, values, wanted).partition()
+
+
+def divided(survey: Survey, values: str, cell: Cell, wanted: Wanted) -> Task[list[Cell]]:
+    """Divides an interval of a wider cohort's partition further."""
+    return _Intervals(survey, values, wanted).within(cell)
 
 
 def count_in(cells: Sequence[Cell], part: Bin) -> float:
@@ -140,6 +147,16 @@ class _Intervals:
         window = _window((MAGNITUDES[0], MAGNITUDES[-1]), MAGNITUDES, lows == 1, highs == 1)
         cells = yield from self._divide(root, window, 0, MOST_LEVELS)
         return cells + [Cell(ONLY_MISSING, absent)] * bool(apart)
+
+    def within(self, cell: Cell) -> Task[list[Cell]]:
+        lower, upper = cell.bin.lower, cell.bin.upper
+        cuts = [cut for cut in MAGNITUDES if lower < cut < upper]
+        sides = [Bin(lower, cut) for cut in cuts], [Bin(cut, upper) for cut in cuts]
+        lows, highs = (yield [_probe(self._values, side) for side in sides]) if cuts else np.zeros((2, 0))
+        self._present = cell.count
+        span = _span((lower, upper), cuts, lows == 0, highs == 0)
+        window = _window((max(lower, MAGNITUDES[0]), min(upper, MAGNITUDES[-1])), cuts, lows == 1, highs == 1)
+        return (yield from self._divide(replace(cell, span=span), window, 0, MOST_LEVELS))
 
     def _divide(self, cell: Cell, window: tuple[float, float] | None, before: float, levels: int) -> Task[list[Cell]]:
         if window is None or not self._wanted(cell, before / self._present, (before + cell.count) / self._present):

@@ -7,12 +7,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from ._partition import FINEST_SHARE, Cell, partition
+from ._makeup import is_swollen, pieces_of, rows_in
+from ._partition import Cell, partition
 from ._selection import Variable
-from ._survey import Survey, Task, probe
+from ._survey import THRESHOLD, Survey, Task
 
 MARGIN = 1e-4
 """A quantile that falls this near to the edge of a bin may rest on a row beyond it."""
+
+LARGE_SHARE = 0.1
 
 
 class Quantile(NamedTuple):
@@ -27,30 +30,29 @@ class Quantile(NamedTuple):
 def partition_near(survey: Survey, variable: Variable, shares: Sequence[float]) -> Task[list[Cell]]:
     """Divides only around the shares, and at the top, where missing cells that are too few to count may lie.
 
-    They may be few at one lender and many at another. They then swell the top bin, and must not be ranked as high values.
+    What is few at one lender may be many at another, and swell a bin. Missing cells must not then be ranked as high
+    values, nor other values be taken for the bin's mode.
     """
     values = survey.selection.values(variable)
     cells = yield from _divided_near(survey, values, shares)
-    top, usual = cells[-1], 1.5 * max(survey.least_bin, FINEST_SHARE * survey.rows)
-    is_swollen = top.bin.is_interval and top.bin.missing and top.mode is None and top.count > 2 * usual
-    if not (is_swollen and len(cells) > 1 and _often_missing_somewhere(survey, variable)):
+    if len(survey.selection.holdings) == 1:
         return cells
-    absent = top.count - usual
-    cells = yield from _divided_near(survey, values, [share * (1 - absent / survey.rows) for share in shares])
-    return [*cells[:-1], replace(cells[-1], absent=absent)]
+    top = cells[-1]
+    is_told = len(cells) > 1 or top.mode is not None or is_swollen(survey, top)
+    if top.bin.is_interval and top.bin.missing and is_told and _is_large(survey, top):
+        rows = rows_in(survey, variable, top)
+        if rows and (absent := float(rows.fewest[-1])) >= THRESHOLD:
+            cells = yield from _divided_near(survey, values, [share * (1 - absent / survey.rows) for share in shares])
+            cells[-1] = replace(cells[-1], absent=absent)
+    intervals = [cell for cell in cells if cell.bin.is_interval]
+    for at in sorted({_place(intervals, share)[0] for share in shares}) if intervals else ():
+        if is_swollen(survey, cells[at]) or (cells[at].mode is not None and _is_large(survey, cells[at])):
+            cells[at] = replace(cells[at], pieces=tuple(pieces_of(survey, variable, cells[at])))
+    return cells
 
 
-def _often_missing_somewhere(survey: Survey, variable: Variable) -> bool:
-    """Asks each lender for a bit. Its count, beside that of the top bin, could give away a few rows."""
-    selection = survey.selection
-    if len(selection.holdings) == 1 or selection.sites(variable) != {held.site for held in selection.holdings}:
-        return False
-    for held in sorted(selection.holdings, key=lambda held: -held.rows):
-        where = f"site({held.site!r})" + ("" if selection.where is None else f" and ({selection.where})")
-        own = Survey(survey.snapshot, selection.dataset.name, where, variable)
-        if own.answer([probe(f"is.nan({own.selection.values(variable)})", 1)])[0] == 1:
-            return True
-    return False
+def _is_large(survey: Survey, cell: Cell) -> bool:
+    return is_swollen(survey, cell) or (not cell.pure and cell.count > LARGE_SHARE * survey.rows)
 
 
 def _divided_near(survey: Survey, values: str, shares: Sequence[float]) -> Task[list[Cell]]:
@@ -67,20 +69,56 @@ def quantile(cells: Sequence[Cell], share: float) -> Quantile:
         return Quantile(math.nan, math.nan, math.nan, math.nan)
     ends = np.cumsum([cell.count for cell in cells])
     most_missing = cells[-1].count if cells[-1].bin.missing else 0
-    rank = share * (ends[-1] - cells[-1].absent - 1)
-    ranks = math.floor(share * (ends[-1] - most_missing - 1)), rank, math.ceil(share * (ends[-1] - 1))
-    first, middle, last = (int(np.searchsorted(ends, at, side="right")) for at in ranks)
+    ranks = math.floor(share * (ends[-1] - most_missing - 1)), math.ceil(share * (ends[-1] - 1))
+    first, last = (int(np.searchsorted(ends, at, side="right")) for at in ranks)
     lower = cells[first].mode if cells[first].pure else cells[first].bin.lower
     upper = cells[last].mode if cells[last].pure else cells[last].bin.upper
     spanned = 0 if lower == upper else sum(cell.count for cell in cells[first : last + 1])
-    position = 1 - (ends[middle] - rank) / cells[middle].count
-    return Quantile(_within(cells[middle], position), lower, upper, spanned / ends[-1])
+    middle, rank = _place(cells, share)
+    return Quantile(_within(cells[middle], rank), lower, upper, spanned / ends[-1])
 
 
-def _within(cell: Cell, position: float) -> float:
+def _place(intervals: Sequence[Cell], share: float) -> tuple[int, float]:
+    """The cell in which a quantile is estimated to lie, and how many of its rows come before."""
+    ends = np.cumsum([cell.count for cell in intervals])
+    rank = share * max(ends[-1] - intervals[-1].absent - 1, 0)
+    at = int(np.searchsorted(ends, rank, side="right"))
+    return at, rank - (ends[at] - intervals[at].count)
+
+
+def _within(cell: Cell, rank: float) -> float:
     """NaN in an open-ended bin, where nothing says how far from its one edge the value lies."""
+    if pieces := [piece for piece in cell.pieces if piece.bin.is_interval]:
+        return _among(pieces, rank)
     if cell.mode is not None:
         return cell.mode
     if math.isinf(cell.bin.upper - cell.bin.lower):
         return math.nan
-    return cell.least + position * (cell.most - cell.least)
+    return cell.least + rank / cell.count * (cell.most - cell.least)
+
+
+def _among(pieces: Sequence[Cell], rank: float) -> float:
+    """NaN unless it makes little difference whether the rows of open-ended pieces lie at their edge or far beyond."""
+    counts = np.array([piece.count for piece in pieces])
+    near = np.array([(one.least, one.most) if one.mode is None else (one.mode, one.mode) for one in pieces])
+    is_open = np.array([one.mode is None and math.isinf(one.bin.upper - one.bin.lower) for one in pieces])
+    lower, upper = np.array([(piece.bin.lower, piece.bin.upper) for piece in pieces]).T
+    least, most = near[~is_open].T
+    if not least.size:
+        return math.nan
+
+    def before(value: float) -> float:
+        width = np.where(most > least, most - least, 1)
+        closed = counts[~is_open] @ np.where(value >= most, 1, np.maximum(value - least, 0) / width)
+        return float(closed + counts[is_open & (lower == -math.inf)].sum())
+
+    knots = np.unique([least, most])
+    steps = np.column_stack([np.nextafter(knots, -math.inf), knots]).ravel()
+    ends = np.array([before(step) for step in steps])
+    rank = min(rank, counts.sum() - 1)
+    at = int(np.searchsorted(ends, rank, side="right"))
+    if at in (0, len(ends)):
+        return math.nan
+    value = steps[at] if at % 2 else np.interp(rank, ends[at - 1 : at + 1], steps[at - 1 : at + 1])
+    unplaced = counts[is_open & (lower < value) & (value < upper)].sum()
+    return float(value) if unplaced <= LARGE_SHARE * counts.sum() else math.nan

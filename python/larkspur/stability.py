@@ -8,7 +8,7 @@ import numpy as np
 
 from . import _arguments, errors
 from ._bins import ONLY_MISSING, Bin, Bins, check_bins, grouped, union
-from ._comparison import Cohort, hidden_shift, shared_bins, terms
+from ._comparison import Cohort, hidden_shift, shared_bins, shift_within_cells, terms
 from ._labels import Matrix
 from ._partition import partition
 from ._selection import Selection, Variable
@@ -68,7 +68,7 @@ def cohorts(
 def compare(
     surveys: list[Survey], variable: Variable | None, values: Callable[[Selection], str], bins: Bins
 ) -> Stability:
-    """Releases no count that the two cohorts' histograms would not."""
+    """Beside the counts of the two cohorts' histograms, it asks only what their large bins are made of."""
     check_bins(bins)
     levels = variable.levels if variable else {}
     with surveys[0].snapshot.side_by_side(len(surveys)) as both:
@@ -76,7 +76,7 @@ def compare(
     compared = [Cohort(survey, values(survey.selection), cells) for survey, cells in zip(surveys, sides)]
     shared, counts = shared_bins(compared)
     if not np.array_equal(bins, 1):
-        _require_resolution(compared, shared, counts)
+        _require_resolution(compared, variable, shared, counts)
     groups = grouped(shared, counts[0].tolist(), bins)
     before, after = counts = np.column_stack([counts[:, group].sum(axis=1) for group in groups])
     expected, actual = counts / counts.sum(axis=1, keepdims=True)
@@ -92,13 +92,15 @@ def compare(
     return Stability(bin_table(variable, merged, frame), float(parts.sum()), float(expected.max()))
 
 
-def _require_resolution(compared: list[Cohort], shared: list[Bin], counts: Matrix) -> None:
+def _require_resolution(compared: list[Cohort], variable: Variable | None, shared: list[Bin], counts: Matrix) -> None:
     """A small index must mean that the cohorts are alike, and not that their bins had to be merged."""
     rows = counts.sum(axis=1)
     index = terms(counts, rows).sum()
     if np.isinf(index):
         return
     least = index + hidden_shift(compared, shared, counts)
+    if variable:
+        least = max(least, index + shift_within_cells(compared, variable, shared, counts))
     if least > max(2 * index, NO_SHIFT):
         problem = "where the cohorts overlap, some lender has too few rows to count"
         raise errors.TooFewRows(f"the index is {least:.2g} or more, but {problem}", REMEDY)

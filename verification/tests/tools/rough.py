@@ -17,6 +17,8 @@ def _loans() -> pd.DataFrame:
     score[[0, 40, 80]] = np.nan
     home = random.choice(["own", "rent", "None", "N/A"], ROWS)
     income = np.exp(8 + 0.4 * x) * np.where(age < 40, 1, 40)
+    row = np.arange(ROWS)
+    south, five = row >= SPLIT["north"], (row >= SPLIT["north"]) & (row < SPLIT["north"] + 5)
     with np.errstate(divide="ignore"):
         log_debt, ratio = np.log(debt), 50 / debt
     return pd.DataFrame(
@@ -41,6 +43,13 @@ def _loans() -> pd.DataFrame:
             "y": (random.logistic(size=ROWS) < x + (home == "N/A") - 0.5).astype(int),
             # Missing in half of one lender's rows, and in five of the other's.
             "uneven": pd.Series(x).mask((np.arange(ROWS) % 2 == 0) & (np.arange(ROWS) < SPLIT["north"] + 10)),
+            # In each of these, five of one lender's rows keep most of the other's in one bin.
+            "apart": pd.Series(x - 4 * south).mask(five | (~south & (row % 50 == 0))),
+            "sparse": pd.Series(x).where(~south | five),
+            "heap": np.select([five, south | (row % 10 == 0)], [7, -1.0 * (x > 0)], np.exp(x)),
+            "steps": pd.Series(1.0 * (x > 0.25)).mask(five | (~south & (row % 2 == 0))),
+            # One product takes another's place, but for a few rows.
+            "product": np.select([x > 0.5, x > 0], [np.where((age < 40) ^ (row % 97 == 0), "old", "new"), "b"], "c"),
         }
     )
 

@@ -1,5 +1,8 @@
 """Summaries, expressions and models against pandas, on gaps, infinities, far codes and small cohorts."""
 
+import warnings
+from pathlib import Path
+
 import larkspur
 import numpy as np
 import pytest
@@ -175,6 +178,46 @@ def test_missing_cells_that_may_not_be_counted_are_not_ranked_as_high_values(cli
     assert model.preprocess({"uneven": [np.nan]}).uneven.item() == pytest.approx(exact[0.5], abs=0.1)
 
 
+@pytest.mark.parametrize("column", ["apart", "sparse", "heap", "-heap", "steps"])
+def test_quantiles_hold_where_the_lenders_values_differ(client, column):
+    found, exact = client.quantiles("loans", column), LOANS.eval(column, engine="python").quantile([0.25, 0.5, 0.75])
+    assert exact.between(found.lower, found.upper).all()
+    assert_allclose(found.value, exact, atol=0.1)
+
+
+def test_a_fill_holds_where_the_lenders_values_differ(client):
+    model = Ridge(client=client).fit("loans", "ltv", ["apart"])
+    assert model.preprocess({"apart": [np.nan]}).apart.item() == pytest.approx(LOANS.apart.median(), abs=0.1)
+
+
+def test_no_measure_passes_over_rows_that_infinities_leave_without_a_score(client):
+    model = LogisticRegression(client=client).fit("loans", "y", ["ratio", "log_debt"], where="debt > 0")
+    model.coef_ = np.ones((1, 2))
+    for measure in (model.score, model.log_likelihood):
+        with pytest.raises(errors.ScriptError, match="infinite values"):
+            measure("loans", "y")
+
+
+def test_a_model_that_an_earlier_client_saved_gives_the_scores_that_it_gave(client):
+    """The file has no `short_names_`, and the figures are that client's, which took N/A for a level at home."""
+    model = larkspur.load(Path(__file__).with_name("earlier_model.json"), client)
+    rows = LOANS.assign(**{"cards.debt": LOANS.ltv * 7})[LOANS.home != "N/A"]
+    scores = model.decision_function(rows)
+    earlier = [-0.5120916444847643, -0.5053454527025097, 0.8350797941173345]
+    assert_allclose([scores[0], scores.mean(), scores.std()], earlier, rtol=1e-12)
+    assert model.score("loans", "y") == pytest.approx(0.696, rel=1e-9)
+    with pytest.raises(ValueError, match="lack the column 'cards.debt'"):
+        model.predict(LOANS)
+
+
+def test_a_model_saved_without_short_names_still_takes_them(client, tmp_path):
+    model = Ridge(client=client).fit("cards", "debt", ["loans.x"])
+    expected = model.predict({"x": [1.0, 2.0]})
+    del model.short_names_
+    model.save(tmp_path / "model")
+    assert_array_equal(larkspur.load(tmp_path / "model").predict({"x": [1.0, 2.0]}), expected)
+
+
 def test_an_infinity_spoils_only_the_mean_of_its_own_bin(client):
     found = client.means("loans", ["ratio"], by="debt > 0")
     assert_allclose(found.ratio, LOANS.ratio.groupby(LOANS.debt > 0).mean().fillna(np.inf), rtol=1e-9)
@@ -254,6 +297,14 @@ def test_stability_is_not_zero_for_want_of_bins(client):
         client.psi("loans", "x", expected=SMALL, actual="age > 20")
     assert client.psi("loans", "x", expected="age < 24", actual="age >= 24").psi < 0.05
     assert client.psi("loans", "0 * x", expected=SMALL, actual="age > 20").psi == 0
+
+
+@pytest.mark.parametrize("column", ["product", "apart + 2 * (apart > 0.3) * (age >= 40)"])
+def test_stability_is_not_zero_for_a_shift_that_a_few_rows_keep_within_one_bin(client, column):
+    with pytest.raises(errors.TooFewRows, match="the index is .* or more"):
+        client.psi("loans", column, expected="age < 40", actual="age >= 40")
+    with warnings.catch_warnings(action="ignore"):
+        assert client.psi("loans", column, expected="age < 30", actual="30 <= age < 40").psi < 0.05
 
 
 @pytest.mark.parametrize(
