@@ -360,6 +360,10 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0801](0801-a-skip-that-was-not-read.md) | A list under `skip` that was not read |
 | [0810](0810-what-a-salvage-left-out.md) | A salvage left out results that were whole |
 | [0811](0811-a-ledger-from-another-history.md) | A ledger from another history could be taken back |
+| [0830](0830-bins-that-a-few-rows-keep-whole.md) | Quantiles in a bin that one lender's few rows keep whole |
+| [0831](0831-shifts-within-one-bin.md) | The stability index of a shift within one bin |
+| [0832](0832-rows-without-a-score.md) | Rows that infinities leave without a score |
+| [0833](0833-the-command-waits-for-planning.md) | The command waits for its script's planning |
 | [0840](0840-the-unused-side-of-a-pending-test.md) | The unused side of a test that has not arrived |
 | [0841](0841-dates-in-digits-everywhere.md) | Dates in digits, wherever they meet a date |
 | [0842](0842-pooled-rows-from-svd-and-fold.md) | A pooled run's rows from `svd` and `fold` |
