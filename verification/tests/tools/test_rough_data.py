@@ -1,6 +1,7 @@
 """Summaries, expressions and models against pandas, on gaps, infinities, far codes and small cohorts."""
 
 import warnings
+from contextlib import suppress
 from pathlib import Path
 
 import larkspur
@@ -365,3 +366,24 @@ def test_a_fit_without_a_hessian_is_exact_for_a_label_far_from_zero(client, with
     *slopes, intercept = np.linalg.lstsq(model.preprocess(LOANS).assign(one=1), LOANS.y, rcond=None)[0]
     assert np.linalg.norm(model.coef_ - slopes) < 1e-9 * np.linalg.norm(slopes)
     assert model.intercept_ == pytest.approx(1e6 + intercept, rel=1e-12)
+
+
+@pytest.mark.xfail(reason="W8: a model's psi does not look for a shift within one bin", raises=AssertionError)
+def test_a_models_stability_shows_a_shift_that_a_few_rows_keep_within_one_bin(client):
+    model = Ridge(client=client).fit("loans", "x", ["product"])
+    with warnings.catch_warnings(action="ignore"), suppress(errors.TooFewRows):
+        assert model.psi("loans", expected="age < 40", actual="age >= 40").psi > 0.25
+
+
+@pytest.mark.xfail(reason="W9: correlation is NaN for a column with stored infinities", raises=AssertionError)
+def test_a_correlation_skips_infinities_as_pandas_does(client):
+    found = client.correlation("loans", ["x", "ratio"])
+    assert np.asarray(found)[0, 1] == pytest.approx(LOANS[["x", "ratio"]].corr().iloc[0, 1], rel=1e-9)
+
+
+@pytest.mark.xfail(reason="W9: winsorize clips nothing, unannounced, in a small cohort", raises=AssertionError)
+def test_winsorizing_a_cohort_that_cannot_be_divided_is_not_silently_left_out(client):
+    with warnings.catch_warnings(record=True, action="always") as told, suppress(errors.TooFewRows):
+        clipped = Ridge(client=client, winsorize=0.1).fit("loans", "ltv", ["x"], where=SMALL)
+        plain = Ridge(client=client).fit("loans", "ltv", ["x"], where=SMALL)
+        assert told or not np.array_equal(clipped.coef_, plain.coef_)
