@@ -1,6 +1,7 @@
 package org.larkspur.site.memory;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -107,6 +108,7 @@ public final class KeptValues {
     /** What one step writes. */
     public final class Drafts {
         private final Map<KeptName, KeptValue> written = new HashMap<>();
+        private final Set<KeptName> givenUp = new HashSet<>();
         private volatile boolean settled;
         private volatile boolean abandoned;
 
@@ -114,6 +116,9 @@ public final class KeptValues {
 
         /** Where to write a value, unless it is held or being written already, or there is no room for it. */
         public synchronized Optional<KeptValue> start(KeptName name, int blocks) {
+            if (!settled && givenUp.remove(name)) {
+                return Optional.of(written.get(name));
+            }
             if (settled
                     || written.containsKey(name)
                     || written.size() >= MOST_VALUES
@@ -123,6 +128,13 @@ public final class KeptValues {
             Optional<KeptValue> draft = memory.newValue(blocks);
             draft.ifPresent(value -> written.put(name, value));
             return draft;
+        }
+
+        /** The program that started the value will not run, so the next to ask writes it. */
+        public synchronized void giveUp(KeptName name) {
+            if (written.containsKey(name)) {
+                givenUp.add(name);
+            }
         }
 
         /** Ends the step: cleared drafts become visible, and all that is not retained is freed. */

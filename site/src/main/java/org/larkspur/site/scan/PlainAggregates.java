@@ -3,22 +3,29 @@ package org.larkspur.site.scan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.ReleaseGate;
 import org.larkspur.gate.Verdict;
-import org.larkspur.gate.view.ColumnView;
 import org.larkspur.gate.view.ViewFinder;
+import org.larkspur.site.memory.CohortName;
+import org.larkspur.site.memory.KeptName;
 
-/** Evaluates sums, cross products and extremes: one pass, and more only for cells that the first left in doubt. */
+/** Evaluates sums, cross products and extremes: in one pass if they fit, and in more for cells that it left in doubt. */
 public final class PlainAggregates {
     private static final long DOUBT_BYTES_PER_PASS = 32L << 20;
+    /** The scan adds a cohort's filters to a consumer, and then it is too late to divide the fragments. */
+    private static final long ROOM_FOR_FILTERS = 16L << 20;
+
+    private static final Verdict TOO_LARGE = new Verdict.Refused(Refusal.TOO_LARGE);
 
     private final Scan scan;
     private final ScanStatistics statistics = new ScanStatistics();
@@ -30,26 +37,81 @@ public final class PlainAggregates {
     /** A fragment between its passes. */
     private record Pending(ReleaseGate gate, List<Summation> doubts) {}
 
+    /** The first pass of some fragments: the summations of each, and the consumer of them all. */
+    private record Fused(List<List<Summation>> plans, FusedConsumer consumer) {}
+
     /** One verdict for each fragment, all of which are over the cohort. The future does not fail. */
     public CompletableFuture<List<Verdict>> evaluate(Request request, Cohort cohort, List<Fragment> fragments) {
         CompletableFuture<List<Verdict>> verdicts;
         try {
-            verdicts = firstPass(request, cohort, fragments)
-                    .thenCompose(pending -> furtherPasses(request, cohort, pending));
+            verdicts = fuseIfFitting(request, cohort, fragments)
+                    .map(fused -> firstPass(request, cohort, fragments, fused)
+                            .thenCompose(pending -> furtherPasses(request, cohort, pending)))
+                    .orElseGet(() -> inHalves(request, cohort, fragments));
         } catch (RuntimeException | Error e) {
             verdicts = CompletableFuture.failedFuture(e);
         }
         return verdicts.exceptionally(failure -> Collections.nCopies(fragments.size(), Declined.verdictOf(failure)));
     }
 
-    private CompletableFuture<List<Pending>> firstPass(Request request, Cohort cohort, List<Fragment> fragments) {
+    /** One after the other, so that the step holds no more than it paid for. One fragment that can never fit ends it. */
+    private CompletableFuture<List<Verdict>> inHalves(Request request, Cohort cohort, List<Fragment> fragments) {
+        List<Fragment> first = fragments.subList(0, fragments.size() / 2);
+        List<Fragment> second = fragments.subList(first.size(), fragments.size());
+        return later(request, cohort, first)
+                .thenCompose(found -> found.contains(TOO_LARGE)
+                        ? CompletableFuture.failedFuture(Declined.because(Refusal.TOO_LARGE))
+                        : later(request, cohort, second)
+                                .thenApply(rest -> Stream.concat(found.stream(), rest.stream())
+                                        .toList()));
+    }
+
+    /** Not on the caller's thread, which serves a link or the scan for all jobs. */
+    private CompletableFuture<List<Verdict>> later(Request request, Cohort cohort, List<Fragment> fragments) {
+        return request.cancelled()
+                ? CompletableFuture.failedFuture(new CancellationException())
+                : CompletableFuture.completedFuture(fragments)
+                        .thenComposeAsync(some -> evaluate(request, cohort, some), Thread::startVirtualThread);
+    }
+
+    /** Empty if there are several fragments, and one pass cannot take them all. */
+    private Optional<Fused> fuseIfFitting(Request request, Cohort cohort, List<Fragment> fragments) {
         List<RowExpr> operands = new ArrayList<>();
         fragments.forEach(fragment -> operands.addAll(fragment.operands()));
-        Map<RowExpr, ColumnView> views = ViewFinder.among(RowExpr.inputsFirst(operands));
-        SummationPlanner planner = new SummationPlanner(request, request.nameOf(cohort), statistics, views);
-        List<List<Summation>> plans = fragments.stream().map(planner::plan).toList();
-        FusedConsumer consumer = new FusedConsumer(
-                request, cohort, plans.stream().flatMap(List::stream).toList(), operands);
+        List<RowExpr> nodes = RowExpr.inputsFirst(operands);
+        CohortName name = request.nameOf(cohort);
+        try {
+            SummationPlanner planner = new SummationPlanner(request, name, statistics, ViewFinder.among(nodes));
+            List<List<Summation>> plans = fragments.stream().map(planner::plan).toList();
+            FusedConsumer consumer = new FusedConsumer(
+                    request, cohort, plans.stream().flatMap(List::stream).toList(), operands);
+            if (fragments.size() > 1) {
+                checkRoomForFilters(consumer);
+            }
+            return Optional.of(new Fused(plans, consumer));
+        } catch (Declined declined) {
+            if (fragments.size() == 1 || !declined.verdict().equals(TOO_LARGE)) {
+                throw declined;
+            }
+            nodes.stream()
+                    .filter(node -> node.op() instanceof RowOp.Keep)
+                    .forEach(node -> request.drafts().giveUp(new KeptName(node.lineage(), node.cols(), name)));
+            return Optional.empty();
+        }
+    }
+
+    private static void checkRoomForFilters(FusedConsumer consumer) {
+        ScanAdmission.checkLimits(
+                consumer.flopsPerRow(), consumer.sharedBytes() + consumer.bytesPerAccumulator() + ROOM_FOR_FILTERS);
+        if (consumer.footprint().bytes() + ROOM_FOR_FILTERS > ReadBuffers.LEAST_LIMIT) {
+            throw Declined.because(Refusal.TOO_LARGE);
+        }
+    }
+
+    private CompletableFuture<List<Pending>> firstPass(
+            Request request, Cohort cohort, List<Fragment> fragments, Fused fused) {
+        List<List<Summation>> plans = fused.plans();
+        FusedConsumer consumer = fused.consumer();
         return scan.submit(request, cohort, consumer).thenApply(pass -> {
             List<Pending> pending = new ArrayList<>();
             for (int i = 0; i < fragments.size(); i++) {

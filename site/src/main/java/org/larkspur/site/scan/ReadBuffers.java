@@ -11,14 +11,14 @@ final class ReadBuffers {
     static final long SHARE = 12L << 20;
 
     /** So many fit in what a site may use beyond its budget. */
-    private static final int LEAST_SHARES = 11;
+    static final long LEAST_LIMIT = 11 * SHARE;
 
     private final long limit;
     private final long[] ofThreads;
     private long ofCursors;
 
     ReadBuffers(int threads) {
-        limit = SHARE * Math.max(LEAST_SHARES, threads);
+        limit = Math.max(LEAST_LIMIT, SHARE * threads);
         ofThreads = new long[threads];
     }
 

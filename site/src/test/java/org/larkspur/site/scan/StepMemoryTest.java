@@ -1,6 +1,7 @@
 package org.larkspur.site.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.larkspur.site.scan.Lender.EVERYONE;
 import static org.larkspur.site.scan.Lender.LOANS;
 import static org.larkspur.site.scan.Lender.THRESHOLD;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
@@ -147,6 +149,37 @@ class StepMemoryTest {
         try (Evaluator evaluator = evaluator(Scan::submit)) {
             assertThat(ask(evaluator, 0, products).join()).hasOnlyElementsOfType(Cleared.class);
         }
+    }
+
+    @Test
+    void sumsThatDoNotFitInOnePassTakeSeveralAndStillKeepTheirValues() {
+        RowExpr carried = X.select(0).map(UnaryOp.EXP);
+        List<Fragment> sums = IntStream.rangeClosed(1, 100)
+                .<Fragment>mapToObj(i -> new Fragment.Sums(
+                        EVERYONE,
+                        zip(X, BinaryOp.MULTIPLY, i)
+                                .zip(BinaryOp.ADD, carried.kept())
+                                .map(UnaryOp.COS)))
+                .toList();
+        try (Evaluator evaluator = evaluator(Scan::submit)) {
+            List<Verdict> verdicts = evaluator
+                    .evaluate(attempt(0), ANALYST, snapshot, THRESHOLD, new Work(sums, Set.of(carried.lineage())))
+                    .join();
+
+            assertThat(verdicts).hasOnlyElementsOfType(Cleared.class);
+            for (int i : new int[] {0, 49, 50, 99}) {
+                Verdict alone = ask(evaluator, 1, List.of(sums.get(i))).join().getFirst();
+                assertThat(cellsOf(verdicts.get(i))).containsExactly(cellsOf(alone), within(1e-9));
+            }
+            assertThat(ask(evaluator, 0, List.of(new Fragment.Sums(EVERYONE, carried.recalled())))
+                            .join())
+                    .singleElement()
+                    .isInstanceOf(Cleared.class);
+        }
+    }
+
+    private static double[] cellsOf(Verdict verdict) {
+        return ((Cells) verdict.answer()).values().values();
     }
 
     private static Cohort segment(int col) {
