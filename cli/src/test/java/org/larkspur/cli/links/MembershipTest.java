@@ -73,6 +73,22 @@ class MembershipTest {
     }
 
     @Test
+    void aSiteThatHasBeenAwaitedForLongFailsNoJobWhenACoordinatorStarts() throws Exception {
+        world.restart(FIRST, List.of(world.lender1.id, world.partner.id));
+        world.hub().lead(1);
+        world.restart(world.lender1);
+        world.restart(world.partner);
+        world.advance(3);
+        leadAnew(2);
+        world.advance(130);
+
+        leadAnew(3);
+        world.advance(5.5);
+
+        assertThat(opened("job").versions()).containsOnlyKeys(world.lender1.id);
+    }
+
+    @Test
     void aLedgerOfAnOlderReleaseCountsAsFoundedByTheSitesOfItsRoll() throws Exception {
         world.started().advance(1);
         SiteRegister old = new MemoryRegister();
