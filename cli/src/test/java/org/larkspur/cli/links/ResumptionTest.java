@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,34 @@ class ResumptionTest {
         world.ask(second, scoreOf(LOANS));
 
         assertThat(world.lender1.lines("partial").getLast().get("step").asInt()).isEqualTo(2);
+    }
+
+    @Test
+    void theCatalogOfAnOlderVersionCrossesALinkOnceHoweverManyJobsResumeAtIt() throws Exception {
+        List<String> jobs = List.of("a", "b", "c");
+        Federation last = null;
+        for (String job : jobs) {
+            last = world.open(job, LOANS);
+        }
+        Resumption later = new Resumption(1, Set.of(LOANS), last.versions(), last.traffic());
+        world.lender1.publish(LOANS, 2);
+        world.kill(Simulation.FIRST);
+        world.hub(Simulation.SECOND).lead(2);
+        AtomicInteger catalogs = new AtomicInteger();
+        world.tamper = (_, message) -> {
+            catalogs.addAndGet(message.getReply().getOpened().hasPinned() ? 1 : 0);
+            return List.of(message);
+        };
+
+        for (String job : jobs) {
+            Federation resumed = world.finish(world.begin(
+                    () -> world.hub(Simulation.SECOND).resume(Questions.attempt(job), Questions.SUBMISSION, later)));
+            assertThat(resumed.versions()).isEqualTo(later.versions());
+            assertThat(resumed.catalog().map(LOANS)).isEqualTo(last.catalog().map(LOANS));
+        }
+        assertThat(world.ask(resume(), scoreOf(LOANS))).containsExactly(SUM, SUM);
+
+        assertThat(catalogs).hasValue(2);
     }
 
     @Test

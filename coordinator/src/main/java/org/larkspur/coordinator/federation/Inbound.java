@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.federation;
 
 import com.google.protobuf.ByteString;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Matrices;
 import org.larkspur.protocol.codec.Messages;
+import org.larkspur.protocol.codec.OlderAnnouncements;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.protocol.link.LinkKind;
 
@@ -23,6 +25,9 @@ final class Inbound implements Link.Listener {
     private final MomentCopies copies;
     private final LinkKind kind;
     private final Link link;
+    /** Nothing pays for these. If one is wanted after the heap has taken it back, the link closes and both ends start afresh. */
+    private final OlderAnnouncements<SoftReference<Announcement>> older = new OlderAnnouncements<>();
+
     private Optional<Announcement> lastAnnounced = Optional.empty();
 
     Inbound(Hub hub, Member member, MomentCopies copies, LinkKind kind, Link link) {
@@ -77,10 +82,17 @@ final class Inbound implements Link.Listener {
     }
 
     private SiteReply.Opened opened(Wire.Reply reply) {
-        Optional<Announcement> pinned = reply.getOpened().hasPinned()
-                ? Optional.of(decode(reply.getOpened().getPinned()))
-                : lastAnnounced;
-        return pinned.filter(known -> known.version().name().equals(reply.getVersion()))
+        DataVersion version = new DataVersion(reply.getVersion());
+        Optional<Announcement> pinned;
+        if (reply.getOpened().hasPinned()) {
+            pinned = Optional.of(decode(reply.getOpened().getPinned()));
+            older.add(version, new SoftReference<>(pinned.get()));
+        } else {
+            pinned = lastAnnounced
+                    .filter(last -> last.version().equals(version))
+                    .or(() -> older.find(version).map(SoftReference::get));
+        }
+        return pinned.filter(known -> known.version().equals(version))
                 .map(known -> new SiteReply.Opened(known, reply.getOpened().getNextStep()))
                 .orElseThrow(() -> new IllegalArgumentException("a pin of a version that was not announced"));
     }

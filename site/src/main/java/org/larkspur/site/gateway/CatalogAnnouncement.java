@@ -34,6 +34,11 @@ record CatalogAnnouncement(
         return new CatalogAnnouncement(snapshot.version(), holdings, withheld, masked, policy.needsApprovals());
     }
 
+    /** Without the holdings, which may be large, and follow from the rest. */
+    CatalogAnnouncement outline() {
+        return new CatalogAnnouncement(version, List.of(), withheld, masked, needsApprovals);
+    }
+
     Announcement announced(LogHead head) {
         return new Announcement(version, holdings, withheld, head.seq(), masked, needsApprovals);
     }

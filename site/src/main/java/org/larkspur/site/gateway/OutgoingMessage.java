@@ -55,7 +55,7 @@ final class OutgoingMessage {
         return control(Release.control(to, copies == 1 ? "heartbeat" : copies + " heartbeats", all));
     }
 
-    /** @param unannounced that of the pinned version, unless it is the one that the coordinator last heard of */
+    /** @param unannounced that of the pinned version, unless the coordinator has it from this link */
     static OutgoingMessage opened(
             String to, Purpose purpose, Optional<CatalogAnnouncement> unannounced, long nextStep, LogHead head) {
         Wire.Opened.Builder opened = Wire.Opened.newBuilder().setNextStep(nextStep);

@@ -18,6 +18,7 @@ import org.larkspur.algebra.id.Stamp;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Messages;
+import org.larkspur.protocol.codec.OlderAnnouncements;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.protocol.link.LinkKind;
@@ -45,6 +46,7 @@ final class Session {
     private final Refusals refusals;
     private final Heartbeats heartbeats;
     private final List<LinkListener> listeners = new ArrayList<>();
+    private final OlderAnnouncements<CatalogAnnouncement> older = new OlderAnnouncements<>();
     private Optional<CatalogAnnouncement> announced = Optional.empty();
 
     Session(
@@ -171,8 +173,16 @@ final class Session {
     }
 
     private synchronized void opened(Purpose purpose, Lease lease) {
-        Optional<CatalogAnnouncement> news =
-                Optional.of(announcementOf(lease.snapshot())).filter(it -> !announced.equals(Optional.of(it)));
+        CatalogAnnouncement pinned = announcementOf(lease.snapshot());
+        Optional<CatalogAnnouncement> believed = announced
+                .filter(last -> last.version().equals(pinned.version()))
+                .map(CatalogAnnouncement::outline)
+                .or(() -> older.find(pinned.version()));
+        Optional<CatalogAnnouncement> news = Optional.empty();
+        if (!believed.equals(Optional.of(pinned.outline()))) {
+            news = Optional.of(pinned);
+            older.add(pinned.version(), pinned.outline());
+        }
         outbox.post(OutgoingMessage.opened(coordinator, purpose, news, lease.nextStep(), site.logHead()));
     }
 
