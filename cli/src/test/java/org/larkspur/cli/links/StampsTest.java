@@ -11,6 +11,8 @@ import static org.larkspur.cli.links.Questions.scalar;
 import static org.larkspur.cli.links.Questions.sums;
 
 import com.google.protobuf.ByteString;
+import org.larkspur.algebra.rows.RowFold;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -132,6 +134,33 @@ class StampsTest {
         world.advance(4);
 
         assertThat(world.finish(step)).containsExactly(SUM, SUM);
+    }
+
+    @Test
+    void aLargeStepKeepsItsPlaceAtABusySiteWithoutBeingSentAgainAndAgain() throws Exception {
+        Federation job = world.open("job", LOANS);
+        int cols = 400;
+        double[] weights = IntStream.range(0, cols * cols).mapToDouble(Math::cos).toArray();
+        Work large = Questions.sums(Questions.X
+                .select(new int[cols])
+                .times(new Matrix(cols, cols, weights))
+                .fold(RowFold.MAX));
+        Quota steps = world.lender1.evaluator.workMemory().largeSteps;
+        steps.take(steps.limit());
+        Future<List<Answer>> step = world.asking(job, large);
+        world.until(() -> world.hub().waitingFor(Questions.attempt("job")).isPresent());
+        world.advance(10);
+        assertThat(step).isNotDone();
+
+        steps.giveBack(steps.limit());
+        while (!step.isDone()) {
+            world.advance(1);
+        }
+
+        assertThat(world.finish(step)).hasSize(2).noneMatch(Answer.Forgotten.class::isInstance);
+        assertThat(world.lender1.lines("busy")).hasSizeGreaterThan(1);
+        // Once to each site, and once more when the busy one has room.
+        assertThat(job.traffic().bytesToSites()).isBetween(3L * Double.BYTES * weights.length, 4L * Double.BYTES * weights.length);
     }
 
     @Test

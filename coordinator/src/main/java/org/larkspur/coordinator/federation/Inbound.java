@@ -75,7 +75,7 @@ final class Inbound implements Link.Listener {
             case ANSWERS -> answered(reply);
             case REFUSED -> new SiteReply.Refused(Refusal.valueOf(reply.getRefused()));
             case SHARE -> new SiteReply.Shared(new DataVersion(reply.getVersion()), reply.getShare());
-            case BUSY -> new SiteReply.Busy();
+            case BUSY -> new SiteReply.Busy(reply.getSendAgain());
 
             case OUTCOME_NOT_SET -> throw new IllegalArgumentException("a reply that says nothing");
         };

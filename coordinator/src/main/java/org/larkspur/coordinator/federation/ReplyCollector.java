@@ -46,6 +46,7 @@ final class ReplyCollector {
     private final SortedMap<SiteId, SiteReply.Outcome> outcomes = new TreeMap<>();
     private final Set<SiteId> busy = new HashSet<>();
     private final Set<SiteId> turnedAway = new HashSet<>();
+    private final Set<SiteId> inviting = new HashSet<>();
     private Optional<End> end = Optional.empty();
     private volatile CompletableFuture<End> news = new CompletableFuture<>();
 
@@ -62,10 +63,22 @@ final class ReplyCollector {
 
     /** The sites that must be sent the request again. What the others have answered stands. */
     synchronized Set<SiteId> takeTurnedAway() {
-        Set<SiteId> again = end.isPresent() ? Set.of() : Set.copyOf(turnedAway);
-        turnedAway.clear();
+        return takeAll(turnedAway);
+    }
+
+    /** The sites at which a request has kept its place, and that now want it whole. */
+    synchronized Set<SiteId> takeInviting() {
+        return takeAll(inviting);
+    }
+
+    private Set<SiteId> takeAll(Set<SiteId> some) {
+        Set<SiteId> again = end.isPresent() ? Set.of() : Set.copyOf(some);
+        some.clear();
         news = new CompletableFuture<>();
         end.ifPresent(news::complete);
+        if (!turnedAway.isEmpty() || !inviting.isEmpty()) {
+            news.complete(new Deferred());
+        }
         return again;
     }
 
@@ -103,9 +116,9 @@ final class ReplyCollector {
     }
 
     private void take(SiteId site, SiteReply.Outcome outcome) {
-        if (outcome instanceof SiteReply.Busy) {
+        if (outcome instanceof SiteReply.Busy(boolean sendAgain)) {
             busy.add(site);
-            turnedAway.add(site);
+            (sendAgain ? inviting : turnedAway).add(site);
             news.complete(new Deferred());
         } else {
             outcomes.put(site, outcome);

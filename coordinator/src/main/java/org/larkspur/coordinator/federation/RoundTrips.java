@@ -27,6 +27,11 @@ final class RoundTrips {
     interface Request {
         /** @param inFull the site's last confirmation was of no use */
         ByteString to(SiteId site, Wire.Stamp stamp, boolean inFull, DictionaryMirror mirror);
+
+        /** What to send a busy site in its place, if the request is too large to send again and again. */
+        default Optional<ByteString> keepingPlace(SiteId site, Wire.Stamp stamp) {
+            return Optional.empty();
+        }
     }
 
     private final Hub hub;
@@ -117,14 +122,22 @@ final class RoundTrips {
         long step = nextStep++;
         asked.addAll(sites);
         Set<SiteId> inFull = new HashSet<>();
+        Request waiting = (site, stamp, full, mirror) ->
+                request.keepingPlace(site, stamp).orElseGet(() -> request.to(site, stamp, full, mirror));
         int broken = 0;
         for (int tryNumber = 1; broken < MAX_BROKEN_TRIES && tryNumber < Resumption.TRIES_PER_LEADER; tryNumber++) {
             Stamp stamp = new Stamp(attempt, step, resumption * Resumption.TRIES_PER_LEADER + tryNumber);
             ReplyCollector collector = begin(stamp, sites);
             send(stamp, sites, request, inFull);
             for (int asks = 1; !together && collector.await() instanceof ReplyCollector.Deferred; asks++) {
-                backOff(asks);
-                send(stamp, collector.takeTurnedAway(), request, inFull);
+                Set<SiteId> inviting = collector.takeInviting();
+                if (inviting.isEmpty()) {
+                    backOff(asks);
+                    send(stamp, collector.takeTurnedAway(), waiting, inFull);
+                } else {
+                    backOff(1);
+                    send(stamp, inviting, request, inFull);
+                }
             }
             switch (collector.await()) {
                 case ReplyCollector.Complete complete -> {

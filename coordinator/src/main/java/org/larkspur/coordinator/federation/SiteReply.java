@@ -25,7 +25,8 @@ record SiteReply(SiteId site, Stamp stamp, Outcome outcome, int bytes) {
     /** The whole request, and not one fragment of it. */
     record Refused(Refusal refusal) implements Outcome {}
 
-    record Busy() implements Outcome {}
+    /** @param sendAgain the answer to a request that only kept its place, once its turn has come */
+    record Busy(boolean sendAgain) implements Outcome {}
 
     /** The site confirmed a table of moments of which the coordinator no longer has a copy. */
     record CopyLost() implements Outcome {}

@@ -13,6 +13,8 @@ public final class EncodedWork {
     /** A site decodes a step before it can tell what to charge for it, and has no room to compile more than these. */
     static final int MAX_NODES = 1 << 18;
 
+    private static final int LARGEST_REPEATED = 512 << 10;
+
     private final ByteString tail;
     private final List<DictionaryEntry> dictionaryEntries;
 
@@ -35,6 +37,11 @@ public final class EncodedWork {
                 .build()
                 .toByteString();
         this.dictionaryEntries = List.copyOf(dictionaryEntries);
+    }
+
+    /** Whether sending it again and again to a busy site would hold up the other jobs on the link. */
+    public boolean isLarge() {
+        return tail.size() > LARGEST_REPEATED;
     }
 
     static LarkspurException beyond(String limit, String hint) {

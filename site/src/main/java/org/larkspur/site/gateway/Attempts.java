@@ -157,6 +157,11 @@ final class Attempts {
                 && datasets.stream().filter(snapshot.tables()::containsKey).allMatch(terms::admits);
     }
 
+    /** Whether a step that was turned away must still wait. Empty if the asker no longer leads. */
+    synchronized Optional<Boolean> keepPlace(long term, AttemptId attempt) {
+        return leads(term) ? Optional.of(admission.keepPlace(attempt, clock.nanos())) : Optional.empty();
+    }
+
     /** Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart. */
     synchronized Outcome<CompletableFuture<List<Verdict>>> step(
             long term, Purpose purpose, Optional<Lineage> subject, DecodedWork request) {

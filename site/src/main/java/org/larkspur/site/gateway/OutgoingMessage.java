@@ -79,7 +79,15 @@ final class OutgoingMessage {
     }
 
     static OutgoingMessage busy(String to, Purpose purpose) {
-        return control(to, "busy", purpose, stamped(purpose.stamp()).setBusy(Wire.Nothing.getDefaultInstance()));
+        return busy(to, purpose, false);
+    }
+
+    static OutgoingMessage busy(String to, Purpose purpose, boolean sendAgain) {
+        return control(
+                to,
+                "busy",
+                purpose,
+                stamped(purpose.stamp()).setBusy(Wire.Nothing.getDefaultInstance()).setSendAgain(sendAgain));
     }
 
     /**

@@ -57,12 +57,17 @@ final class Steps {
 
     private void take(Wire.Step step, Stamp stamp) {
         boolean barred = attempts.suspects().isBarred(stamp.attempt().job());
-        Optional<DecodedWork> decoded = decode(step, barred);
+        Optional<DecodedWork> decoded = step.getKeepsPlace() ? Optional.empty() : decode(step, barred);
         Purpose purpose;
         try {
             purpose = new Purpose(new AnalystId(step.getAnalyst()), stamp, new DataVersion(step.getVersion()));
         } catch (IllegalArgumentException malformed) {
             outbox.post(OutgoingMessage.unreadable(coordinator, stamp));
+            return;
+        }
+        if (step.getKeepsPlace()) {
+            attempts.keepPlace(step.getTerm(), stamp.attempt())
+                    .ifPresent(waits -> outbox.post(OutgoingMessage.busy(coordinator, purpose, !waits)));
             return;
         }
         if (decoded.isEmpty()) {

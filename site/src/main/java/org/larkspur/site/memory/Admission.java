@@ -56,6 +56,12 @@ public final class Admission {
         return enters;
     }
 
+    /** Counts as asking again, and says whether {@link #tryEnter} would still find too little of the heap. */
+    public synchronized boolean keepPlace(AttemptId attempt, long nanos) {
+        turnedAwayAt.replace(attempt, nanos);
+        return largeSteps.isShort(attempt);
+    }
+
     /** The step has its verdicts. Its attempt keeps its reservation. */
     public void finish(Need need) {
         lineFor(need).giveBack(need.workBytes());

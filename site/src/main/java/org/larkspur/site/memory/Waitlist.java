@@ -39,6 +39,13 @@ final class Waitlist {
         return place.putAside == bytes && places.remove(attempt, place);
     }
 
+    /** Whether it has a place, for which not all has been put aside yet. */
+    synchronized boolean isShort(AttemptId attempt) {
+        putAside();
+        Place place = places.get(attempt);
+        return place != null && place.putAside < place.wanted;
+    }
+
     synchronized void giveBack(long bytes) {
         quota.giveBack(bytes);
         putAside();
