@@ -11,8 +11,6 @@ import static org.larkspur.cli.links.Questions.scalar;
 import static org.larkspur.cli.links.Questions.sums;
 
 import com.google.protobuf.ByteString;
-import org.larkspur.algebra.rows.RowFold;
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +34,7 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Matrices;
@@ -140,7 +140,8 @@ class StampsTest {
     void aLargeStepKeepsItsPlaceAtABusySiteWithoutBeingSentAgainAndAgain() throws Exception {
         Federation job = world.open("job", LOANS);
         int cols = 400;
-        double[] weights = IntStream.range(0, cols * cols).mapToDouble(Math::cos).toArray();
+        double[] weights =
+                IntStream.range(0, cols * cols).mapToDouble(Math::cos).toArray();
         Work large = Questions.sums(Questions.X
                 .select(new int[cols])
                 .times(new Matrix(cols, cols, weights))
@@ -160,7 +161,8 @@ class StampsTest {
         assertThat(world.finish(step)).hasSize(2).noneMatch(Answer.Forgotten.class::isInstance);
         assertThat(world.lender1.lines("busy")).hasSizeGreaterThan(1);
         // Once to each site, and once more when the busy one has room.
-        assertThat(job.traffic().bytesToSites()).isBetween(3L * Double.BYTES * weights.length, 4L * Double.BYTES * weights.length);
+        assertThat(job.traffic().bytesToSites())
+                .isBetween(3L * Double.BYTES * weights.length, 4L * Double.BYTES * weights.length);
     }
 
     @Test

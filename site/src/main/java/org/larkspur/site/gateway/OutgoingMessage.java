@@ -87,7 +87,9 @@ final class OutgoingMessage {
                 to,
                 "busy",
                 purpose,
-                stamped(purpose.stamp()).setBusy(Wire.Nothing.getDefaultInstance()).setSendAgain(sendAgain));
+                stamped(purpose.stamp())
+                        .setBusy(Wire.Nothing.getDefaultInstance())
+                        .setSendAgain(sendAgain));
     }
 
     /**
