@@ -55,7 +55,7 @@ final class OutgoingMessage {
         return control(Release.control(to, copies == 1 ? "heartbeat" : copies + " heartbeats", all));
     }
 
-    /** @param unannounced that of the pinned version, unless it is the one that the coordinator last heard of */
+    /** @param unannounced that of the pinned version, unless the coordinator has it from this link */
     static OutgoingMessage opened(
             String to, Purpose purpose, Optional<CatalogAnnouncement> unannounced, long nextStep, LogHead head) {
         Wire.Opened.Builder opened = Wire.Opened.newBuilder().setNextStep(nextStep);
@@ -79,7 +79,17 @@ final class OutgoingMessage {
     }
 
     static OutgoingMessage busy(String to, Purpose purpose) {
-        return control(to, "busy", purpose, stamped(purpose.stamp()).setBusy(Wire.Nothing.getDefaultInstance()));
+        return busy(to, purpose, false);
+    }
+
+    static OutgoingMessage busy(String to, Purpose purpose, boolean sendAgain) {
+        return control(
+                to,
+                "busy",
+                purpose,
+                stamped(purpose.stamp())
+                        .setBusy(Wire.Nothing.getDefaultInstance())
+                        .setSendAgain(sendAgain));
     }
 
     /**
