@@ -360,6 +360,10 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0801](0801-a-skip-that-was-not-read.md) | A list under `skip` that was not read |
 | [0810](0810-what-a-salvage-left-out.md) | A salvage left out results that were whole |
 | [0811](0811-a-ledger-from-another-history.md) | A ledger from another history could be taken back |
+| [0820](0820-sums-that-do-not-fit-in-one-pass.md) | Sums that do not fit in one pass |
+| [0821](0821-an-older-catalog-crosses-once.md) | An older catalog crosses a link once |
+| [0822](0822-a-newcomer-that-was-awaited-for-long.md) | A newcomer that was awaited for long |
+| [0823](0823-a-large-step-waits-without-its-work.md) | A large step waits without its work |
 | [0830](0830-bins-that-a-few-rows-keep-whole.md) | Quantiles in a bin that one lender's few rows keep whole |
 | [0831](0831-shifts-within-one-bin.md) | The stability index of a shift within one bin |
 | [0832](0832-rows-without-a-score.md) | Rows that infinities leave without a score |
