@@ -354,6 +354,21 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0730](0730-what-the-store-and-the-command-delete.md) | What the store and the command delete, truncate or replace |
 | [0760](0760-fits-without-a-hessian.md) | Two flaws of a fit without a Hessian |
 | [0761](0761-missing-cells-in-the-top-bin.md) | Missing cells in the top bin are not high values |
+| [0780](0780-a-check-after-the-first-fixes.md) | A check after the first fixes |
 | [0790](0790-a-leader-that-steps-down-freed-versions.md) | A leader that stepped down freed its jobs' versions |
 | [0800](0800-older-segments-lost-under-a-site.md) | Older segments that are lost under a running site |
 | [0801](0801-a-skip-that-was-not-read.md) | A list under `skip` that was not read |
+| [0810](0810-what-a-salvage-left-out.md) | A salvage left out results that were whole |
+| [0811](0811-a-ledger-from-another-history.md) | A ledger from another history could be taken back |
+| [0820](0820-sums-that-do-not-fit-in-one-pass.md) | Sums that do not fit in one pass |
+| [0821](0821-an-older-catalog-crosses-once.md) | An older catalog crosses a link once |
+| [0822](0822-a-newcomer-that-was-awaited-for-long.md) | A newcomer that was awaited for long |
+| [0823](0823-a-large-step-waits-without-its-work.md) | A large step waits without its work |
+| [0830](0830-bins-that-a-few-rows-keep-whole.md) | Quantiles in a bin that one lender's few rows keep whole |
+| [0831](0831-shifts-within-one-bin.md) | The stability index of a shift within one bin |
+| [0832](0832-rows-without-a-score.md) | Rows that infinities leave without a score |
+| [0833](0833-the-command-waits-for-planning.md) | The command waits for its script's planning |
+| [0840](0840-the-unused-side-of-a-pending-test.md) | The unused side of a test that has not arrived |
+| [0841](0841-dates-in-digits-everywhere.md) | Dates in digits, wherever they meet a date |
+| [0842](0842-pooled-rows-from-svd-and-fold.md) | A pooled run's rows from `svd` and `fold` |
+| [0843](0843-chaos-without-a-sum.md) | Chaos without a sum, and squares |

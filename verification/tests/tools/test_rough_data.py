@@ -1,5 +1,9 @@
 """Summaries, expressions and models against pandas, on gaps, infinities, far codes and small cohorts."""
 
+import warnings
+from contextlib import suppress
+from pathlib import Path
+
 import larkspur
 import numpy as np
 import pytest
@@ -175,6 +179,46 @@ def test_missing_cells_that_may_not_be_counted_are_not_ranked_as_high_values(cli
     assert model.preprocess({"uneven": [np.nan]}).uneven.item() == pytest.approx(exact[0.5], abs=0.1)
 
 
+@pytest.mark.parametrize("column", ["apart", "sparse", "heap", "-heap", "steps"])
+def test_quantiles_hold_where_the_lenders_values_differ(client, column):
+    found, exact = client.quantiles("loans", column), LOANS.eval(column, engine="python").quantile([0.25, 0.5, 0.75])
+    assert exact.between(found.lower, found.upper).all()
+    assert_allclose(found.value, exact, atol=0.1)
+
+
+def test_a_fill_holds_where_the_lenders_values_differ(client):
+    model = Ridge(client=client).fit("loans", "ltv", ["apart"])
+    assert model.preprocess({"apart": [np.nan]}).apart.item() == pytest.approx(LOANS.apart.median(), abs=0.1)
+
+
+def test_no_measure_passes_over_rows_that_infinities_leave_without_a_score(client):
+    model = LogisticRegression(client=client).fit("loans", "y", ["ratio", "log_debt"], where="debt > 0")
+    model.coef_ = np.ones((1, 2))
+    for measure in (model.score, model.log_likelihood):
+        with pytest.raises(errors.ScriptError, match="infinite values"):
+            measure("loans", "y")
+
+
+def test_a_model_that_an_earlier_client_saved_gives_the_scores_that_it_gave(client):
+    """The file has no `short_names_`, and the figures are that client's, which took N/A for a level at home."""
+    model = larkspur.load(Path(__file__).with_name("earlier_model.json"), client)
+    rows = LOANS.assign(**{"cards.debt": LOANS.ltv * 7})[LOANS.home != "N/A"]
+    scores = model.decision_function(rows)
+    earlier = [-0.5120916444847643, -0.5053454527025097, 0.8350797941173345]
+    assert_allclose([scores[0], scores.mean(), scores.std()], earlier, rtol=1e-12)
+    assert model.score("loans", "y") == pytest.approx(0.696, rel=1e-9)
+    with pytest.raises(ValueError, match="lack the column 'cards.debt'"):
+        model.predict(LOANS)
+
+
+def test_a_model_saved_without_short_names_still_takes_them(client, tmp_path):
+    model = Ridge(client=client).fit("cards", "debt", ["loans.x"])
+    expected = model.predict({"x": [1.0, 2.0]})
+    del model.short_names_
+    model.save(tmp_path / "model")
+    assert_array_equal(larkspur.load(tmp_path / "model").predict({"x": [1.0, 2.0]}), expected)
+
+
 def test_an_infinity_spoils_only_the_mean_of_its_own_bin(client):
     found = client.means("loans", ["ratio"], by="debt > 0")
     assert_allclose(found.ratio, LOANS.ratio.groupby(LOANS.debt > 0).mean().fillna(np.inf), rtol=1e-9)
@@ -256,6 +300,14 @@ def test_stability_is_not_zero_for_want_of_bins(client):
     assert client.psi("loans", "0 * x", expected=SMALL, actual="age > 20").psi == 0
 
 
+@pytest.mark.parametrize("column", ["product", "apart + 2 * (apart > 0.3) * (age >= 40)"])
+def test_stability_is_not_zero_for_a_shift_that_a_few_rows_keep_within_one_bin(client, column):
+    with pytest.raises(errors.TooFewRows, match="the index is .* or more"):
+        client.psi("loans", column, expected="age < 40", actual="age >= 40")
+    with warnings.catch_warnings(action="ignore"):
+        assert client.psi("loans", column, expected="age < 30", actual="30 <= age < 40").psi < 0.05
+
+
 @pytest.mark.parametrize(
     "model, message",
     [
@@ -314,3 +366,24 @@ def test_a_fit_without_a_hessian_is_exact_for_a_label_far_from_zero(client, with
     *slopes, intercept = np.linalg.lstsq(model.preprocess(LOANS).assign(one=1), LOANS.y, rcond=None)[0]
     assert np.linalg.norm(model.coef_ - slopes) < 1e-9 * np.linalg.norm(slopes)
     assert model.intercept_ == pytest.approx(1e6 + intercept, rel=1e-12)
+
+
+@pytest.mark.xfail(reason="W8: a model's psi does not look for a shift within one bin", raises=AssertionError)
+def test_a_models_stability_shows_a_shift_that_a_few_rows_keep_within_one_bin(client):
+    model = Ridge(client=client).fit("loans", "x", ["product"])
+    with warnings.catch_warnings(action="ignore"), suppress(errors.TooFewRows):
+        assert model.psi("loans", expected="age < 40", actual="age >= 40").psi > 0.25
+
+
+@pytest.mark.xfail(reason="W9: correlation is NaN for a column with stored infinities", raises=AssertionError)
+def test_a_correlation_skips_infinities_as_pandas_does(client):
+    found = client.correlation("loans", ["x", "ratio"])
+    assert np.asarray(found)[0, 1] == pytest.approx(LOANS[["x", "ratio"]].corr().iloc[0, 1], rel=1e-9)
+
+
+@pytest.mark.xfail(reason="W9: winsorize clips nothing, unannounced, in a small cohort", raises=AssertionError)
+def test_winsorizing_a_cohort_that_cannot_be_divided_is_not_silently_left_out(client):
+    with warnings.catch_warnings(record=True, action="always") as told, suppress(errors.TooFewRows):
+        clipped = Ridge(client=client, winsorize=0.1).fit("loans", "ltv", ["x"], where=SMALL)
+        plain = Ridge(client=client).fit("loans", "ltv", ["x"], where=SMALL)
+        assert told or not np.array_equal(clipped.coef_, plain.coef_)
