@@ -11,13 +11,23 @@ seeds 4022570, 3675443, 4037595, 4022286 and 3639787.
 - **An aggregate's full range is measured by the perturbed runs,** since [no site may tell a width](0770-a-check-of-ranges-tells-one-bit.md). They are sound where a recipe is nearly linear, and the sites confirm that it is.
 - **Ranges also acquit.** With refusals alone, 2.3% of the fuzzer's stable scripts were refused. A refused result is now returned if the sites confirm narrow full ranges that prove it.
 
-The fuzzer's test allows 2% of its stable scripts to be refused, and about 1.9% now are. Most of the proofs that fail do so because each claim must be some ten times wider than those it rests on.
+The fuzzer's test allows 2% of its stable scripts to be refused, and 63 of 3,234 from seed 4,000 now are, which is 1.95%. Most of the proofs that fail do so because each claim must be some ten times wider than those it rests on.
 
 **Tests.** `RangeArithmeticTest`, `RangesTest`, `RangeConsumerTest` and `test_ties.py`, whose generator is `python3 -m verification.differential ties`.
 
 **Cost.** One more run at the centre, with about five times the arithmetic, and a job holds its aggregates until it ends, up to 32 MiB. A job that gives rounded rows to a jump, or outside a loop to a curved
 function, takes one more round trip, in which the sites send those aggregates again and make a pass that is not vectorized. A refusal may take up to seven more.
 A step's work has a new field, and there is a new refusal, both within version 3 of the protocol.
+
+## What must be mended before this lands
+
+These older tests of the driver fail with the ranges. None has been changed.
+
+| Tests | Why | What to do |
+|---|---|---|
+| `CloseCallsTest`: `aLoopThatMightHaveGoneOnIsRefused`, `aLoopThatMightHaveStoppedSoonerIsRefused` | A result that must be refused is returned. Most likely the proof acquits it; that is not traced | Take it for a hole in the proof until it is shown otherwise. Trying no proof after a close call is the safe way |
+| `CancellationTest.aValueLessItselfIsZero`; `LuckyAgreementTest`: `whatRoundingCannotPickIsReturned`, `rowsThatTieWithTheVeryMeanThatFilledThemAreReturned`; `RowRoundingTest.whatEveryEngineAgreesOnIsReturned`; `TiedScoresTest.aScoreThatIsExactOrDoesNotTieIsReturned`; `UnlikelyTiesTest.whatNoOrderCouldChangeIsReturned` | Stable scripts are refused: `s - min(s)`, `sum(v < max(v))`, `order(rbind(b, b))`, and `z - m` where `m` filled `z`. Only whole matrices are known to be one value, not cells | In `CellRanges.binary`, `SumRanges` and `RangeRules.order`, two cells with the same value and the same ends could count as one value. In the rows an extreme has other ends than the row that it came from, so it needs its recipe compared |
+| `TiedScoresTest.lookingForTiesCostsNoRoundTrip`, `UnlikelyTiesTest.lookingForThemCostsNoRoundTrip` | The check of ranges takes one more round trip | Accept that and change the counts, or send the checks with the last round |
 
 ## Where to go on
 
