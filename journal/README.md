@@ -325,6 +325,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0554](0554-a-recorded-aggregate-and-the-coefficients-error.md) | The coefficients' error never reached a recorded aggregate (R4) |
 | [0555](0555-a-link-that-rises-and-falls.md) | A link that rises and falls was predicted (R5) |
 | [0556](0556-values-that-no-run-disturbed.md) | Four kinds of value that no perturbed run disturbed (R6) |
+| [0557](0557-ranges-a-first-attempt.md) | Jumps that every run passes by luck: a first attempt at ranges (R7, still open) |
 | [0558](0558-chaos-late-in-a-long-loop.md) | Chaos that began after 2,048 turns was not seen (R8) |
 | [0571](0571-names-are-charged-like-cells.md) | Names are charged like cells |
 | [0572](0572-plans-before-admission.md) | H2: one script ran a site out of memory, and other jobs then hung there |
