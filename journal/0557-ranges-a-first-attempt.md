@@ -26,4 +26,4 @@ That brings its own journal entries, with the design, what a check tells of sing
 - Any undecided branch is refused, even if both arms give the same outputs, as in `if (sum(w) != 1) w = w / sum(w)` or `if (r > 1) r = 1`.
 - The range of a solver is too wide on unstandardized columns, so `mean(round(1000 * X %*% b))` is refused.
 
-**Tests.** The two of R7 in `KnownWrongAnswersTest`, which are expected to fail.
+**Test.** `KnownWrongAnswersTest.whatIsOnlyRoundingIsNotDividedByItself`, which is expected to fail.

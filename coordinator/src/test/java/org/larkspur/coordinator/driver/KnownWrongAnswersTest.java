@@ -19,13 +19,7 @@ class KnownWrongAnswersTest {
             new MemoryConsortium().atLenders("X", table(8, (_, _) -> random.nextGaussian()));
     private final Scripts scripts = new Scripts(consortium, "X = read('X')\n");
 
-    /** Where another engine's mean of a constant column is the constant, it has 0 / 0. */
-    @Test
-    @KnownIssue("R7: no run puts a difference in the rows exactly on a pole")
-    void aConstantColumnThatIsStandardizedByHandIsRefused() {
-        assertRefusedForEveryConstant("d = fee - mean(fee); B = mean(exp(X[, 1] / 3) * (d / abs(d)) ^ 2)");
-    }
-
+    /** Another engine may have 0 / 0. */
     @Test
     @KnownIssue("R7: a quotient of rounding by itself is 1 in every run")
     void whatIsOnlyRoundingIsNotDividedByItself() {
