@@ -15,6 +15,8 @@ That brings its own journal entries, with the design, what a check tells of sing
 | What was run on it | Result |
 |---|---|
 | The 1,500 scripts, on its first commit | none wrong, and none of 297 stable controls refused |
+| 1,000 more with a fresh seed, and the ten known seeds, near its last commit | none wrong, and none of 191 controls refused |
+| 96 scripts aimed at a wrong proof, 14 approved ones, and three changes of leader | none wrong |
 | The fuzzer's 4,000 scripts of CI | none wrong, but 63 of 3,234 stable ones refused: 1.95%, where the test allows under 2% |
 | The 13 fault scenarios of CI, the modellers' scripts and core's group `small` | passed |
 | The driver's tests | ten methods fail |
@@ -24,6 +26,7 @@ That brings its own journal entries, with the design, what a check tells of sing
 
 - Sameness is known for whole matrices and not for cells, so `sqrt(s - min(s))`, `s == max(s)`, `sum(v < max(v))` and `z - m`, where `m` filled the gaps of `z`, are refused.
 - Any undecided branch is refused, even if both arms give the same outputs, as in `if (sum(w) != 1) w = w / sum(w)` or `if (r > 1) r = 1`.
-- The range of a solver is too wide on unstandardized columns, so `mean(round(1000 * X %*% b))` is refused.
+- A solver's range bounds each coefficient by itself, so `X %*% b` forgets that their errors cancel. With a raw column of years it is 25,000 times too wide, and `mean(X %*% b > 0.2)` or
+  `round(1000 * X %*% b)` is refused. That grows with the rows: 3 of 13 such scripts at 1.2 million.
 
 **Test.** `KnownWrongAnswersTest.whatIsOnlyRoundingIsNotDividedByItself`, which is expected to fail.
