@@ -8,8 +8,10 @@ A sibling of bug W8.
 missed a shift within an interval that [a few rows keep whole](0830-bins-that-a-few-rows-keep-whole.md).
 
 **Fix.** For a bin with a tenth of both cohorts, each lender's own counts bound the index from below. As before, the call raises `TooFewRows` with that
-bound if it is over 0.1 and twice what the bins show. A model's `psi`, which has no column to ask about, has only the earlier bound.
+bound if it is over 0.1 and twice what the bins show. A model's `psi` asks the same about its predictions. Two levels'
+predictions may be neighbours with no edge to count at, so the bound also uses the interval in which a lender's probes place all but a few of a bin's rows.
 
-**Test.** `test_stability_is_not_zero_for_a_shift_that_a_few_rows_keep_within_one_bin`, in `test_rough_data.py`.
+**Test.** `test_stability_is_not_zero_for_a_shift_that_a_few_rows_keep_within_one_bin` and
+`test_a_models_stability_shows_a_shift_that_a_few_rows_keep_within_one_bin`, in `test_rough_data.py`.
 
 **Cost.** For such a bin, two or more small jobs for each lender and cohort.

@@ -12,7 +12,7 @@ from ._labels import Matrix
 from ._makeup import is_swollen, parts_of, pieces_of, rows_in
 from ._partition import Cell, count_in
 from ._selection import Variable
-from ._survey import Survey, probe
+from ._survey import THRESHOLD, Survey, probe
 
 LEAST_SHARE = 0.1
 LEAST_EXPECTED_ROWS = 15
@@ -107,7 +107,8 @@ def _levels_by_lender(cohorts: Sequence[Cohort], variable: Variable, part: Bin) 
 def _halves_by_lender(cohorts: Sequence[Cohort], variable: Variable, part: Bin) -> Iterator[Matrix]:
     def pieces(survey: Survey, cell: Cell) -> list[Cell]:
         is_asked = cell.bin.is_interval and is_swollen(survey, cell) and len(survey.selection.holdings) > 1
-        return pieces_of(survey, variable, cell) if is_asked else [cell]
+        found = pieces_of(survey, variable, cell) if is_asked else [cell]
+        return [one for piece in found for one in _bulk_and_strays(piece)]
 
     sides = [[one for cell in _inside(cohort, part) for one in pieces(cohort.survey, cell)] for cohort in cohorts]
     for edge in {_top(cell) for cells in sides for cell in cells} - {math.inf}:
@@ -117,6 +118,14 @@ def _halves_by_lender(cohorts: Sequence[Cohort], variable: Variable, part: Bin) 
             most = sum(cell.count for cell in cells if cell.bin.is_interval and cell.least <= edge)
             bounds.append([[fewest, total - most], [most, total - fewest]])
         yield np.array(bounds)
+
+
+def _bulk_and_strays(cell: Cell) -> list[Cell]:
+    """A few rows may stretch a cell far beyond where the rest are known to lie."""
+    strays = 2 * (THRESHOLD - 1)
+    if cell.bulk is None or cell.pure or cell.count <= strays:
+        return [cell]
+    return [Cell(Bin(*cell.bulk), cell.count - strays), replace(cell, count=strays)]
 
 
 def _divided(cohorts: Sequence[Cohort], part: Bin) -> list[tuple[Bin, Matrix]]:

@@ -13,10 +13,11 @@ from ._bins import Bins
 from ._classing import Label, binary_label
 from ._encoders import Encoder, Numeric
 from ._estimator import Estimator, require_finite
+from ._expressions import chain
 from ._information import approximate_errors, shows_dependence
 from ._labels import Matrix, table
 from ._links import LINKS
-from ._selection import Columns, Selection
+from ._selection import Columns, Computed, Selection
 from ._snapshot import restarting
 from ._survey import UNSTABLE, Question, Survey, Task, ask, in_own_terms, probe, together
 from .client import Arguments
@@ -150,7 +151,8 @@ class LinearModel(Estimator):
         surveys = stability.cohorts(self._snapshot(), X, expected, actual, actual_dataset)
         for survey in surveys:
             self._require_scorable(survey)
-        return stability.compare(surveys, None, self._predictions, bins)
+        inputs = chain("Add", [encoder.variable.term for encoder in self._encoders + self._offsets])
+        return stability.compare(surveys, Computed("prediction", inputs, self._predictions), bins)
 
     @restarting
     def evaluate(

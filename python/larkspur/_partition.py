@@ -35,6 +35,7 @@ class Cell:
     `span` is an interval outside which the probes found none of its numbers. It may be far narrower than the bin.
     `absent` estimates how many of its rows are missing cells, where those are many but may not be counted.
     `pieces` are the lenders' own divisions of it, where it is swollen and a quantile lies in it.
+    `bulk` is an interval with too few of its rows to count on either side. It is known only in one lender's cohort.
     """
 
     bin: Bin
@@ -44,6 +45,7 @@ class Cell:
     span: tuple[float, float] = (-math.inf, math.inf)
     absent: float = 0
     pieces: tuple["Cell", ...] = ()
+    bulk: tuple[float, float] | None = None
 
     @property
     def least(self) -> float:
@@ -159,6 +161,8 @@ class _Intervals:
         return (yield from self._divide(replace(cell, span=span), window, 0, MOST_LEVELS))
 
     def _divide(self, cell: Cell, window: tuple[float, float] | None, before: float, levels: int) -> Task[list[Cell]]:
+        if len(self._survey.selection.holdings) == 1:
+            cell = replace(cell, bulk=window)
         if window is None or not self._wanted(cell, before / self._present, (before + cell.count) / self._present):
             return [cell]
         room = cell.count / max(self._survey.least_bin, FINEST_SHARE * self._survey.rows)

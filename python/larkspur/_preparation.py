@@ -109,6 +109,8 @@ class Preparation:
                 f'Give impute=<a number>, or "fillna({variable.expression}, <a number>)", or widen `where`.',
             )
         lower, upper = (yield from _limits(values, cells, self.winsorize)) if self.winsorize else (-math.inf, math.inf)
+        if self.winsorize:
+            yield from _warn_if_unclipped(variable, values, cells, (lower, upper))
         return Numeric(variable, fill, lower, upper, bool(missing == 0), bool(self.missing_indicator and missing == 1))
 
 
@@ -124,6 +126,24 @@ def _limits(values: str, cells: Sequence[Cell], share: float) -> Task[tuple[floa
     lower, upper = yield from together(_nearest_limit(values, side, share) for side in (lows, highs))
     lower = -math.inf if lower is None else lower
     return lower, math.inf if upper is None or upper <= lower else upper
+
+
+def _warn_if_unclipped(
+    variable: Variable, values: str, cells: Sequence[Cell], limits: tuple[float, float]
+) -> Task[None]:
+    """A flag has nothing to clip, and nor has an end whose bin holds one value."""
+    intervals = [cell for cell in cells if cell.bin.is_interval]
+    ends = zip(("low", "high"), limits, intervals[:1] + intervals[-1:])
+    unclipped = [name for name, limit, cell in ends if math.isinf(limit) and not cell.pure]
+    if not unclipped or variable.kind == "boolean":
+        return
+    [others] = yield from ask(probe(f"({values} != 0) & ({values} != 1) & !is.nan({values})", 1))
+    if others != 0:
+        _arguments.warn(
+            f"winsorize clips no {' or '.join(unclipped)} values of '{variable.name}': some lender has too few rows "
+            "there. Raise winsorize, widen `where`, or give limits of your own, as in "
+            f'"min(max({variable.expression}, <low>), <high>)".'
+        )
 
 
 def _nearest_limit(values: str, limits: list[tuple[float, Bin, float]], share: float) -> Task[float | None]:

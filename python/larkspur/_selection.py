@@ -1,7 +1,7 @@
 """Turns names of datasets and columns, and a cohort filter, into the DML that reads them."""
 
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from . import errors
@@ -37,6 +37,17 @@ class Variable:
         if self.kind == "text":
             return {code + 1.0: level for code, level in enumerate(self.term.operands[0].levels)}
         return {0.0: "False", 1.0: "True"} if self.kind == "boolean" else {}
+
+
+@dataclass(frozen=True)
+class Computed(Variable):
+    """A number that has DML of its own, such as a prediction. Its term says only which columns it reads."""
+
+    values: Callable[["Selection"], str]
+
+    @property
+    def kind(self) -> str:
+        return "number"
 
 
 class Selection:
@@ -94,7 +105,7 @@ class Selection:
 
     def values(self, variable: Variable) -> str:
         """The name, in the script, of a variable's values on the cohort."""
-        return self._on_cohort(self._dml(variable.term))
+        return variable.values(self) if isinstance(variable, Computed) else self._on_cohort(self._dml(variable.term))
 
     def short_name(self, name: str) -> str | None:
         """`dataset.column` without the dataset, unless that is the name of another column."""

@@ -1,6 +1,5 @@
 """The population stability index. `psi` is a method of `Client`."""
 
-from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
@@ -11,7 +10,7 @@ from ._bins import ONLY_MISSING, Bin, Bins, check_bins, grouped, union
 from ._comparison import Cohort, hidden_shift, shared_bins, shift_within_cells, terms
 from ._labels import Matrix
 from ._partition import partition
-from ._selection import Selection, Variable
+from ._selection import Variable
 from ._snapshot import Snapshot, restarting
 from ._survey import Survey
 from .summaries import bin_table
@@ -53,8 +52,7 @@ def psi(
 ) -> Stability:
     """Compares a column between two cohorts, each given as a filter. The second may be of another dataset."""
     surveys = cohorts(Snapshot(client), dataset, expected, actual, actual_dataset)
-    variable = surveys[0].selection.variable(column)
-    return compare(surveys, variable, lambda selection: selection.values(variable), bins)
+    return compare(surveys, surveys[0].selection.variable(column), bins)
 
 
 def cohorts(
@@ -65,15 +63,12 @@ def cohorts(
     return [Survey(snapshot, dataset, expected), Survey(snapshot, actual_dataset or dataset, actual)]
 
 
-def compare(
-    surveys: list[Survey], variable: Variable | None, values: Callable[[Selection], str], bins: Bins
-) -> Stability:
+def compare(surveys: list[Survey], variable: Variable, bins: Bins) -> Stability:
     """Beside the counts of the two cohorts' histograms, it asks only what their large bins are made of."""
     check_bins(bins)
-    levels = variable.levels if variable else {}
     with surveys[0].snapshot.side_by_side(len(surveys)) as both:
-        sides = list(both.map(lambda s: s.run(partition(s, values(s.selection), levels)), surveys))
-    compared = [Cohort(survey, values(survey.selection), cells) for survey, cells in zip(surveys, sides)]
+        sides = list(both.map(lambda s: s.run(partition(s, s.selection.values(variable), variable.levels)), surveys))
+    compared = [Cohort(survey, survey.selection.values(variable), cells) for survey, cells in zip(surveys, sides)]
     shared, counts = shared_bins(compared)
     if not np.array_equal(bins, 1):
         _require_resolution(compared, variable, shared, counts)
@@ -92,15 +87,13 @@ def compare(
     return Stability(bin_table(variable, merged, frame), float(parts.sum()), float(expected.max()))
 
 
-def _require_resolution(compared: list[Cohort], variable: Variable | None, shared: list[Bin], counts: Matrix) -> None:
+def _require_resolution(compared: list[Cohort], variable: Variable, shared: list[Bin], counts: Matrix) -> None:
     """A small index must mean that the cohorts are alike, and not that their bins had to be merged."""
     rows = counts.sum(axis=1)
     index = terms(counts, rows).sum()
     if np.isinf(index):
         return
-    least = index + hidden_shift(compared, shared, counts)
-    if variable:
-        least = max(least, index + shift_within_cells(compared, variable, shared, counts))
+    least = index + max(hidden_shift(compared, shared, counts), shift_within_cells(compared, variable, shared, counts))
     if least > max(2 * index, NO_SHIFT):
         problem = "where the cohorts overlap, some lender has too few rows to count"
         raise errors.TooFewRows(f"the index is {least:.2g} or more, but {problem}", REMEDY)

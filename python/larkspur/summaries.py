@@ -128,11 +128,10 @@ def means(
 
 @restarting
 def correlation(client: "Client", dataset: str, columns: Columns = None, *, where: str | None = None) -> Any:
-    """Pearson's correlations, each on the rows that have both columns. One that a site would refuse is NaN."""
+    """Pearson's correlations, each on the rows where both columns are finite. One that a site would refuse is NaN."""
     survey = Survey(Snapshot(client), dataset, where)
     variables = _numeric(survey, columns)
-    values = [survey.selection.values(variable) for variable in variables]
-    missing = survey.run(together(ask(probe(f"is.nan({column})", 1)) for column in values))
+    values, missing = zip(*survey.run(together(_without_infinities(survey, variable) for variable in variables)))
     whole = [number for number, found in enumerate(missing) if found == 0]
     matrix = np.full((len(values), len(values)), np.nan)
     if whole:
@@ -148,14 +147,23 @@ def correlation(client: "Client", dataset: str, columns: Columns = None, *, wher
     return labelled(matrix, names, names)
 
 
-def bin_table(variable: Variable | None, bins: Sequence[Bin], columns: dict[str, Any]) -> Any:
-    """A row for each bin, with its edges if it has any. Without a variable, the bins are of a model's predictions."""
-    kind, levels = (variable.kind, variable.levels) if variable else ("number", {})
+def bin_table(variable: Variable, bins: Sequence[Bin], columns: dict[str, Any]) -> Any:
+    """A row for each bin, with its edges if it has any."""
+    kind, levels = variable.kind, variable.levels
     edges = {
         side: [getattr(part, side) if part.is_interval else math.nan for part in bins]
         for side in (() if levels else ("lower", "upper"))
     }
     return table(edges | columns, [part.label(kind, levels) for part in bins])
+
+
+def _without_infinities(survey: Survey, variable: Variable) -> Task[tuple[str, float]]:
+    """The values with infinities as missing, and whether any are then missing: NaN if either kind is too few."""
+    values = survey.selection.values(variable)
+    [missing], [infinite] = yield [probe(f"is.nan({values})", 1), probe(f"abs({values}) == Inf", 1)]
+    if infinite == 1:
+        values = survey.selection.define(f"ifelse(abs({values}) == Inf, NaN, {values})")
+    return values, float(np.maximum(missing, infinite))
 
 
 def _pairwise(x: str, y: str, complete: bool) -> Task[float]:

@@ -368,22 +368,27 @@ def test_a_fit_without_a_hessian_is_exact_for_a_label_far_from_zero(client, with
     assert model.intercept_ == pytest.approx(1e6 + intercept, rel=1e-12)
 
 
-@pytest.mark.xfail(reason="W8: a model's psi does not look for a shift within one bin", raises=AssertionError)
 def test_a_models_stability_shows_a_shift_that_a_few_rows_keep_within_one_bin(client):
     model = Ridge(client=client).fit("loans", "x", ["product"])
-    with warnings.catch_warnings(action="ignore"), suppress(errors.TooFewRows):
-        assert model.psi("loans", expected="age < 40", actual="age >= 40").psi > 0.25
+    with warnings.catch_warnings(action="ignore"):
+        with suppress(errors.TooFewRows):
+            assert model.psi("loans", expected="age < 40", actual="age >= 40").psi > 0.25
+        assert model.psi("loans", expected="age < 30", actual="30 <= age < 40").psi < 0.05
 
 
-@pytest.mark.xfail(reason="W9: correlation is NaN for a column with stored infinities", raises=AssertionError)
 def test_a_correlation_skips_infinities_as_pandas_does(client):
     found = client.correlation("loans", ["x", "ratio"])
     assert np.asarray(found)[0, 1] == pytest.approx(LOANS[["x", "ratio"]].corr().iloc[0, 1], rel=1e-9)
+    columns = ["log_debt", "ratio", "gappy"]
+    assert_allclose(client.correlation("loans", columns), LOANS[columns].corr(), rtol=1e-9)
 
 
-@pytest.mark.xfail(reason="W9: winsorize clips nothing, unannounced, in a small cohort", raises=AssertionError)
 def test_winsorizing_a_cohort_that_cannot_be_divided_is_not_silently_left_out(client):
-    with warnings.catch_warnings(record=True, action="always") as told, suppress(errors.TooFewRows):
-        clipped = Ridge(client=client, winsorize=0.1).fit("loans", "ltv", ["x"], where=SMALL)
-        plain = Ridge(client=client).fit("loans", "ltv", ["x"], where=SMALL)
-        assert told or not np.array_equal(clipped.coef_, plain.coef_)
+    with pytest.warns(UserWarning, match="winsorize clips no low or high values of 'x'"):
+        Ridge(client=client, winsorize=0.1).fit("loans", "ltv", ["x"], where=SMALL)
+
+
+@pytest.mark.parametrize("columns, where", [(["x", "y", "paid", "gappy"], None), (["y", "x > 0"], "age < 22")])
+def test_winsorizing_does_not_warn_where_it_clips_or_has_nothing_to_clip(client, columns, where):
+    with warnings.catch_warnings(action="error", category=UserWarning):
+        Ridge(client=client, winsorize=0.1).fit("loans", "ltv", columns, where=where)
