@@ -369,6 +369,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0831](0831-shifts-within-one-bin.md) | The stability index of a shift within one bin |
 | [0832](0832-rows-without-a-score.md) | Rows that infinities leave without a score |
 | [0833](0833-the-command-waits-for-planning.md) | The command waits for its script's planning |
+| [0834](0834-winsorizing-that-clips-nothing.md) | Winsorizing that clips nothing |
+| [0835](0835-correlations-with-infinities.md) | Correlations with infinities |
 | [0840](0840-the-unused-side-of-a-pending-test.md) | The unused side of a test that has not arrived |
 | [0841](0841-dates-in-digits-everywhere.md) | Dates in digits, wherever they meet a date |
 | [0842](0842-pooled-rows-from-svd-and-fold.md) | A pooled run's rows from `svd` and `fold` |
