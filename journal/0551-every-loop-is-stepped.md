@@ -24,4 +24,13 @@ counts of prediction, so that stored jobs read as before, and are zero for new j
 `LoopChoiceTest`, `ErrorGrowthTest` and two tests of a try's mechanics. The fault scenario `predicted` is now `mid-loop`, with the same faults and jobs.
 
 **Cost.** A descent of 300 iterations takes 300 round trips and passes where it took about 12, and the sites evaluate 600 gradients where they evaluated about 60.
-The README has the burst's times. At 2.1 billion rows such a job is projected to take about 48 hours, which is the limit on a job's time.
+At 2.1 billion rows such a job is projected to take about 48 hours, which is the limit on a job's time.
+
+The burst with seed 9318 ran in turn on 32 hyperthreads, and no job failed or was wrong. `8c18c395` has this fix, most of the others, and [the attempt at ranges](0557-ranges-a-first-attempt.md).
+
+| | `0783a52b` | `8c18c395` |
+|---|---|---|
+| p99, s | 83.2, 68.7, 76.0 | 395.0, 401.4, 410.5 |
+| of CG and PCA, s | 28.6, 25.8, 28.2 | 30.5, 30.5, 27.9 |
+| Passes over the largest lender | 186, 184, 190 | 713, 716, 732 |
+| Worst error | 2.8e-11 | 2.7e-12 |

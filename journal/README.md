@@ -13,7 +13,7 @@ These decisions explain the system as it is.
 | [0010](0010-a-machine-that-can-wait.md) | A script runs on a machine that can wait, so that aggregates share round trips and nothing of row length is computed at the centre. |
 | [0220](0220-the-plan-is-a-graph.md) | The planner rehearses the script, and builds one graph that costing, `explain`, approvals and execution all walk. |
 | [0002](0002-share-the-scan.md) | All the jobs at a site share each pass over its rows. |
-| [0551](0551-every-loop-is-stepped.md) | Every loop is stepped. Predicting loops at the centre was six times as fast, and returned wrong answers. |
+| [0551](0551-every-loop-is-stepped.md) | Every loop is stepped. Predicting loops at the centre was five times as fast, and returned wrong answers. |
 | [0003](0003-what-1e-9-takes.md) | Careful sums do not give nine digits, so each script is run again under other roundings, and refused if it moves. |
 | [0210](0210-no-sample-of-sites.md) | That run is evaluated at every site. A sample of sites was cheaper, and returned wrong answers. |
 | [0211](0211-the-reply-log.md) | A run is a function of its replies. The accuracy check and recovery both replay it from them. |
