@@ -40,3 +40,16 @@ were slow to follow. In run 7815 ten running jobs began a new attempt. `docs/ope
 
 For want of time: the loss of a quorum by cutting or pausing, a flapping site, the crowd that tests memory, and the run with 17 sites
 and 200 analysts. Not tried: masked joins, workers, flipped bits, full or stalled disks, archives, a follower that is far behind, and a recount of releases.
+
+## A second pass
+
+Another reader ran the same checker after that bug [was fixed](0790-a-leader-that-steps-down-freed-versions.md). The tree also had [the attempt at ranges](0557-ranges-a-first-attempt.md), and lacked the fixes from `0810` to `0835`. All six runs held.
+
+| Run | Seed | Answers compared, worst error |
+|---|---|---|
+| Two coordinators cut off for 90 s | 7821 | 187, 1.1e-14 |
+| A site that comes and goes | 7822 | 302, 7.5e-14 |
+| The run that had failed, unchanged | 7811 | 173, 6.9e-15 |
+| 200 analysts on 700 columns. The fullest site had 1,042 MiB of the 1,088 allowed | 7823 | 248, 4.8e-15 |
+| Mixed faults, 8 sites and 60 analysts | 7824 | 201, 7.2e-15 |
+| Mixed faults, 17 sites and 200 analysts | 7825 | 335, 3.8e-14 |
