@@ -1,7 +1,7 @@
 # Jumps that every run passes by luck: a first attempt at ranges (R7, still open)
 
 **How it shows.** A value that is zero but for rounding meets `sign`, `d / d`, `max(d * 1e16, 0.5)` or the like. All the perturbed runs agree, and another engine does not. Of 1,500 short scripts
-of that kind, 51 were returned and wrong at `0783a52b`. So are the fuzzer's seeds 3675443, 4037595, 4022286 and 3639787, even after [R6](0556-values-that-no-run-disturbed.md).
+of that kind, 53 were returned and wrong at `0783a52b`, and 32 still are. So are the fuzzer's seeds 3675443, 4037595, 4022286 and 3639787, even after [R6](0556-values-that-no-run-disturbed.md).
 
 **Cause.** A perturbed run is a sample. It moves a value across zero but seldom onto it, an even use hides the sign, a clamp hides noise that is one-sided, and some results need two roundings at once.
 

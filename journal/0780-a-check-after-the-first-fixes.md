@@ -53,3 +53,5 @@ Another reader ran the same checker after that bug [was fixed](0790-a-leader-tha
 | 200 analysts on 700 columns. The fullest site had 1,042 MiB of the 1,088 allowed | 7823 | 248, 4.8e-15 |
 | Mixed faults, 8 sites and 60 analysts | 7824 | 201, 7.2e-15 |
 | Mixed faults, 17 sites and 200 analysts | 7825 | 335, 3.8e-14 |
+
+At `41ebc8e4`, which has all the fixes, one more run of mixed faults held (seed 7831, 191 answers), and so did a crowd of 200 analysts (551 answers, 1,034 MiB).
